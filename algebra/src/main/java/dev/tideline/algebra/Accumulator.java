@@ -1,0 +1,26 @@
+package dev.tideline.algebra;
+
+import dev.tideline.columns.Vector;
+import java.util.List;
+
+/**
+ * The states of one aggregate for groups numbered from zero. In each method, row {@code i} belongs
+ * to {@code groups[i]}, for {@code i} below {@code count}. Only {@link #finish} can fail.
+ */
+public interface Accumulator {
+    /** Makes room for at least this many groups. New ones hold the identity. */
+    void ensureGroups(int groups);
+
+    /** Lifts each row and merges it into its group. NULL arguments are skipped, as SQL asks. */
+    void add(int[] groups, int count, List<Vector> arguments);
+
+    /** Merges partial states that {@link #export} produced, here or on another node. */
+    void merge(int[] groups, int count, List<Vector> states);
+
+    List<Vector> export(int[] groups, int count);
+
+    /** The groups' results. Leaves the states as they are; throws if a result is out of range. */
+    Vector finish(int[] groups, int count);
+
+    long retainedBytes();
+}

@@ -1,0 +1,25 @@
+package dev.tideline.algebra;
+
+/** Names an aggregate in a plan, in a form that can travel between nodes. */
+public sealed interface AggregateFunction {
+    /** COUNT without arguments counts rows. ARG_MIN and ARG_MAX take the value, then what to compare. */
+    enum BuiltIn implements AggregateFunction {
+        COUNT,
+        SUM,
+        AVG,
+        MIN,
+        MAX,
+        BOOL_AND,
+        BOOL_OR,
+        BIT_AND,
+        BIT_OR,
+        ARG_MIN,
+        ARG_MAX,
+        VAR_POP,
+        VAR_SAMP,
+        STDDEV_POP,
+        STDDEV_SAMP,
+        /** The value of a scalar subquery: NULL for no row, and an error for more than one. */
+        SINGLE_VALUE
+    }
+}

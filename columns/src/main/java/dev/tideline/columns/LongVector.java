@@ -1,0 +1,17 @@
+package dev.tideline.columns;
+
+public record LongVector(long[] values, boolean[] nulls, int size) implements Vector {
+    @Override
+    public LongVector gather(int[] rows, int count) {
+        long[] gathered = new long[count];
+        for (int i = 0; i < count; i++) {
+            gathered[i] = values[rows[i]];
+        }
+        return new LongVector(gathered, Nulls.gather(nulls, rows, count), count);
+    }
+
+    @Override
+    public Long get(int row) {
+        return isNull(row) ? null : values[row];
+    }
+}

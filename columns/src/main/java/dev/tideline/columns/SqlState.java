@@ -1,0 +1,50 @@
+package dev.tideline.columns;
+
+/** The PostgreSQL error codes that Tideline reports. */
+public enum SqlState {
+    NOT_SUPPORTED("0A000"),
+    PROTOCOL_VIOLATION("08P01"),
+    CARDINALITY_VIOLATION("21000"),
+    STRING_TOO_LONG("22001"),
+    OVERFLOW("22003"),
+    INVALID_DATETIME("22007"),
+    DATETIME_OVERFLOW("22008"),
+    DIVISION_BY_ZERO("22012"),
+    INVALID_ENCODING("22021"),
+    INVALID_PARAMETER("22023"),
+    INVALID_TEXT("22P02"),
+    BAD_COPY_FORMAT("22P04"),
+    NOT_NULL_VIOLATION("23502"),
+    IN_FAILED_TRANSACTION("25P02"),
+    UNKNOWN_STATEMENT("26000"),
+    INVALID_AUTHORIZATION("28000"),
+    INVALID_PASSWORD("28P01"),
+    UNKNOWN_CURSOR("34000"),
+    OUTCOME_UNKNOWN("40003"),
+    SYNTAX_ERROR("42601"),
+    DUPLICATE_COLUMN("42701"),
+    AMBIGUOUS_COLUMN("42702"),
+    UNDEFINED_COLUMN("42703"),
+    UNDEFINED_OBJECT("42704"),
+    DUPLICATE_FUNCTION("42723"),
+    GROUPING_ERROR("42803"),
+    TYPE_MISMATCH("42804"),
+    UNDEFINED_FUNCTION("42883"),
+    UNDEFINED_TABLE("42P01"),
+    DUPLICATE_TABLE("42P07"),
+    INVALID_RECURSION("42P19"),
+    RESOURCE_LIMIT("53200"),
+    CANCELLED("57014"),
+    UNREACHABLE("58000"),
+    INTERNAL("XX000");
+
+    private final String code;
+
+    SqlState(String code) {
+        this.code = code;
+    }
+
+    public String code() {
+        return code;
+    }
+}

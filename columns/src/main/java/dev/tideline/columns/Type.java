@@ -1,0 +1,66 @@
+package dev.tideline.columns;
+
+/** A SQL type. Precision and scale are zero except for decimals. */
+public record Type(Kind kind, int precision, int scale) {
+    public enum Kind {
+        BOOLEAN,
+        SMALLINT,
+        INTEGER,
+        BIGINT,
+        DECIMAL,
+        DOUBLE,
+        TEXT,
+        DATE,
+        TIMESTAMP
+    }
+
+    /** How values are held in a {@link Vector}, and boxed outside one. */
+    public enum Layout {
+        /** {@link Long}: booleans as 0 and 1, dates as days and timestamps as microseconds since 1970, decimals unscaled. */
+        LONG,
+        /** {@link Double}. */
+        DOUBLE,
+        /** {@link java.math.BigInteger}: the unscaled value of a decimal too wide for a long. */
+        WIDE,
+        /** {@link String}. */
+        TEXT
+    }
+
+    public static final int MAX_LONG_PRECISION = 18;
+    public static final int MAX_PRECISION = 38;
+
+    public static final Type BOOLEAN = new Type(Kind.BOOLEAN, 0, 0);
+    public static final Type SMALLINT = new Type(Kind.SMALLINT, 0, 0);
+    public static final Type INTEGER = new Type(Kind.INTEGER, 0, 0);
+    public static final Type BIGINT = new Type(Kind.BIGINT, 0, 0);
+    public static final Type DOUBLE = new Type(Kind.DOUBLE, 0, 0);
+    public static final Type TEXT = new Type(Kind.TEXT, 0, 0);
+    public static final Type DATE = new Type(Kind.DATE, 0, 0);
+    public static final Type TIMESTAMP = new Type(Kind.TIMESTAMP, 0, 0);
+
+    public static Type decimal(int precision, int scale) {
+        return new Type(Kind.DECIMAL, precision, scale);
+    }
+
+    public Layout layout() {
+        return switch (kind) {
+            case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP -> Layout.LONG;
+            case DECIMAL -> precision <= MAX_LONG_PRECISION ? Layout.LONG : Layout.WIDE;
+            case DOUBLE -> Layout.DOUBLE;
+            case TEXT -> Layout.TEXT;
+        };
+    }
+
+    public boolean isInteger() {
+        return kind == Kind.SMALLINT || kind == Kind.INTEGER || kind == Kind.BIGINT;
+    }
+
+    @Override
+    public String toString() {
+        return switch (kind) {
+            case DECIMAL -> "DECIMAL(" + precision + "," + scale + ")";
+            case DOUBLE -> "DOUBLE PRECISION";
+            default -> kind.name();
+        };
+    }
+}

@@ -1,0 +1,20 @@
+package dev.tideline.columns.table;
+
+/**
+ * Nodes form cells of neighbouring numbers. A segment's replicas are placed in one cell, so a query
+ * can hand a whole cell's work to one of its nodes. Only speed depends on that.
+ */
+public final class Cells {
+    public static final int NODES_PER_CELL = 16;
+
+    private Cells() {}
+
+    /** How many cells nodes 0 to {@code nodeCount - 1} form. The last one takes the remainder. */
+    public static int count(int nodeCount) {
+        return Math.max(1, nodeCount / NODES_PER_CELL);
+    }
+
+    public static int of(int node, int nodeCount) {
+        return Math.min(node / NODES_PER_CELL, count(nodeCount) - 1);
+    }
+}

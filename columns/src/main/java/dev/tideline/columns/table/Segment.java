@@ -1,0 +1,18 @@
+package dev.tideline.columns.table;
+
+import java.util.List;
+
+/**
+ * The catalog's record of an immutable file of rows, all from one partition.
+ *
+ * @param checksum identifies the file's whole content, so that no other file can pass for it
+ * @param replicas the nodes believed to hold a good copy
+ */
+public record Segment(
+        long id,
+        long checksum,
+        int partition,
+        int rows,
+        long bytes,
+        List<ColumnStatistics> statistics,
+        List<Integer> replicas) {}

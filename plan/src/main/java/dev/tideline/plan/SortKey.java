@@ -1,0 +1,3 @@
+package dev.tideline.plan;
+
+public record SortKey(int column, boolean descending, boolean nullsFirst) {}

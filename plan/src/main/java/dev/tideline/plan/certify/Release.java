@@ -1,0 +1,34 @@
+package dev.tideline.plan.certify;
+
+import dev.tideline.plan.Expression;
+import java.util.List;
+
+/** When a step lets a row go. Execution obeys this, and EXPLAIN reports it. */
+public sealed interface Release {
+    /** As soon as the rows received so far prove it. */
+    record AtOnce() implements Release {}
+
+    /** Only when all input is in. */
+    record AtEnd() implements Release {}
+
+    /** Left rows stream once the right input is complete. */
+    record AfterRight() implements Release {}
+
+    /**
+     * A grouping whose keys hold the partition key: a group leaves once its partition is merged.
+     * Between it and the scan are only filters, projections and groupings of this same kind.
+     *
+     * @param keys for each column of the partition key, its position among the grouping's keys
+     */
+    record ByPartition(List<Integer> keys) implements Release {}
+
+    /**
+     * A group leaves once no unmerged segment's bounds admit its key. Between the grouping and the
+     * scan are only filters and projections.
+     *
+     * @param key the position among the grouping's keys of one that is held in a long
+     * @param ordinal the table column, also held in a long, that the key is computed from
+     * @param mapping the key as a never-decreasing function of that column, as reference 0
+     */
+    record ByRange(int key, int ordinal, Expression mapping) implements Release {}
+}
