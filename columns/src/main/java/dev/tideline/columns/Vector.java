@@ -22,6 +22,15 @@ public sealed interface Vector permits LongVector, DoubleVector, WideVector, Tex
         return nulls() != null && nulls()[row];
     }
 
+    default Type.Layout layout() {
+        return switch (this) {
+            case LongVector _ -> Type.Layout.LONG;
+            case DoubleVector _ -> Type.Layout.DOUBLE;
+            case WideVector _ -> Type.Layout.WIDE;
+            case TextVector _ -> Type.Layout.TEXT;
+        };
+    }
+
     static Vector of(Type type, List<?> values) {
         VectorBuilder builder = new VectorBuilder(type);
         values.forEach(builder::add);

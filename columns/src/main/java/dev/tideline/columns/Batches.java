@@ -1,0 +1,140 @@
+package dev.tideline.columns;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/** Joins, cuts, measures and fills batches. */
+public final class Batches {
+    private Batches() {}
+
+    /** The rows of one or more batches with the same columns, in order. */
+    public static Batch concatenate(List<Batch> batches) {
+        if (batches.size() == 1) {
+            return batches.getFirst();
+        }
+        int size = 0;
+        for (Batch batch : batches) {
+            size = Math.addExact(size, batch.size());
+        }
+        List<Vector> columns = new ArrayList<>();
+        for (int column = 0; column < batches.getFirst().columns().size(); column++) {
+            List<Vector> parts = new ArrayList<>(batches.size());
+            for (Batch batch : batches) {
+                parts.add(batch.column(column));
+            }
+            columns.add(concatenate(parts, size));
+        }
+        return new Batch(size, columns);
+    }
+
+    public static Batch slice(Batch batch, int from, int count) {
+        if (from == 0 && count == batch.size()) {
+            return batch;
+        }
+        List<Vector> columns = new ArrayList<>(batch.columns().size());
+        for (Vector column : batch.columns()) {
+            columns.add(slice(column, from, count));
+        }
+        return new Batch(count, columns);
+    }
+
+    public static Vector slice(Vector vector, int from, int count) {
+        int to = from + count;
+        boolean[] nulls = vector.nulls() == null ? null : Arrays.copyOfRange(vector.nulls(), from, to);
+        return switch (vector) {
+            case LongVector longs -> new LongVector(Arrays.copyOfRange(longs.values(), from, to), nulls, count);
+            case DoubleVector doubles -> new DoubleVector(Arrays.copyOfRange(doubles.values(), from, to), nulls, count);
+            case WideVector wide ->
+                new WideVector(
+                        Arrays.copyOfRange(wide.high(), from, to),
+                        Arrays.copyOfRange(wide.low(), from, to),
+                        nulls,
+                        count);
+            case TextVector text ->
+                new TextVector(Arrays.copyOfRange(text.codes(), from, to), text.dictionary(), nulls, count);
+        };
+    }
+
+    /** Roughly the memory that the rows need. A dictionary larger than the batch counts in part, as it is shared. */
+    public static long bytes(Batch batch) {
+        long bytes = 64;
+        for (Vector column : batch.columns()) {
+            long size = column.size();
+            bytes += 64 + (column.nulls() == null ? 0 : size);
+            bytes += switch (column) {
+                case LongVector _, DoubleVector _ -> size * Long.BYTES;
+                case WideVector _ -> size * 2 * Long.BYTES;
+                case TextVector text -> size * Integer.BYTES + share(text.dictionary(), size);
+            };
+        }
+        return bytes;
+    }
+
+    public static Vector nulls(Type type, int count) {
+        return constant(type, null, count);
+    }
+
+    /** A value, boxed as {@link Type.Layout} describes or null, in every row. */
+    public static Vector constant(Type type, Object value, int count) {
+        VectorBuilder one = new VectorBuilder(type);
+        one.add(value);
+        return one.build().gather(new int[count], count);
+    }
+
+    private static long share(Dictionary dictionary, long rows) {
+        long whole = dictionary.offsets()[dictionary.size()] + (long) dictionary.size() * Integer.BYTES;
+        return rows >= dictionary.size() ? whole : whole * rows / dictionary.size();
+    }
+
+    private static Vector concatenate(List<Vector> parts, int size) {
+        boolean[] nulls = null;
+        for (Vector part : parts) {
+            if (part.nulls() != null) {
+                nulls = copy(parts, Vector::nulls, new boolean[size]);
+                break;
+            }
+        }
+        return switch (parts.getFirst()) {
+            case LongVector _ ->
+                new LongVector(copy(parts, part -> ((LongVector) part).values(), new long[size]), nulls, size);
+            case DoubleVector _ ->
+                new DoubleVector(copy(parts, part -> ((DoubleVector) part).values(), new double[size]), nulls, size);
+            case WideVector _ ->
+                new WideVector(
+                        copy(parts, part -> ((WideVector) part).high(), new long[size]),
+                        copy(parts, part -> ((WideVector) part).low(), new long[size]),
+                        nulls,
+                        size);
+            case TextVector _ -> concatenateText(parts, nulls, size);
+        };
+    }
+
+    private static TextVector concatenateText(List<Vector> parts, boolean[] nulls, int size) {
+        Dictionary first = ((TextVector) parts.getFirst()).dictionary();
+        int[] codes = new int[size];
+        if (parts.stream().allMatch(part -> ((TextVector) part).dictionary() == first)) {
+            return new TextVector(copy(parts, part -> ((TextVector) part).codes(), codes), first, nulls, size);
+        }
+        DictionaryBuilder merged = new DictionaryBuilder();
+        int at = 0;
+        for (Vector part : parts) {
+            merged.addAll((TextVector) part, codes, at);
+            at += part.size();
+        }
+        return new TextVector(codes, merged.build(), nulls, size);
+    }
+
+    private static <A> A copy(List<Vector> parts, Function<Vector, A> array, A target) {
+        int at = 0;
+        for (Vector part : parts) {
+            A source = array.apply(part);
+            if (source != null) {
+                System.arraycopy(source, 0, target, at, part.size());
+            }
+            at += part.size();
+        }
+        return target;
+    }
+}

@@ -1,0 +1,90 @@
+package dev.tideline.columns;
+
+import java.util.Arrays;
+
+/** Makes a dictionary without repeats from the strings that text vectors use. */
+public final class DictionaryBuilder {
+    private byte[] bytes = new byte[64];
+    private int[] offsets = new int[9];
+    private int size;
+
+    /** Open addressing. A slot holds 32 bits of the entry's hash above its code plus one. */
+    private long[] slots = new long[16];
+
+    private Dictionary lastSource;
+    /** For each entry of the last source, its code here plus one, or zero if it has not been added. */
+    private int[] translation;
+
+    /** Adds the vector's strings, and writes each row's new code to {@code codes} from {@code at}. */
+    public void addAll(TextVector vector, int[] codes, int at) {
+        Dictionary source = vector.dictionary();
+        int[] sourceCodes = vector.codes();
+        if (source != lastSource && source.size() > 8L * vector.size()) {
+            for (int row = 0; row < vector.size(); row++) {
+                codes[at + row] = add(source, sourceCodes[row]);
+            }
+            return;
+        }
+        if (source != lastSource) {
+            lastSource = source;
+            translation = new int[source.size()];
+        }
+        for (int row = 0; row < vector.size(); row++) {
+            int code = sourceCodes[row];
+            if (translation[code] == 0) {
+                translation[code] = add(source, code) + 1;
+            }
+            codes[at + row] = translation[code] - 1;
+        }
+    }
+
+    /** The code here of an entry of another dictionary, which is added if it is new. */
+    public int add(Dictionary source, int sourceCode) {
+        int from = source.offsets()[sourceCode];
+        int to = source.offsets()[sourceCode + 1];
+        int hash = (int) RowHash.ofBytes(source.bytes(), from, to);
+        int slot = hash & slots.length - 1;
+        for (; slots[slot] != 0; slot = slot + 1 & slots.length - 1) {
+            int code = (int) slots[slot] - 1;
+            if (slots[slot] >> 32 == hash
+                    && Arrays.equals(bytes, offsets[code], offsets[code + 1], source.bytes(), from, to)) {
+                return code;
+            }
+        }
+        int end = Math.addExact(offsets[size], to - from);
+        if (end > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(end, bytes.length * 2));
+        }
+        System.arraycopy(source.bytes(), from, bytes, offsets[size], to - from);
+        offsets[++size] = end;
+        slots[slot] = (long) hash << 32 | size;
+        if (size * 2 == slots.length) {
+            grow();
+        }
+        return size - 1;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** The entries so far. Later additions leave it as it is. */
+    public Dictionary build() {
+        return new Dictionary(bytes, offsets, size);
+    }
+
+    private void grow() {
+        long[] old = slots;
+        slots = new long[old.length * 2];
+        offsets = Arrays.copyOf(offsets, old.length + 1);
+        for (long entry : old) {
+            if (entry != 0) {
+                int slot = (int) (entry >> 32) & slots.length - 1;
+                while (slots[slot] != 0) {
+                    slot = slot + 1 & slots.length - 1;
+                }
+                slots[slot] = entry;
+            }
+        }
+    }
+}

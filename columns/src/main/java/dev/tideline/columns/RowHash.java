@@ -1,0 +1,114 @@
+package dev.tideline.columns;
+
+import java.util.List;
+
+/**
+ * Hashes rows so that those SQL holds equal, NULLs included, hash alike. Stored rows were placed by
+ * these functions, so they must never change.
+ */
+public final class RowHash {
+    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+    private static final long NULL = 0x5851F42D4C957F2DL;
+
+    private RowHash() {}
+
+    public static long[] of(List<Vector> keys, int count) {
+        long[] hashes = new long[count];
+        for (Vector key : keys) {
+            long[] words = words(key, count);
+            boolean[] nulls = key.nulls();
+            if (nulls == null) {
+                for (int row = 0; row < count; row++) {
+                    hashes[row] = extend(hashes[row], words[row]);
+                }
+            } else {
+                for (int row = 0; row < count; row++) {
+                    hashes[row] = extend(hashes[row], nulls[row] ? NULL : words[row]);
+                }
+            }
+        }
+        return hashes;
+    }
+
+    /** Mixes once more, so that the rows of one partition still differ in every bit of their hashes. */
+    public static int partition(long hash, int partitions) {
+        return (int) Math.unsignedMultiplyHigh(mix(hash), partitions);
+    }
+
+    public static long ofBytes(byte[] bytes, int from, int to) {
+        long hash = to - from;
+        int at = from;
+        for (; to - at > Long.BYTES; at += Long.BYTES) {
+            hash = extend(hash, LittleEndian.getLong(bytes, at));
+        }
+        long tail = 0;
+        if (at < to && bytes.length - at >= Long.BYTES) {
+            tail = LittleEndian.getLong(bytes, at) & -1L >>> Long.SIZE - (to - at) * Byte.SIZE;
+        } else {
+            for (int i = to - 1; i >= at; i--) {
+                tail = tail << Byte.SIZE | bytes[i] & 0xFF;
+            }
+        }
+        return extend(hash, tail);
+    }
+
+    /** The SplitMix64 finalizer: one to one, and every input bit reaches every output bit. */
+    public static long mix(long value) {
+        value = (value ^ value >>> 30) * 0xBF58476D1CE4E5B9L;
+        value = (value ^ value >>> 27) * 0x94D049BB133111EBL;
+        return value ^ value >>> 31;
+    }
+
+    private static long extend(long hash, long word) {
+        return mix((hash + 1) * GOLDEN_RATIO + word);
+    }
+
+    /** One word for each row, the same for equal values. */
+    private static long[] words(Vector key, int count) {
+        return switch (key) {
+            case LongVector longs -> longs.values();
+            case DoubleVector doubles -> words(doubles.values(), count);
+            case WideVector wide -> words(wide.high(), wide.low(), count);
+            case TextVector text -> words(text.dictionary(), text.codes(), count);
+        };
+    }
+
+    private static long[] words(double[] values, int count) {
+        long[] words = new long[count];
+        for (int row = 0; row < count; row++) {
+            words[row] = Values.canonicalBits(values[row]);
+        }
+        return words;
+    }
+
+    private static long[] words(long[] high, long[] low, int count) {
+        long[] words = new long[count];
+        for (int row = 0; row < count; row++) {
+            words[row] = low[row] + mix(high[row] ^ low[row] >> 63);
+        }
+        return words;
+    }
+
+    private static long[] words(Dictionary dictionary, int[] codes, int count) {
+        long[] words = new long[count];
+        if (dictionary.size() >= count) {
+            for (int row = 0; row < count; row++) {
+                words[row] = ofEntry(dictionary, codes[row]);
+            }
+            return words;
+        }
+        long[] entries = new long[dictionary.size()];
+        for (int code = 0; code < entries.length; code++) {
+            entries[code] = ofEntry(dictionary, code);
+        }
+        for (int row = 0; row < count; row++) {
+            words[row] = entries[codes[row]];
+        }
+        return words;
+    }
+
+    private static long ofEntry(Dictionary dictionary, int code) {
+        return ofBytes(
+                dictionary.bytes(), dictionary.offsets()[code], dictionary.offsets()[code + 1]);
+    }
+}

@@ -1,0 +1,96 @@
+package dev.tideline.columns;
+
+import dev.tideline.columns.text.DoubleText;
+import dev.tideline.columns.text.NumberText;
+import dev.tideline.columns.text.TimeText;
+import dev.tideline.columns.text.Utf8;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Locale;
+
+/** Values in PostgreSQL's text forms, with its errors. */
+public final class ValueText {
+    private ValueText() {}
+
+    /** The value, boxed as {@link Type.Layout} describes. */
+    public static Object parse(Type type, String text) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        VectorBuilder one = new VectorBuilder(type);
+        parse(type, bytes, 0, bytes.length, one);
+        return one.build().get(0);
+    }
+
+    /** Adds the value that some UTF-8 bytes spell. The usual forms allocate nothing. */
+    public static void parse(Type type, byte[] bytes, int from, int length, VectorBuilder out) {
+        int to = from + length;
+        if (type.kind() != Type.Kind.TEXT) {
+            while (from < to && isSpace(bytes[from])) {
+                from++;
+            }
+            while (from < to && isSpace(bytes[to - 1])) {
+                to--;
+            }
+        }
+        switch (type.kind()) {
+            case BOOLEAN -> out.addLong(parseBoolean(bytes, from, to));
+            case SMALLINT, INTEGER, BIGINT -> out.addLong(NumberText.parseInteger(type, bytes, from, to));
+            case DECIMAL -> NumberText.parseDecimal(type, bytes, from, to, out);
+            case DOUBLE -> out.addDouble(DoubleText.parse(bytes, from, to));
+            case DATE -> out.addLong(TimeText.parseDate(bytes, from, to));
+            case TIMESTAMP -> out.addLong(TimeText.parseTimestamp(bytes, from, to));
+            case TEXT -> {
+                Utf8.check(bytes, from, to);
+                out.addText(bytes, from, length);
+            }
+        }
+    }
+
+    /** The text of a boxed value, or null for NULL. Booleans are "t" and "f", as on the wire. */
+    public static String format(Type type, Object value) {
+        return switch (value) {
+            case null -> null;
+            case Long number -> formatLong(type, number);
+            case Double number -> DoubleText.format(number);
+            case String text -> text;
+            default -> NumberText.formatDecimal(value.toString(), type.scale());
+        };
+    }
+
+    /** One row's text as UTF-8, or null for NULL. */
+    public static byte[] utf8(Type type, Vector vector, int row) {
+        if (vector.isNull(row)) {
+            return null;
+        }
+        if (vector instanceof TextVector text) {
+            int code = text.codes()[row];
+            int[] offsets = text.dictionary().offsets();
+            return Arrays.copyOfRange(text.dictionary().bytes(), offsets[code], offsets[code + 1]);
+        }
+        String ascii = vector instanceof LongVector longs
+                ? formatLong(type, longs.values()[row])
+                : format(type, vector.get(row));
+        return ascii.getBytes(StandardCharsets.ISO_8859_1);
+    }
+
+    private static String formatLong(Type type, long value) {
+        return switch (type.kind()) {
+            case BOOLEAN -> value != 0 ? "t" : "f";
+            case DATE -> TimeText.formatDate(value);
+            case TIMESTAMP -> TimeText.formatTimestamp(value);
+            default -> NumberText.formatDecimal(Long.toString(value), type.scale());
+        };
+    }
+
+    private static long parseBoolean(byte[] bytes, int from, int to) {
+        String text = Utf8.string(bytes, from, to);
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> 1;
+            case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> 0;
+            default -> throw Utf8.invalid(SqlState.INVALID_TEXT, "boolean", text);
+        };
+    }
+
+    private static boolean isSpace(byte character) {
+        return character == ' ' || character >= '\t' && character <= '\r';
+    }
+}

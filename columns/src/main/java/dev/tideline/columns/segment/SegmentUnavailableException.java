@@ -1,0 +1,12 @@
+package dev.tideline.columns.segment;
+
+/** This node's copy of a segment is missing or damaged. Another replica may still have it. */
+public final class SegmentUnavailableException extends RuntimeException {
+    public SegmentUnavailableException(String message) {
+        super(message);
+    }
+
+    public SegmentUnavailableException(String message, Throwable cause) {
+        super(message, cause);
+    }
+}

@@ -1,0 +1,38 @@
+package dev.tideline.columns.wire;
+
+/**
+ * Turns values into bytes and back, by their declared types: records, sealed interfaces, enums,
+ * primitives and their boxes, strings, arrays of bytes, ints and longs, lists, sets, maps, optionals,
+ * batches and vectors. An {@code Object} is a boxed SQL value. Any reference may be null.
+ *
+ * <p>The bytes carry no names, so the order of components, constants and permitted subtypes is part of
+ * the format. Thread-safe.
+ */
+public final class Codec<T> {
+    private final Format format;
+
+    private Codec(Format format) {
+        this.format = format;
+    }
+
+    public static <T> Codec<T> of(Class<T> type) {
+        return new Codec<>(Formats.of(type));
+    }
+
+    public byte[] encode(T value) {
+        WireWriter out = new WireWriter();
+        format.write(out, value);
+        return out.toBytes();
+    }
+
+    /** Throws {@link MalformedException} unless the bytes hold exactly one value. */
+    @SuppressWarnings("unchecked")
+    public T decode(byte[] bytes) {
+        WireReader in = new WireReader(bytes);
+        T value = (T) format.read(in);
+        if (in.remaining() > 0) {
+            throw new MalformedException(in.remaining() + " bytes are left over");
+        }
+        return value;
+    }
+}
