@@ -1,0 +1,109 @@
+package dev.tideline.plan.estimate;
+
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Function;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** Interval arithmetic on integers and decimals. It is what proves that an expression cannot overflow. */
+final class ExactRanges {
+    private ExactRanges() {}
+
+    static boolean isExact(Type type) {
+        return type.isInteger() || type.kind() == Type.Kind.DECIMAL;
+    }
+
+    static Range of(Call call, Range[] arguments, boolean nullable, boolean mayFail) {
+        Range unknown = new Range(null, null, true, nullable, true);
+        Type leftType = call.arguments().getFirst().type();
+        Type rightType = call.arguments().getLast().type();
+        if (!isExact(call.type()) || !isExact(leftType) || !isExact(rightType)) {
+            return unknown;
+        }
+        BigDecimal[] lefts = ends(arguments[0], leftType);
+        BigDecimal[] rights = ends(arguments[arguments.length - 1], rightType);
+        boolean divides = call.function() == Function.DIVIDE || call.function() == Function.MODULO;
+        if (divides && rights[0].signum() * rights[1].signum() <= 0) {
+            return unknown;
+        }
+        if (call.function() == Function.MODULO) {
+            return unknown.withMayFail(mayFail || !leftType.equals(call.type()));
+        }
+        // Each of these operations is monotone in either argument, so its extremes lie at the corners.
+        int scale = call.type().scale();
+        SortedSet<BigInteger> corners = new TreeSet<>();
+        for (BigDecimal left : lefts) {
+            for (BigDecimal right : rights) {
+                corners.add(apply(call.function(), left, right, scale, RoundingMode.FLOOR));
+                corners.add(apply(call.function(), left, right, scale, RoundingMode.CEILING));
+            }
+        }
+        if (!fits(corners.first(), call.type()) || !fits(corners.last(), call.type())) {
+            return unknown;
+        }
+        return new Range(box(corners.first(), call.type()), box(corners.last(), call.type()), true, nullable, mayFail);
+    }
+
+    /** Whether any total of up to this many such values fits the type. */
+    static boolean totalFits(Range range, Type type, double rows, Type totalType) {
+        if (!isExact(type) || !isExact(totalType) || Double.isInfinite(rows)) {
+            return false;
+        }
+        BigDecimal[] ends = ends(range, type);
+        double largest = ends[0].abs()
+                .max(ends[1].abs())
+                .movePointRight(totalType.scale())
+                .doubleValue();
+        // Halving the limit leaves far more room than rounding to doubles can use.
+        return largest * rows < greatest(totalType).doubleValue() / 2;
+    }
+
+    private static BigInteger apply(
+            Function function, BigDecimal left, BigDecimal right, int scale, RoundingMode rounding) {
+        BigDecimal result = switch (function) {
+            case ADD -> left.add(right);
+            case SUBTRACT -> left.subtract(right);
+            case MULTIPLY -> left.multiply(right);
+            case DIVIDE -> left.divide(right, scale, rounding);
+            case NEGATE -> left.negate();
+            case CAST -> left;
+            default -> throw new IllegalArgumentException("Not arithmetic: " + function);
+        };
+        return result.setScale(scale, rounding).unscaledValue();
+    }
+
+    private static BigDecimal[] ends(Range range, Type type) {
+        BigInteger low = range.low() == null ? least(type) : unscaled(range.low());
+        BigInteger high = range.high() == null ? greatest(type) : unscaled(range.high());
+        return new BigDecimal[] {new BigDecimal(low, type.scale()), new BigDecimal(high, type.scale())};
+    }
+
+    private static BigInteger unscaled(Object value) {
+        return value instanceof Long number ? BigInteger.valueOf(number) : (BigInteger) value;
+    }
+
+    private static Object box(BigInteger unscaled, Type type) {
+        return type.layout() == Type.Layout.WIDE ? unscaled : (Object) unscaled.longValueExact();
+    }
+
+    private static boolean fits(BigInteger unscaled, Type type) {
+        return unscaled.compareTo(least(type)) >= 0 && unscaled.compareTo(greatest(type)) <= 0;
+    }
+
+    private static BigInteger least(Type type) {
+        return type.isInteger() ? greatest(type).not() : greatest(type).negate();
+    }
+
+    private static BigInteger greatest(Type type) {
+        return switch (type.kind()) {
+            case SMALLINT -> BigInteger.valueOf(Short.MAX_VALUE);
+            case INTEGER -> BigInteger.valueOf(Integer.MAX_VALUE);
+            case BIGINT -> BigInteger.valueOf(Long.MAX_VALUE);
+            default -> BigInteger.TEN.pow(type.precision()).subtract(BigInteger.ONE);
+        };
+    }
+}

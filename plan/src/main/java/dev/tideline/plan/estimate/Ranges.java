@@ -1,0 +1,140 @@
+package dev.tideline.plan.estimate;
+
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
+import java.util.Arrays;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** Evaluates an expression over ranges instead of values. A function not listed here can do anything. */
+public final class Ranges {
+    private static final long MICROSECONDS_PER_DAY = 86_400_000_000L;
+    /** Dates within this many days of 1970 are all valid timestamps. */
+    private static final long SAFE_DAYS = 700_000;
+
+    private Ranges() {}
+
+    public static Range of(Expression expression, IntFunction<Range> columns) {
+        return switch (expression) {
+            case Reference reference -> columns.apply(reference.column());
+            case Literal literal -> Range.exactly(literal.value());
+            case Call call -> of(call, columns);
+        };
+    }
+
+    private static Range of(Call call, IntFunction<Range> columns) {
+        Range[] arguments = new Range[call.arguments().size()];
+        boolean nullable = false;
+        boolean mayFail = false;
+        for (int i = 0; i < arguments.length; i++) {
+            arguments[i] = of(call.arguments().get(i), columns);
+            nullable |= arguments[i].nullable();
+            mayFail |= arguments[i].mayFail();
+        }
+        Range first = arguments.length == 0 ? Range.ANY : arguments[0];
+        return switch (call.function()) {
+            case AND ->
+                Range.ofTruth(all(arguments, Range::mayBeTrue), any(arguments, Range::mayBeFalse), nullable, mayFail);
+            case OR ->
+                Range.ofTruth(any(arguments, Range::mayBeTrue), all(arguments, Range::mayBeFalse), nullable, mayFail);
+            case NOT -> Range.ofTruth(first.mayBeFalse(), first.mayBeTrue(), nullable, mayFail);
+            case IS_NULL -> Range.ofTruth(nullable, first.hasValues(), false, mayFail);
+            case IS_NOT_NULL -> Range.ofTruth(first.hasValues(), nullable, false, mayFail);
+            case IS_TRUE -> Range.ofTruth(first.mayBeTrue(), nullable || first.mayBeFalse(), false, mayFail);
+            case EQUAL ->
+                Range.ofTruth(first.mayEqual(arguments[1]), mayDiffer(first, arguments[1]), nullable, mayFail);
+            case NOT_EQUAL ->
+                Range.ofTruth(mayDiffer(first, arguments[1]), first.mayEqual(arguments[1]), nullable, mayFail);
+            case LESS -> below(first, arguments[1], false, nullable, mayFail);
+            case LESS_OR_EQUAL -> below(first, arguments[1], true, nullable, mayFail);
+            case GREATER -> below(arguments[1], first, false, nullable, mayFail);
+            case GREATER_OR_EQUAL -> below(arguments[1], first, true, nullable, mayFail);
+            case NOT_DISTINCT -> Range.ofTruth(true, true, false, mayFail);
+            case IN ->
+                Range.ofTruth(
+                        any(Arrays.copyOfRange(arguments, 1, arguments.length), first::mayEqual),
+                        true,
+                        nullable,
+                        mayFail);
+            case CASE -> branches(arguments).withMayFail(mayFail);
+            case COALESCE ->
+                Arrays.stream(arguments).reduce(first, Range::union).withNullable(all(arguments, Range::nullable));
+            case CAST -> cast(call, first);
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, NEGATE -> ExactRanges.of(call, arguments, nullable, mayFail);
+            case DATE_TRUNC -> new Range(null, arguments[1].high(), true, nullable, mayFail);
+            default -> Range.ANY.withMayFail(true);
+        };
+    }
+
+    private static boolean mayDiffer(Range left, Range right) {
+        return left.mayBeBelow(right, false) || right.mayBeBelow(left, false);
+    }
+
+    private static Range below(Range left, Range right, boolean orEqual, boolean nullable, boolean mayFail) {
+        return Range.ofTruth(left.mayBeBelow(right, orEqual), right.mayBeBelow(left, !orEqual), nullable, mayFail);
+    }
+
+    private static Range branches(Range[] arguments) {
+        Range result = arguments[arguments.length - 1];
+        for (int i = 1; i < arguments.length; i += 2) {
+            result = result.union(arguments[i]);
+        }
+        return result;
+    }
+
+    private static Range cast(Call call, Range value) {
+        Type from = call.arguments().getFirst().type();
+        Type to = call.type();
+        if (from.equals(to) || !value.hasValues()) {
+            return value;
+        }
+        if (from.kind() == Type.Kind.TIMESTAMP && to.kind() == Type.Kind.DATE) {
+            return map(value, time -> Math.floorDiv((Long) time, MICROSECONDS_PER_DAY));
+        }
+        if (from.kind() == Type.Kind.DATE
+                && to.kind() == Type.Kind.TIMESTAMP
+                && isSafeDay(value.low())
+                && isSafeDay(value.high())) {
+            return map(value, day -> (Long) day * MICROSECONDS_PER_DAY);
+        }
+        if (from.isInteger() && to.kind() == Type.Kind.DOUBLE) {
+            return map(value, number -> ((Long) number).doubleValue());
+        }
+        if (to.kind() == Type.Kind.TEXT || (ExactRanges.isExact(from) && to.kind() == Type.Kind.DOUBLE)) {
+            return new Range(null, null, true, value.nullable(), value.mayFail());
+        }
+        return ExactRanges.of(call, new Range[] {value}, value.nullable(), value.mayFail());
+    }
+
+    private static boolean isSafeDay(Object day) {
+        return day instanceof Long number && -SAFE_DAYS < number && number < SAFE_DAYS;
+    }
+
+    private static Range map(Range range, UnaryOperator<Object> rising) {
+        Object low = range.low() == null ? null : rising.apply(range.low());
+        Object high = range.high() == null ? null : rising.apply(range.high());
+        return new Range(low, high, range.hasValues(), range.nullable(), range.mayFail());
+    }
+
+    private static boolean any(Range[] ranges, Predicate<Range> test) {
+        for (Range range : ranges) {
+            if (test.test(range)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean all(Range[] ranges, Predicate<Range> test) {
+        for (Range range : ranges) {
+            if (!test.test(range)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
