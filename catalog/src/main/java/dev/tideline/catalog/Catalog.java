@@ -1,0 +1,43 @@
+package dev.tideline.catalog;
+
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Outcome;
+import dev.tideline.columns.table.Snapshot;
+import java.util.OptionalInt;
+import java.util.function.IntConsumer;
+
+/** One node's door to the cluster's catalog. Its blocking methods must not be called on the network thread. */
+public interface Catalog {
+    /** This node's number. */
+    int self();
+
+    /**
+     * A state that holds every write acknowledged, or read through any node, before the call. Blocks
+     * for a round trip to the fastest three voters, and fails with 58000 if there are not three.
+     */
+    CatalogState read();
+
+    /** What a query reads: the tables of {@link #read}. */
+    default Snapshot snapshot() {
+        return read().snapshot();
+    }
+
+    /** This node's copy, at once. All of it is committed, but it may be behind, or empty just after a start. */
+    CatalogState local();
+
+    /** Applies a command at most once, retrying inside. Blocks. Once it is saved, {@link #local} holds it. */
+    Outcome submit(Command command);
+
+    /** Whether a node was serving lately. A hint, and free. */
+    boolean isUp(int node);
+
+    /** The leader as last heard. A hint, and free: for a moment two nodes may each think that they lead. */
+    OptionalInt leader();
+
+    /** Runs after {@link #local} has moved on, on one of the catalog's threads. It must not block. */
+    void onChange(Runnable listener);
+
+    /** Reports a node that has started again, perhaps with another disk. It must not block. */
+    void onRestart(IntConsumer listener);
+}

@@ -1,0 +1,233 @@
+package dev.tideline.catalog.state;
+
+import dev.tideline.catalog.state.Command.AbortUpload;
+import dev.tideline.catalog.state.Command.BeginUpload;
+import dev.tideline.catalog.state.Command.ChangeReplicas;
+import dev.tideline.catalog.state.Command.ChangeVoter;
+import dev.tideline.catalog.state.Command.CommitLoad;
+import dev.tideline.catalog.state.Command.CreateAndLoad;
+import dev.tideline.catalog.state.Command.CreateTable;
+import dev.tideline.catalog.state.Command.DropTable;
+import dev.tideline.catalog.state.Command.Found;
+import dev.tideline.catalog.state.Command.Join;
+import dev.tideline.catalog.state.Command.Nothing;
+import dev.tideline.catalog.state.Command.ReplaceSegments;
+import dev.tideline.catalog.state.Command.ReplicaChange;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.pcollections.PSortedMap;
+
+/** What each command does. A rule refuses by throwing, which discards all that it had changed. */
+final class Rules {
+    private static final Duration LOAD_IDS_KEPT = Duration.ofDays(8);
+
+    /** Also the id of any table or upload that this command makes. */
+    private final long version;
+
+    private final long clockMillis;
+    private List<Member> members;
+    private Tables tables;
+    private PSortedMap<Long, Upload> uploads;
+    private Recent<String, Long> loads;
+
+    private Rules(CatalogState before, long clockMillis) {
+        this.version = before.version() + 1;
+        this.clockMillis = Math.max(before.clockMillis(), clockMillis);
+        this.members = before.members();
+        this.tables = before.tables;
+        this.uploads = before.uploads();
+        this.loads = before.loads.forgetBefore(this.clockMillis - LOAD_IDS_KEPT.toMillis());
+    }
+
+    static CatalogState.Step apply(CatalogState before, Command command, long clockMillis) {
+        try {
+            Rules rules = new Rules(before, clockMillis);
+            return rules.finish(rules.run(command));
+        } catch (SqlException refusal) {
+            return new Rules(before, clockMillis).finish(new Outcome.Refused(refusal.state(), refusal.getMessage()));
+        } catch (RuntimeException bug) {
+            // A logged command is replayed for ever, so it must never stop a node.
+            String message = "a malformed command raised " + bug.getClass().getName();
+            return new Rules(before, clockMillis).finish(new Outcome.Refused(SqlState.INTERNAL, message));
+        }
+    }
+
+    private CatalogState.Step finish(Outcome outcome) {
+        return new CatalogState.Step(new CatalogState(version, clockMillis, members, tables, uploads, loads), outcome);
+    }
+
+    private Outcome run(Command command) {
+        return switch (command) {
+            case Nothing _ -> saved(0);
+            case CreateTable create -> saved(create(create));
+            case DropTable(String name) -> drop(name);
+            case BeginUpload(int owner) -> begin(owner);
+            case AbortUpload(long upload) -> abort(upload);
+            case CommitLoad load when isKnown(load.loadId()) -> repeat(load.upload());
+            case CommitLoad load -> load(load.upload(), load.table(), load.segments(), load.loadId());
+            case CreateAndLoad load when isKnown(load.loadId()) -> repeat(load.upload());
+            case CreateAndLoad load -> load(load.upload(), create(load.table()), load.segments(), load.loadId());
+            case ReplaceSegments replace -> replace(replace);
+            case ChangeReplicas change -> changeReplicas(change);
+            case Join(String host, int port) -> join(host, port);
+            case Found(List<Member> seeds) -> found(seeds);
+            case ChangeVoter change -> changeVoter(change);
+        };
+    }
+
+    private long create(CreateTable create) {
+        if (tables.ids().containsKey(create.name())) {
+            throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
+        }
+        tables = tables.create(
+                new Table(version, create.name(), create.columns(), create.partitionKey(), create.partitions()));
+        return version;
+    }
+
+    private Outcome drop(String name) {
+        Long table = tables.ids().get(name);
+        if (table == null) {
+            throw new SqlException(SqlState.UNDEFINED_TABLE, "table \"" + name + "\" does not exist");
+        }
+        tables = tables.drop(table);
+        return saved(table);
+    }
+
+    private Outcome begin(int owner) {
+        uploads = uploads.plus(version, new Upload(version, owner, clockMillis));
+        return saved(version);
+    }
+
+    private Outcome abort(long upload) {
+        boolean open = uploads.containsKey(upload);
+        uploads = uploads.minus(upload);
+        return new Outcome.Saved(version, upload, !open);
+    }
+
+    private boolean isKnown(String loadId) {
+        return loadId != null && loads.get(loadId) != null;
+    }
+
+    private Outcome repeat(long upload) {
+        uploads = uploads.minus(upload);
+        return new Outcome.Saved(version, 0, true);
+    }
+
+    private Outcome load(long upload, long table, List<Segment> segments, String loadId) {
+        end(upload, table, segments);
+        tables = tables.append(table, segments);
+        if (loadId != null) {
+            loads = loads.plus(loadId, version, clockMillis);
+        }
+        return saved(table);
+    }
+
+    private Outcome replace(ReplaceSegments replace) {
+        end(replace.upload(), replace.table(), replace.added());
+        require(replace.added().size() <= replace.removed().size(), "compaction made more segments");
+        long rows = 0;
+        for (int i = 0; i < replace.removed().size(); i++) {
+            long old = replace.removed().get(i);
+            Tables.Place place = tables.places().get(old);
+            if (place == null || place.table() != replace.table()) {
+                throw new SqlException(SqlState.UNDEFINED_OBJECT, "segment " + old + " is no longer in the table");
+            }
+            rows += tables.segment(old).rows();
+            tables = tables.replace(
+                    old, i < replace.added().size() ? replace.added().get(i) : null);
+        }
+        require(rows == replace.added().stream().mapToLong(Segment::rows).sum(), "compaction changed the row count");
+        return saved(replace.table());
+    }
+
+    private void end(long upload, long table, List<Segment> segments) {
+        end(upload);
+        if (!tables.byId().containsKey(table)) {
+            throw new SqlException(SqlState.UNDEFINED_TABLE, "the table was dropped during the write");
+        }
+        Set<Long> seen = new HashSet<>();
+        for (Segment segment : segments) {
+            require(Upload.of(segment.id()) == upload && seen.add(segment.id()), "a segment's id is not its own");
+        }
+    }
+
+    private void end(long upload) {
+        if (!uploads.containsKey(upload)) {
+            throw new SqlException(SqlState.UNREACHABLE, "the write was abandoned before it could commit");
+        }
+        uploads = uploads.minus(upload);
+    }
+
+    private Outcome changeReplicas(ChangeReplicas command) {
+        if (command.upload() != 0) {
+            end(command.upload());
+        }
+        for (ReplicaChange change : command.changes()) {
+            Segment old = tables.segment(change.segment());
+            if (old == null) {
+                continue;
+            }
+            Set<Integer> replicas = new LinkedHashSet<>(old.replicas());
+            change.removed().forEach(replicas::remove);
+            replicas.addAll(change.added());
+            if (!replicas.isEmpty()) {
+                tables = tables.replace(old.id(), withReplicas(old, List.copyOf(replicas)));
+            }
+        }
+        return saved(0);
+    }
+
+    private static Segment withReplicas(Segment old, List<Integer> replicas) {
+        return new Segment(
+                old.id(), old.checksum(), old.partition(), old.rows(), old.bytes(), old.statistics(), replicas);
+    }
+
+    private Outcome join(String host, int port) {
+        require(!members.isEmpty(), "the cluster has not been founded");
+        for (Member member : members) {
+            if (member.host().equals(host) && member.port() == port) {
+                return new Outcome.Saved(version, member.number(), true);
+            }
+        }
+        List<Member> grown = new ArrayList<>(members);
+        grown.add(new Member(members.size(), host, port, false));
+        members = List.copyOf(grown);
+        return saved(members.size() - 1);
+    }
+
+    private Outcome found(List<Member> seeds) {
+        if (members.isEmpty()) {
+            members = List.copyOf(seeds);
+        }
+        return saved(0);
+    }
+
+    private Outcome changeVoter(ChangeVoter change) {
+        List<Integer> voters =
+                members.stream().filter(Member::voter).map(Member::number).toList();
+        require(voters.equals(change.expected()), "the voters have changed meanwhile");
+        List<Member> changed = new ArrayList<>(members);
+        Member old = members.get(change.node());
+        changed.set(change.node(), new Member(old.number(), old.host(), old.port(), change.voter()));
+        members = List.copyOf(changed);
+        return saved(change.node());
+    }
+
+    private Outcome saved(long id) {
+        return new Outcome.Saved(version, id, false);
+    }
+
+    private static void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw new SqlException(SqlState.INTERNAL, otherwise);
+        }
+    }
+}

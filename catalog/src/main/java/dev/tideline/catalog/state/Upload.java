@@ -1,0 +1,25 @@
+package dev.tideline.catalog.state;
+
+/**
+ * Permission to write files that a later command may commit. Its id is part of its segments' ids, so
+ * a node can tell from a file's name whether the file may still be committed.
+ *
+ * @param owner the node that began it
+ * @param beganMillis by {@link CatalogState#clockMillis}
+ */
+public record Upload(long id, int owner, long beganMillis) {
+    private static final int SEQUENCE_BITS = 24;
+
+    /** The id of an upload's segment; sequences run from 0. */
+    public static long segmentId(long upload, int sequence) {
+        if (sequence >>> SEQUENCE_BITS != 0) {
+            throw new IllegalArgumentException("an upload cannot have " + sequence + " segments");
+        }
+        return upload << SEQUENCE_BITS | sequence;
+    }
+
+    /** The upload that made a segment. */
+    public static long of(long segmentId) {
+        return segmentId >>> SEQUENCE_BITS;
+    }
+}

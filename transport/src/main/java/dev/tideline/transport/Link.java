@@ -1,0 +1,183 @@
+package dev.tideline.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import java.net.InetSocketAddress;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The queue of urgent, or of bulk, messages for one peer. It sends on one connection at a time,
+ * whichever end opened it. All but {@link #offer} runs on the network thread.
+ */
+final class Link {
+    /** A queue takes a message of any size while it holds less than this. */
+    static final long QUEUE_BYTES = 128L << 20;
+
+    private static final int SLICE_BYTES = 128 << 10;
+    private static final int SLICES_PER_TURN = 8;
+    private static final int BOOKKEEPING_BYTES = 64;
+    private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private record Outgoing(int channel, byte[] bytes) {}
+
+    private final Transport transport;
+    private final Hello hello;
+    private final Queue<Outgoing> queue = new ConcurrentLinkedQueue<>();
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private final AtomicBoolean pumpScheduled = new AtomicBoolean();
+    private Connection connection;
+    private boolean dialling;
+    private long nextDialNanos = System.nanoTime();
+    private int sentOfFirst;
+
+    Link(Transport transport, Hello hello) {
+        this.transport = transport;
+        this.hello = hello;
+    }
+
+    Hello hello() {
+        return hello;
+    }
+
+    long queuedBytes() {
+        return queuedBytes.get();
+    }
+
+    boolean offer(Channel channel, byte[] message) {
+        if (queuedBytes.get() >= QUEUE_BYTES) {
+            return false;
+        }
+        queuedBytes.addAndGet(message.length + BOOKKEEPING_BYTES);
+        queue.add(new Outgoing(channel.number(), message));
+        if (transport.inLoop()) {
+            pump();
+        } else {
+            pumpSoon();
+        }
+        return true;
+    }
+
+    void pumpSoon() {
+        if (pumpScheduled.compareAndSet(false, true)) {
+            transport.execute(() -> {
+                pumpScheduled.set(false);
+                pump();
+            });
+        }
+    }
+
+    /** Hands over a slice at a time, so a huge message neither doubles in memory nor hogs the thread. */
+    private void pump() {
+        if (queue.isEmpty()) {
+            return;
+        }
+        if (connection == null) {
+            dial();
+            return;
+        }
+        ChannelHandlerContext context = connection.context();
+        int budget = SLICES_PER_TURN * SLICE_BYTES;
+        while (budget > 0 && !queue.isEmpty() && context.channel().isWritable()) {
+            ByteBuf slice = nextSlice(context);
+            budget -= slice.readableBytes();
+            context.write(slice, context.voidPromise());
+        }
+        context.flush();
+        if (budget <= 0) {
+            pumpSoon();
+        }
+    }
+
+    private ByteBuf nextSlice(ChannelHandlerContext context) {
+        Outgoing first = queue.element();
+        int count = Math.min(SLICE_BYTES, first.bytes().length - sentOfFirst);
+        ByteBuf slice = context.alloc().ioBuffer(Connection.HEADER_BYTES + count);
+        if (sentOfFirst == 0) {
+            slice.writeInt(first.bytes().length).writeByte(first.channel());
+        }
+        slice.writeBytes(first.bytes(), sentOfFirst, count);
+        sentOfFirst += count;
+        if (sentOfFirst == first.bytes().length) {
+            removeFirst();
+        }
+        return slice;
+    }
+
+    private void removeFirst() {
+        queuedBytes.addAndGet(-queue.remove().bytes().length - BOOKKEEPING_BYTES);
+        sentOfFirst = 0;
+    }
+
+    private void dial() {
+        if (dialling) {
+            return;
+        }
+        dialling = true;
+        transport.resolve(hello.to(), Math.max(0, nextDialNanos - System.nanoTime()), this::connect);
+    }
+
+    private void connect(InetSocketAddress address) {
+        if (connection != null) {
+            dialling = false;
+        } else if (address == null || address.isUnresolved()) {
+            dialFailed();
+        } else {
+            transport
+                    .sockets()
+                    .connect(address, new Connection(transport, this))
+                    .addListener(attempt -> {
+                        if (!attempt.isSuccess()) {
+                            dialFailed();
+                        }
+                    });
+        }
+    }
+
+    private void dialFailed() {
+        dialling = false;
+        if (connection == null) {
+            lose();
+        }
+    }
+
+    void dialled(Connection opened) {
+        dialling = false;
+        adopt(opened);
+    }
+
+    void accepted(Connection opened, Hello peer) {
+        if (connection != null && connection.isSupersededBy(peer)) {
+            Connection stale = connection;
+            closed(stale);
+            stale.context().close();
+        }
+        adopt(opened);
+    }
+
+    /** When both ends dial at once both connections stay, and each end sends on the one that it saw first. */
+    private void adopt(Connection opened) {
+        if (connection == null) {
+            connection = opened;
+            pump();
+        }
+    }
+
+    void closed(Connection closed) {
+        if (connection == closed) {
+            connection = null;
+            lose();
+        }
+    }
+
+    private void lose() {
+        nextDialNanos = System.nanoTime() + REDIAL_NANOS;
+        while (!queue.isEmpty()) {
+            removeFirst();
+        }
+        transport.lost(hello.to(), hello.bulk());
+    }
+}

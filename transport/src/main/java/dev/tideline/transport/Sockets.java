@@ -1,0 +1,88 @@
+package dev.tideline.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Netty's set-up: one thread, on epoll where there is one. */
+final class Sockets implements AutoCloseable {
+    static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Without it TCP backs off for minutes during a cut, and stays silent long after the cut heals. */
+    private static final Duration UNACKNOWLEDGED_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final boolean EPOLL = Epoll.isAvailable();
+
+    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
+            1,
+            new DefaultThreadFactory("network", true),
+            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+
+    EventLoop loop() {
+        return group.next();
+    }
+
+    void listen(InetSocketAddress address, Supplier<Connection> connections) throws IOException {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(group)
+                .channelFactory(() -> EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(initializer(connections))
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException("cannot listen on " + address, bound.cause());
+        }
+    }
+
+    ChannelFuture connect(InetSocketAddress address, Connection connection) {
+        return new Bootstrap()
+                .group(group)
+                .channelFactory(() -> EPOLL ? new EpollSocketChannel() : new NioSocketChannel())
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis())
+                .disableResolver()
+                .handler(initializer(() -> connection))
+                .connect(address);
+    }
+
+    private static ChannelInitializer<SocketChannel> initializer(Supplier<Connection> connections) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(SocketChannel socket) {
+                socket.config().setTcpNoDelay(true).setKeepAlive(true);
+                socket.config().setWriteBufferWaterMark(new WriteBufferWaterMark(256 << 10, 512 << 10));
+                if (EPOLL) {
+                    socket.config()
+                            .setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int) UNACKNOWLEDGED_TIMEOUT.toMillis());
+                }
+                socket.pipeline().addLast(connections.get());
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+}

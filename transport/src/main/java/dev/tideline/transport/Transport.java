@@ -1,0 +1,196 @@
+package dev.tideline.transport;
+
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One-way messages between numbered nodes. A message arrives whole and at most once, and in order
+ * with others on its connection, but it may be lost. Connections open on first use and stay open.
+ */
+public final class Transport implements AutoCloseable {
+    public static final int MAX_MESSAGE_BYTES = 256 << 20;
+    private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+
+    private final String cluster;
+    private final int self;
+    private final long incarnation = ThreadLocalRandom.current().nextLong();
+    private final Sockets sockets = new Sockets();
+    private final EventLoop loop = sockets.loop();
+    private final ExecutorService resolver = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("resolver").daemon().factory());
+    private final Map<Integer, Address> addresses = new ConcurrentHashMap<>();
+    private final Map<Integer, Link> urgentLinks = new ConcurrentHashMap<>();
+    private final Map<Integer, Link> bulkLinks = new ConcurrentHashMap<>();
+    private final AtomicReferenceArray<Receiver> receivers = new AtomicReferenceArray<>(Channel.COUNT);
+    private final List<IntConsumer> urgentLossListeners = new CopyOnWriteArrayList<>();
+    private final List<IntConsumer> bulkLossListeners = new CopyOnWriteArrayList<>();
+    private volatile IntPredicate deafTo = _ -> false;
+    private volatile Function<byte[], CompletableFuture<byte[]>> strangers =
+            _ -> CompletableFuture.completedFuture(null);
+
+    /** Starts listening. Only nodes that give the same cluster name are heard. */
+    public Transport(String cluster, int self, Address address) throws IOException {
+        this.cluster = cluster;
+        this.self = self;
+        try {
+            sockets.listen(address.resolve(), () -> new Connection(this, null));
+        } catch (IOException e) {
+            close();
+            throw e;
+        }
+    }
+
+    public int self() {
+        return self;
+    }
+
+    public void addPeer(int node, Address address) {
+        addresses.put(node, address);
+    }
+
+    /**
+     * Never blocks, from any thread. The array must not change afterwards. A node may send to itself.
+     *
+     * @return false if the message was dropped because too much is already queued for that node
+     */
+    public boolean send(int node, Channel channel, byte[] message) {
+        if (message.length > MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException("a message of " + message.length + " bytes is too large");
+        }
+        if (node == self) {
+            execute(() -> deliver(self, channel.number(), message));
+            return true;
+        }
+        return link(node, channel.bulk()).offer(channel, message);
+    }
+
+    /** How much is waiting to go to that node on the channel's connection. */
+    public long queuedBytes(int node, Channel channel) {
+        return link(node, channel.bulk()).queuedBytes();
+    }
+
+    /** Messages on a channel with no listener are dropped. */
+    public void listen(Channel channel, Receiver receiver) {
+        if (!receivers.compareAndSet(channel.number(), null, receiver)) {
+            throw new IllegalStateException(channel + " already has a listener");
+        }
+    }
+
+    /** Reports, on the network thread, each time that a node's urgent connection is refused or breaks. */
+    public void onPeerLost(IntConsumer listener) {
+        urgentLossListeners.add(listener);
+    }
+
+    /** Likewise for the connection that the channel uses. */
+    public void onPeerLost(Channel channel, IntConsumer listener) {
+        (channel.bulk() ? bulkLossListeners : urgentLossListeners).add(listener);
+    }
+
+    /** Answers {@link Stranger#ask}, on the network thread. */
+    public void onStranger(Function<byte[], CompletableFuture<byte[]>> handler) {
+        strangers = handler;
+    }
+
+    /** For drills: drops all that these nodes send here, as a one-way cut would. */
+    public void ignore(IntPredicate senders) {
+        deafTo = senders;
+    }
+
+    /** The network thread. Its timers are good to well under a millisecond. */
+    public ScheduledExecutorService loop() {
+        return loop;
+    }
+
+    public boolean inLoop() {
+        return loop.inEventLoop();
+    }
+
+    /** Runs a task on the network thread, unless the transport has closed. */
+    public void execute(Runnable task) {
+        try {
+            loop.execute(task);
+        } catch (RejectedExecutionException closed) {
+            LOG.debug("Dropped a task after closing");
+        }
+    }
+
+    @Override
+    public void close() {
+        resolver.shutdownNow();
+        sockets.close();
+    }
+
+    Sockets sockets() {
+        return sockets;
+    }
+
+    Link link(int node, boolean bulk) {
+        Map<Integer, Link> links = bulk ? bulkLinks : urgentLinks;
+        Link link = links.get(node);
+        return link != null
+                ? link
+                : links.computeIfAbsent(node, _ -> new Link(this, new Hello(cluster, self, node, incarnation, bulk)));
+    }
+
+    /** Looks a node up off the network thread, since name servers can stall. Gives null for an unknown node. */
+    void resolve(int node, long delayNanos, Consumer<InetSocketAddress> then) {
+        Runnable lookUp = () -> {
+            Address address = addresses.get(node);
+            InetSocketAddress resolved = address == null ? null : address.resolve();
+            execute(() -> then.accept(resolved));
+        };
+        if (!resolver.isShutdown()) {
+            loop.schedule(() -> resolver.execute(lookUp), delayNanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    void check(Hello hello) throws Hello.RefusedException {
+        if (!hello.cluster().equals(cluster)) {
+            throw new Hello.RefusedException("it belongs to cluster " + hello.cluster() + ", not " + cluster);
+        }
+        if (hello.from() != Hello.STRANGER && (hello.from() < 0 || hello.to() != self)) {
+            throw new Hello.RefusedException("it wants node " + hello.to() + ", and this is node " + self);
+        }
+    }
+
+    void deliver(int from, int channel, byte[] message) {
+        Receiver receiver = receivers.get(channel);
+        if (receiver == null || deafTo.test(from)) {
+            return;
+        }
+        try {
+            receiver.receive(from, message);
+        } catch (RuntimeException e) {
+            LOG.error("Could not handle a message from node {} on channel {}", from, channel, e);
+        }
+    }
+
+    CompletableFuture<byte[]> answerStranger(byte[] question) {
+        return strangers.apply(question);
+    }
+
+    void lost(int node, boolean bulk) {
+        for (IntConsumer listener : bulk ? bulkLossListeners : urgentLossListeners) {
+            execute(() -> listener.accept(node));
+        }
+    }
+}
