@@ -1,0 +1,108 @@
+package dev.tideline.operators.expression;
+
+import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.ValueText;
+import dev.tideline.columns.Vector;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+
+/** Checked conversions, rounding as PostgreSQL does: decimals half away from zero, doubles half to even. */
+final class Casts extends Evaluator {
+    /** PostgreSQL keeps this much of a double that becomes a decimal. */
+    private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
+
+    private static final long LARGEST_EXACT_DOUBLE = 1L << 53;
+
+    private final Type from;
+    private final Type to;
+    private final Evaluator operand;
+
+    private Casts(Type from, Type to, Evaluator operand) {
+        this.from = from;
+        this.to = to;
+        this.operand = operand;
+    }
+
+    static Evaluator of(Type from, Type to, Evaluator operand) {
+        boolean widens = from.isInteger() && to.isInteger() && Exact.greatest(from) <= Exact.greatest(to);
+        return from.equals(to) || widens ? operand : new Casts(from, to, operand);
+    }
+
+    @Override
+    Vector evaluate(Selection input) {
+        Vector source = operand.evaluate(input);
+        Vector result = inLongs(source, input.size());
+        return result != null ? result : RowByRow.apply(to, values -> convert(values[0]), source);
+    }
+
+    /** The common conversions, without boxing. Null if this is not one, or a value is too large. */
+    private Vector inLongs(Vector source, int size) {
+        if (from.equals(Type.TEXT) || from.equals(Type.DOUBLE) || to.equals(Type.TEXT) || to.equals(Type.BOOLEAN)) {
+            return null;
+        }
+        long[] values = Exact.longs(source);
+        if (values == null) {
+            return null;
+        }
+        if (to.equals(Type.DOUBLE)) {
+            return toDoubles(values, source.nulls(), size);
+        }
+        if (from.equals(Type.TIMESTAMP) || from.equals(Type.DATE)) {
+            return new LongVector(betweenDaysAndMicros(values, size), source.nulls(), size);
+        }
+        long[] scaled = to.scale() < from.scale() ? null : Exact.scaleUp(values, size, to.scale() - from.scale());
+        return scaled == null ? null : Exact.vector(scaled, source.nulls(), size, to);
+    }
+
+    private long[] betweenDaysAndMicros(long[] values, int size) {
+        long[] result = new long[size];
+        if (to.equals(Type.DATE)) {
+            for (int i = 0; i < size; i++) {
+                result[i] = Math.floorDiv(values[i], Exact.MICROS_PER_DAY);
+            }
+        } else {
+            for (int i = 0; i < size; i++) {
+                result[i] = values[i] * Exact.MICROS_PER_DAY;
+            }
+        }
+        return result;
+    }
+
+    /** A quotient of two doubles that are both exact is correctly rounded. */
+    private Vector toDoubles(long[] values, boolean[] nulls, int size) {
+        if (from.scale() > Type.MAX_LONG_PRECISION) {
+            return null;
+        }
+        double divisor = Exact.powerOfTen(from.scale());
+        double[] result = new double[size];
+        for (int i = 0; i < size; i++) {
+            boolean exact = values[i] < LARGEST_EXACT_DOUBLE && values[i] > -LARGEST_EXACT_DOUBLE;
+            result[i] = exact
+                    ? values[i] / divisor
+                    : BigDecimal.valueOf(values[i], from.scale()).doubleValue();
+        }
+        return new DoubleVector(result, nulls, size);
+    }
+
+    private Object convert(Object value) {
+        if (value instanceof String text) {
+            return ValueText.parse(to, text);
+        }
+        return switch (to.kind()) {
+            case TEXT -> from.equals(Type.BOOLEAN) ? String.valueOf((long) value != 0) : ValueText.format(from, value);
+            case BOOLEAN -> (long) value != 0 ? 1L : 0L;
+            case DOUBLE -> Exact.number(value, from).doubleValue();
+            default -> Exact.box(value instanceof Double number ? exact(number) : Exact.number(value, from), to);
+        };
+    }
+
+    private BigDecimal exact(double number) {
+        if (!Double.isFinite(number)) {
+            throw Exact.outOfRange(to);
+        }
+        return to.isInteger() ? new BigDecimal(Math.rint(number)) : new BigDecimal(number, DOUBLE_DIGITS);
+    }
+}

@@ -1,0 +1,72 @@
+package dev.tideline.operators.expression;
+
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Chooses an evaluator for each part of an expression. */
+final class Compiler {
+    private final boolean byDictionary;
+
+    /** @param byDictionary whether parts that read just one text column may work on its dictionary */
+    Compiler(boolean byDictionary) {
+        this.byDictionary = byDictionary;
+    }
+
+    Evaluator compile(Expression expression) {
+        return switch (expression) {
+            case Reference reference -> new ColumnValue(reference.column());
+            case Literal literal -> new Constant(literal);
+            case Call call -> {
+                List<Reference> read = byDictionary ? references(call) : List.of();
+                yield read.size() == 1 && read.getFirst().type().equals(Type.TEXT)
+                        ? new ByDictionary(read.getFirst().column(), new Compiler(false).compileCall(call))
+                        : compileCall(call);
+            }
+        };
+    }
+
+    private Evaluator compileCall(Call call) {
+        List<Evaluator> arguments = new ArrayList<>(call.arguments().size());
+        for (Expression argument : call.arguments()) {
+            arguments.add(compile(argument));
+        }
+        return switch (call.function()) {
+            case AND -> new Connective(false, arguments);
+            case OR -> new Connective(true, arguments);
+            case NOT, IS_NULL, IS_NOT_NULL, IS_TRUE -> new TruthTest(call.function(), arguments.getFirst());
+            case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, NOT_DISTINCT ->
+                Comparison.of(call, arguments.get(0), arguments.get(1));
+            case IN -> new Membership(call, arguments.getFirst());
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
+                call.type().equals(Type.DOUBLE)
+                        ? new DoubleArithmetic(call.function(), arguments.get(0), arguments.get(1))
+                        : new ExactArithmetic(call, arguments.get(0), arguments.get(1));
+            case NEGATE -> NumberFunctions.of(call, arguments);
+            case CAST -> Casts.of(call.arguments().getFirst().type(), call.type(), arguments.getFirst());
+            case CASE, COALESCE -> new Choice(call, arguments);
+            case DATE_TRUNC -> TimeFunctions.of(call, arguments);
+        };
+    }
+
+    /** The different columns that an expression reads. */
+    static List<Reference> references(Expression expression) {
+        List<Reference> found = new ArrayList<>();
+        collect(expression, found);
+        return found;
+    }
+
+    private static void collect(Expression expression, List<Reference> found) {
+        if (expression instanceof Call call) {
+            for (Expression argument : call.arguments()) {
+                collect(argument, found);
+            }
+        } else if (expression instanceof Reference reference && !found.contains(reference)) {
+            found.add(reference);
+        }
+    }
+}

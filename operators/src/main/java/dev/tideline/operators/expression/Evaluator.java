@@ -1,0 +1,72 @@
+package dev.tideline.operators.expression;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Vector;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Computes an expression for a batch of rows at a time. Only the columns that the expression names
+ * are touched, and a value under a NULL never raises an error. One thread at a time.
+ */
+public abstract class Evaluator {
+    private static final Batch ONE_ROW = new Batch(1, List.of());
+
+    Evaluator() {}
+
+    public static Evaluator of(Expression expression) {
+        return new Compiler(true).compile(expression);
+    }
+
+    /**
+     * Replaces each constant part with its value. A part that fails is left as it is, since it may
+     * sit in a branch that no row takes.
+     */
+    public static Expression fold(Expression expression) {
+        if (!(expression instanceof Call call)) {
+            return expression;
+        }
+        List<Expression> arguments = new ArrayList<>(call.arguments().size());
+        for (Expression argument : call.arguments()) {
+            arguments.add(fold(argument));
+        }
+        Call folded = new Call(call.function(), arguments, call.type());
+        if (!Compiler.references(folded).isEmpty()) {
+            return folded;
+        }
+        try {
+            return new Literal(of(folded).evaluate(ONE_ROW).get(0), call.type());
+        } catch (SqlException _) {
+            return folded;
+        }
+    }
+
+    public final Vector evaluate(Batch batch) {
+        return evaluate(Selection.all(batch));
+    }
+
+    /** Writes the rows for which the expression is TRUE, in order, and returns how many. Needs room for all rows. */
+    public final int select(Batch batch, int[] rowsOut) {
+        return select(Selection.all(batch), rowsOut);
+    }
+
+    /** One value for each selected row. */
+    abstract Vector evaluate(Selection input);
+
+    /** Finds the positions, within the selection, at which the expression is TRUE. */
+    int select(Selection input, int[] positions) {
+        LongVector truth = (LongVector) evaluate(input);
+        long[] values = truth.values();
+        int count = 0;
+        for (int i = 0; i < input.size(); i++) {
+            positions[count] = i;
+            count += (int) values[i] & 1;
+        }
+        return Masks.dropNulls(positions, count, truth.nulls());
+    }
+}

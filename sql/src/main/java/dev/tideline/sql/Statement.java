@@ -1,0 +1,72 @@
+package dev.tideline.sql;
+
+import dev.tideline.columns.Column;
+import java.util.List;
+import java.util.Optional;
+import org.apache.calcite.sql.SqlNode;
+
+/** One parsed statement. Names are folded to lower case unless quoted; nothing has been looked up yet. */
+public sealed interface Statement {
+    record Empty() implements Statement {}
+
+    /**
+     * SELECT, VALUES or WITH. Immutable, so it may be planned many times, by many threads.
+     *
+     * @param parameterCount the highest {@code $n} in it
+     */
+    record Query(SqlNode tree, int parameterCount) implements Statement {}
+
+    record Explain(Query query, boolean json, boolean analyze) implements Statement {}
+
+    /** Without a PARTITION BY clause the key is empty and {@code partitions} is zero. */
+    record CreateTable(
+            String name, boolean ifNotExists, List<Column> columns, List<Integer> partitionKey, int partitions)
+            implements Statement {}
+
+    /** As {@link CreateTable}, but the key names columns of the query. */
+    record CreateTableAs(String name, boolean ifNotExists, List<String> partitionKey, int partitions, Query query)
+            implements Statement {}
+
+    record DropTable(List<String> names, boolean ifExists) implements Statement {}
+
+    /** An empty list of columns means all of them. */
+    record Insert(String table, List<String> columns, Query source) implements Statement {}
+
+    /** COPY FROM STDIN. An empty list of columns means all of them. */
+    record CopyFrom(String table, List<String> columns, CopyFormat format) implements Statement {}
+
+    /** COPY TO STDOUT, of a query or a table. */
+    record CopyTo(Query query, CopyFormat format) implements Statement {}
+
+    /** The options of COPY, with the defaults of its format filled in. */
+    record CopyFormat(boolean csv, boolean header, char delimiter, String nullText, char quote, char escape) {}
+
+    /** SET. Several values are joined by commas. */
+    record SetSetting(String name, String value) implements Statement {}
+
+    /** RESET, or SET to DEFAULT. The name may be "all". */
+    record ResetSetting(String name) implements Statement {}
+
+    /** SHOW. The name may be "all". */
+    record ShowSetting(String name) implements Statement {}
+
+    record Begin() implements Statement {}
+
+    record Commit() implements Statement {}
+
+    record Rollback() implements Statement {}
+
+    record Declare(String cursor, Query query) implements Statement {}
+
+    record Fetch(String cursor, long count) implements Statement {
+        public static final long ALL = Long.MAX_VALUE;
+    }
+
+    /** Without a name, it closes every cursor. */
+    record Close(Optional<String> cursor) implements Statement {}
+
+    /** Without a name, it forgets every prepared statement. */
+    record Deallocate(Optional<String> name) implements Statement {}
+
+    record DiscardAll() implements Statement {}
+}
