@@ -1,0 +1,193 @@
+package dev.tideline.operators.group;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.SqlException;
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.operators.state.Reservation;
+import dev.tideline.operators.state.Room;
+import dev.tideline.plan.Plan;
+import java.util.Arrays;
+import java.util.function.LongPredicate;
+
+/**
+ * Merges rows and partial states by key, and lets each group leave once: as soon as it is certain,
+ * when the caller says that its key is settled, or at the end.
+ */
+public final class Grouping {
+    private static final byte OPEN = 0;
+    /** Open, and already listed among the groups that the latest batch touched. */
+    private static final byte TOUCHED = 1;
+    /** Its condition failed on a value that could still move, so only the final value counts. */
+    private static final byte UNDECIDED = 2;
+    /** Its key has left, but its final value may yet fail the query, as it would on one node. */
+    private static final byte SENT_EARLY = 3;
+
+    private static final byte CLOSED = 4;
+
+    private final Sink out;
+    private final Reservation memory;
+    private final Evaluator condition;
+    private final boolean streamsNewKeys;
+    private final boolean streamsPassingKeys;
+    private Groups groups;
+    private byte[] states = Room.NO_BYTES;
+    private int[] touched = Room.NO_INTS;
+
+    /** Every group before this one is closed. */
+    private int firstUnclosed;
+
+    /** @param atOnce whether the plan is certified as a DISTINCT or a Having whose condition stays true */
+    public Grouping(Plan.Grouped plan, boolean atOnce, MemoryBudget budget, Sink out) {
+        this.out = out;
+        memory = new Reservation(budget);
+        groups = Groups.factory(plan).get();
+        condition = plan instanceof Plan.Having having ? Evaluator.of(having.condition()) : null;
+        streamsNewKeys = atOnce && condition == null && plan.calls().isEmpty();
+        streamsPassingKeys = atOnce && condition != null;
+    }
+
+    public void addRows(Batch rows) {
+        added(groups.addRows(rows), rows.size());
+    }
+
+    /** Merges what a {@link PartialGrouping} of the same plan drained. */
+    public void addPartials(Batch partials) {
+        added(groups.addPartials(partials), partials.size());
+    }
+
+    /** Finalizes the groups for which no more input will come, as told by a key that is held in a long. */
+    public void release(int key, LongPredicate settled) {
+        closeGroups((chosen, count) -> {
+            LongVector values = (LongVector) groups.table().key(key, chosen, count);
+            int kept = 0;
+            for (int i = 0; i < count; i++) {
+                if (!values.isNull(i) && settled.test(values.values()[i])) {
+                    chosen[kept++] = chosen[i];
+                }
+            }
+            return kept;
+        });
+    }
+
+    public void finish() {
+        groups.ensureGroupWithoutKeys();
+        states = Room.ensure(states, groups.size());
+        closeGroups((_, count) -> count);
+        groups = null;
+        states = null;
+        memory.resize(0);
+        out.finish();
+    }
+
+    private void added(int[] groupOfRow, int count) {
+        states = Room.ensure(states, groups.size());
+        memory.resize(groups.retainedBytes() + states.length);
+        if (streamsNewKeys) {
+            closeGroups((_, fresh) -> fresh);
+        } else if (streamsPassingKeys) {
+            int open = listOpen(groupOfRow, count);
+            sendPassing(touched, open);
+        }
+    }
+
+    private int listOpen(int[] groupOfRow, int count) {
+        touched = Room.ensure(touched, count);
+        int listed = 0;
+        for (int row = 0; row < count; row++) {
+            int group = groupOfRow[row];
+            if (states[group] == OPEN) {
+                states[group] = TOUCHED;
+                touched[listed++] = group;
+            }
+        }
+        for (int i = 0; i < listed; i++) {
+            states[touched[i]] = OPEN;
+        }
+        return listed;
+    }
+
+    private void sendPassing(int[] chosen, int count) {
+        if (count == 0) {
+            return;
+        }
+        int passed;
+        try {
+            passed = keepPassing(chosen, count);
+        } catch (SqlException _) {
+            // Halve until the failing groups stand alone, so that they hold no others back.
+            if (count == 1) {
+                states[chosen[0]] = UNDECIDED;
+            } else {
+                sendPassing(Arrays.copyOfRange(chosen, 0, count / 2), count / 2);
+                sendPassing(Arrays.copyOfRange(chosen, count / 2, count), count - count / 2);
+            }
+            return;
+        }
+        mark(chosen, passed, SENT_EARLY);
+        send(groups.keys(chosen, passed));
+    }
+
+    /** Narrows {@code chosen} to the groups that meet the condition and have not left yet. */
+    private int keepPassing(int[] chosen, int count) {
+        int[] rows = new int[count];
+        int selected = condition.select(groups.results(chosen, count), rows);
+        int kept = 0;
+        for (int i = 0; i < selected; i++) {
+            int group = chosen[rows[i]];
+            if (states[group] != SENT_EARLY) {
+                chosen[kept++] = group;
+            }
+        }
+        return kept;
+    }
+
+    private interface Choice {
+        /** Moves the groups to close to the front, and returns how many they are. */
+        int narrow(int[] groups, int count);
+    }
+
+    private void closeGroups(Choice choice) {
+        int size = groups.size();
+        int[] chosen = new int[Math.min(Batch.USUAL_ROWS, size - firstUnclosed)];
+        for (int group = firstUnclosed; group < size; ) {
+            int count = 0;
+            for (; group < size && count < chosen.length; group++) {
+                if (states[group] != CLOSED) {
+                    chosen[count++] = group;
+                }
+            }
+            close(chosen, choice.narrow(chosen, count));
+        }
+        while (firstUnclosed < size && states[firstUnclosed] == CLOSED) {
+            firstUnclosed++;
+        }
+    }
+
+    private void close(int[] chosen, int count) {
+        if (count == 0) {
+            return;
+        }
+        if (condition == null) {
+            send(groups.results(chosen, count));
+        } else {
+            int[] passing = Arrays.copyOf(chosen, count);
+            send(groups.keys(passing, keepPassing(passing, count)));
+        }
+        mark(chosen, count, CLOSED);
+    }
+
+    private void mark(int[] chosen, int count, byte state) {
+        for (int i = 0; i < count; i++) {
+            states[chosen[i]] = state;
+        }
+    }
+
+    private void send(Batch batch) {
+        if (batch.size() > 0) {
+            out.accept(batch);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package dev.tideline.operators.join;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.operators.key.KeyTable;
+import dev.tideline.operators.state.Reservation;
+import dev.tideline.operators.state.Room;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import java.util.Arrays;
+import java.util.List;
+
+/** The whole right input of a join, indexed by key. Immutable, so any number of threads may probe it. */
+public final class JoinTable implements AutoCloseable {
+    private final JoinShape shape;
+    private final KeyTable table;
+    private final KeptRows rows;
+    private final Sightings sightings;
+    private final Reservation memory;
+
+    public JoinTable(Plan.Join join, List<Batch> right, MemoryBudget budget) {
+        if (join.kind() == JoinKind.FULL) {
+            throw new IllegalArgumentException("A full join must see all its left rows in one place");
+        }
+        shape = JoinShape.of(join);
+        table = KeyTable.of(shape.keyTypes());
+        rows = new KeptRows(shape, shape.right());
+        sightings = new Sightings(shape.right());
+        memory = new Reservation(budget);
+        int[] groups = Room.NO_INTS;
+        for (Batch batch : right) {
+            groups = Room.ensure(groups, batch.size());
+            table.insert(batch.columns(shape.right().keys()), batch.size(), groups);
+            rows.ensureGroups(table.size());
+            rows.add(batch, groups, null);
+            sightings.note(batch);
+            memory.resize(table.retainedBytes() + rows.retainedBytes());
+        }
+    }
+
+    /** Where one thread pushes left rows. Each batch's results are emitted before {@code accept} returns. */
+    public Sink probe(Sink out) {
+        return new Prober(shape.left(), rows, sightings, table, new JoinOutput(shape, out));
+    }
+
+    /** The values, other than NULL, that the right input has for a key that is held in a long. */
+    public long[] keys(int keyIndex) {
+        LongVector key = (LongVector) table.key(keyIndex, Room.sequence(0, table.size()), table.size());
+        long[] values = new long[key.size()];
+        int count = 0;
+        for (int group = 0; group < values.length; group++) {
+            if (!key.isNull(group)) {
+                values[count++] = key.values()[group];
+            }
+        }
+        return count == values.length ? values : Arrays.copyOf(values, count);
+    }
+
+    /** Gives the table's memory back before the query's budget is closed. */
+    @Override
+    public void close() {
+        memory.resize(0);
+    }
+}

@@ -1,0 +1,61 @@
+package dev.tideline.operators.key;
+
+import dev.tideline.columns.LongVector;
+import dev.tideline.operators.state.Room;
+
+/** A growing column of longs: one 64-bit part of each group's key. */
+final class Word {
+    private static final long STANDS_FOR_NULL = 0x6A09E667F3BCC909L;
+
+    private long[] values = Room.NO_LONGS;
+    private boolean[] nulls;
+
+    /** Makes room for this many groups, some of which may come from {@code source}. */
+    void ensure(int groups, LongVector source) {
+        values = Room.ensure(values, groups);
+        if (nulls != null || source.nulls() != null) {
+            nulls = Room.ensure(nulls == null ? Room.NO_BOOLEANS : nulls, values.length);
+        }
+    }
+
+    void set(int group, LongVector source, int row) {
+        values[group] = source.values()[row];
+        if (nulls != null) {
+            nulls[group] = source.isNull(row);
+        }
+    }
+
+    boolean matches(int group, LongVector source, int row) {
+        if (nulls != null && nulls[group]) {
+            return source.isNull(row);
+        }
+        return values[group] == source.values()[row] && !source.isNull(row);
+    }
+
+    /** Replaces with ABSENT each candidate group whose word is not its row's. */
+    void verify(LongVector source, int count, int[] groups) {
+        for (int row = 0; row < count; row++) {
+            int group = groups[row];
+            if (group >= 0 && !matches(group, source, row)) {
+                groups[row] = KeyTable.ABSENT;
+            }
+        }
+    }
+
+    /** The first {@code size} groups' words, not copied. */
+    LongVector view(int size) {
+        return new LongVector(values, nulls, size);
+    }
+
+    long retainedBytes() {
+        return 8L * values.length + (nulls == null ? 0 : nulls.length);
+    }
+
+    static void hash(LongVector source, int count, int[] tags) {
+        long[] values = source.values();
+        boolean[] nulls = source.nulls();
+        for (int row = 0; row < count; row++) {
+            tags[row] = Tags.combine(tags[row], nulls != null && nulls[row] ? STANDS_FOR_NULL : values[row]);
+        }
+    }
+}

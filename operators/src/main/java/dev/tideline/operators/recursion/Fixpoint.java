@@ -1,0 +1,105 @@
+package dev.tideline.operators.recursion;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.operators.state.Reservation;
+import dev.tideline.plan.Plan;
+
+/**
+ * The loop of a recursive query. There are no rounds: a row is certain as soon as it is derived, and
+ * is queued to go both to the result and back into the step. The caller turns the loop with {@link
+ * #advance}, and ends it once the queue is empty and every other input of the step is complete.
+ */
+public final class Fixpoint {
+    /** UNION ALL over a cycle never ends, and may need no memory to go on. */
+    static final long MAX_DERIVED_ROWS = 20_000_000;
+
+    private final Sink out;
+    private final Reservation memory;
+    private final boolean distinct;
+    private Frontier frontier;
+    private Sink found;
+    private long derivedRows;
+
+    public Fixpoint(Plan.Recursion recursion, MemoryBudget budget, Sink out) {
+        this.out = out;
+        memory = new Reservation(budget);
+        distinct = recursion.distinct();
+        frontier = distinct ? new Frontier.NewRows(recursion.types()) : new Frontier.AllRows();
+    }
+
+    /** Where the seed's rows go. Only queues them. */
+    public Sink seed() {
+        return new Entrance(false);
+    }
+
+    /** Where the step's rows go. Only queues them, so the step may call it during {@link #advance}. */
+    public Sink derived() {
+        return new Entrance(true);
+    }
+
+    /** Says where the step reads the rows found. Call this before {@link #advance}. */
+    public void feed(Sink found) {
+        this.found = found;
+    }
+
+    /** Pushes one batch of queued rows to the result and through the step. Returns false if there was none. */
+    public boolean advance() {
+        Batch batch = frontier.poll();
+        if (batch == null) {
+            return false;
+        }
+        out.accept(batch);
+        if (found != null) {
+            found.accept(batch);
+        }
+        return true;
+    }
+
+    /** Runs the loop until nothing is queued, then finishes the step's input and the result. */
+    public void finish() {
+        while (advance()) {
+            // Each turn may queue more.
+        }
+        if (found != null) {
+            found.finish();
+        }
+        if (frontier.poll() != null) {
+            throw new IllegalStateException("The recursion's step held rows back until its input ended");
+        }
+        frontier = null;
+        memory.resize(0);
+        out.finish();
+    }
+
+    private final class Entrance implements Sink {
+        private final boolean fromStep;
+
+        Entrance(boolean fromStep) {
+            this.fromStep = fromStep;
+        }
+
+        @Override
+        public void accept(Batch batch) {
+            if (batch.size() == 0) {
+                return;
+            }
+            derivedRows += fromStep ? batch.size() : 0;
+            if (!distinct && derivedRows > MAX_DERIVED_ROWS) {
+                throw new SqlException(
+                        SqlState.RESOURCE_LIMIT,
+                        "The recursion derived more than %,d rows. If the data has a cycle, use UNION rather than UNION ALL."
+                                .formatted(MAX_DERIVED_ROWS));
+            }
+            frontier.add(batch);
+            memory.resize(frontier.retainedBytes());
+        }
+
+        /** The step ends only after the loop does, so the end of an input says nothing here. */
+        @Override
+        public void finish() {}
+    }
+}
