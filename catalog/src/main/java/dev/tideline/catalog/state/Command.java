@@ -26,13 +26,21 @@ public sealed interface Command {
 
     record CreateAndLoad(long upload, CreateTable table, List<Segment> segments, String loadId) implements Command {}
 
-    /** Compaction. Ends the upload. No more segments come than go, and they take the first places of those that go. */
-    record ReplaceSegments(long upload, long table, List<Long> removed, List<Segment> added) implements Command {}
+    /** Compaction. Ends the upload. Skips a merge if any of its parts is gone. */
+    record MergeSegments(long upload, long table, List<Merge> merges) implements Command {}
 
-    /** Skips segments that are gone, and removals that would leave no replica. Ends the upload, unless that is 0. */
+    /** The merged segment takes the place of the first of its parts. */
+    record Merge(List<Long> parts, Segment merged) {}
+
+    /** Skips segments that are gone. Ends the upload, unless that is 0. */
     record ChangeReplicas(long upload, List<ReplicaChange> changes) implements Command {}
 
-    record ReplicaChange(long segment, List<Integer> added, List<Integer> removed) {}
+    /** Adds replicas, then removes others in the order given for as long as more than {@code fewest} are left. */
+    record ReplicaChange(long segment, List<Integer> added, List<Integer> removed, int fewest) {
+        public ReplicaChange(long segment, List<Integer> added, List<Integer> removed) {
+            this(segment, added, removed, 1);
+        }
+    }
 
     /** Saved with the number of the member at that address, new or not. */
     record Join(String host, int port) implements Command {}

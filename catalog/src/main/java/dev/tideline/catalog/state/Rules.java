@@ -10,8 +10,9 @@ import dev.tideline.catalog.state.Command.CreateTable;
 import dev.tideline.catalog.state.Command.DropTable;
 import dev.tideline.catalog.state.Command.Found;
 import dev.tideline.catalog.state.Command.Join;
+import dev.tideline.catalog.state.Command.Merge;
+import dev.tideline.catalog.state.Command.MergeSegments;
 import dev.tideline.catalog.state.Command.Nothing;
-import dev.tideline.catalog.state.Command.ReplaceSegments;
 import dev.tideline.catalog.state.Command.ReplicaChange;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -75,7 +76,7 @@ final class Rules {
             case CommitLoad load -> load(load.upload(), load.table(), load.segments(), load.loadId());
             case CreateAndLoad load when isKnown(load.loadId()) -> repeat(load.upload());
             case CreateAndLoad load -> load(load.upload(), create(load.table()), load.segments(), load.loadId());
-            case ReplaceSegments replace -> replace(replace);
+            case MergeSegments merge -> merge(merge);
             case ChangeReplicas change -> changeReplicas(change);
             case Join(String host, int port) -> join(host, port);
             case Found(List<Member> seeds) -> found(seeds);
@@ -130,22 +131,30 @@ final class Rules {
         return saved(table);
     }
 
-    private Outcome replace(ReplaceSegments replace) {
-        end(replace.upload(), replace.table(), replace.added());
-        require(replace.added().size() <= replace.removed().size(), "compaction made more segments");
-        long rows = 0;
-        for (int i = 0; i < replace.removed().size(); i++) {
-            long old = replace.removed().get(i);
-            Tables.Place place = tables.places().get(old);
-            if (place == null || place.table() != replace.table()) {
-                throw new SqlException(SqlState.UNDEFINED_OBJECT, "segment " + old + " is no longer in the table");
+    private Outcome merge(MergeSegments command) {
+        end(
+                command.upload(),
+                command.table(),
+                command.merges().stream().map(Merge::merged).toList());
+        for (Merge merge : command.merges()) {
+            if (merge.parts().stream().allMatch(tables.places()::containsKey)) {
+                merge(command.table(), merge.parts(), merge.merged());
             }
-            rows += tables.segment(old).rows();
-            tables = tables.replace(
-                    old, i < replace.added().size() ? replace.added().get(i) : null);
         }
-        require(rows == replace.added().stream().mapToLong(Segment::rows).sum(), "compaction changed the row count");
-        return saved(replace.table());
+        return saved(command.table());
+    }
+
+    private void merge(long table, List<Long> parts, Segment merged) {
+        long rows = 0;
+        for (long part : parts) {
+            Segment old = tables.segment(part);
+            require(
+                    tables.places().get(part).table() == table && old.partition() == merged.partition(),
+                    "compaction mixed partitions");
+            rows += old.rows();
+            tables = tables.replace(part, part == parts.getFirst() ? merged : null);
+        }
+        require(rows == merged.rows(), "compaction changed the row count");
     }
 
     private void end(long upload, long table, List<Segment> segments) {
@@ -176,18 +185,15 @@ final class Rules {
                 continue;
             }
             Set<Integer> replicas = new LinkedHashSet<>(old.replicas());
-            change.removed().forEach(replicas::remove);
             replicas.addAll(change.added());
-            if (!replicas.isEmpty()) {
-                tables = tables.replace(old.id(), withReplicas(old, List.copyOf(replicas)));
+            for (Integer node : change.removed()) {
+                if (replicas.size() > Math.max(1, change.fewest())) {
+                    replicas.remove(node);
+                }
             }
+            tables = tables.replace(old.id(), old.withReplicas(List.copyOf(replicas)));
         }
         return saved(0);
-    }
-
-    private static Segment withReplicas(Segment old, List<Integer> replicas) {
-        return new Segment(
-                old.id(), old.checksum(), old.partition(), old.rows(), old.bytes(), old.statistics(), replicas);
     }
 
     private Outcome join(String host, int port) {

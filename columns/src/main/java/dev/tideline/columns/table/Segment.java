@@ -15,4 +15,8 @@ public record Segment(
         int rows,
         long bytes,
         List<ColumnStatistics> statistics,
-        List<Integer> replicas) {}
+        List<Integer> replicas) {
+    public Segment withReplicas(List<Integer> changed) {
+        return new Segment(id, checksum, partition, rows, bytes, statistics, changed);
+    }
+}

@@ -1,0 +1,167 @@
+package dev.tideline.storage.disk;
+
+import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.columns.segment.SegmentUnavailableException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The segment files on this node's disk. Files are named by id and checksum, and all that is read is
+ * verified, so an old or damaged disk can lack a segment but never pass off a wrong one.
+ */
+public final class SegmentStore implements SegmentSource {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentStore.class);
+    private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{16})-([0-9a-f]{16})\\.segment");
+
+    private final Path directory;
+    private final ChunkCache cache;
+    private final Map<Long, Copy> copies = new ConcurrentHashMap<>();
+    private final AtomicLong changes = new AtomicLong();
+    private final AtomicLong healthChanges = new AtomicLong();
+
+    public SegmentStore(Path directory, ChunkCache cache) {
+        this.directory = directory;
+        this.cache = cache;
+        if (!Files.exists(directory)) {
+            return;
+        }
+        try (Stream<Path> files = Files.list(directory)) {
+            files.forEach(this::discover);
+        } catch (IOException | UncheckedIOException failure) {
+            LOG.warn("Cannot list {}; its segments count as lost", directory, failure);
+        }
+    }
+
+    /** A damaged copy may still be read: if it is the last one, its sound columns are better than none. */
+    @Override
+    public SegmentReader open(long id, long checksum) {
+        Copy copy = copies.get(id);
+        if (copy == null || copy.checksum() != checksum) {
+            throw new SegmentUnavailableException("This node has no copy of segment " + id);
+        }
+        SegmentReader reader = copy.reader;
+        if (reader == null) {
+            reader = SegmentReader.open(copy.path(), checksum, cache, () -> markDamaged(copy));
+            copy.reader = reader;
+        }
+        return reader;
+    }
+
+    /** The copy of a segment, unless there is none or it is known to be damaged. */
+    public Optional<Copy> goodCopy(long id, long checksum) {
+        return Optional.ofNullable(copies.get(id)).filter(copy -> copy.checksum() == checksum && !copy.damaged);
+    }
+
+    /** The whole verified file, read past the cache; empty if this node has no good copy after all. */
+    public Optional<byte[]> read(long id, long checksum) {
+        return goodCopy(id, checksum).filter(this::verify).flatMap(copy -> {
+            try {
+                return Optional.of(Files.readAllBytes(copy.path()));
+            } catch (IOException _) {
+                markDamaged(copy);
+                return Optional.empty();
+            }
+        });
+    }
+
+    /** Reads the whole file and records the verdict. A good one clears what a passing I/O error caused. */
+    public boolean verify(Copy copy) {
+        boolean sound = SegmentReader.verify(copy.path(), copy.checksum());
+        if (!sound) {
+            markDamaged(copy);
+        } else if (copy.damaged) {
+            copy.reader = null;
+            copy.damaged = false;
+            healthChanges.incrementAndGet();
+        }
+        return sound;
+    }
+
+    public long bytes(Copy copy) {
+        return copy.path().toFile().length();
+    }
+
+    public Collection<Copy> copies() {
+        return Collections.unmodifiableCollection(copies.values());
+    }
+
+    /** False once the file has been deleted, written again or claimed. */
+    public boolean isCurrent(Copy copy) {
+        return copies.get(copy.segment()) == copy;
+    }
+
+    /** Treats an existing file as if the upload had just written it. */
+    public synchronized Optional<Copy> claim(long id, long upload) {
+        return Optional.ofNullable(copies.get(id)).map(copy -> record(id, copy.checksum(), upload, copy.path()));
+    }
+
+    /** Rises whenever a copy is found to be damaged, or sound after all. */
+    public long healthChanges() {
+        return healthChanges.get();
+    }
+
+    /** Rises whenever a copy is added, so that idle checks can be skipped. */
+    public long changes() {
+        return changes.get();
+    }
+
+    /** Does nothing if the file has been written again since: the reasons to delete it no longer hold. */
+    public synchronized void delete(Copy copy) throws IOException {
+        if (isCurrent(copy)) {
+            Files.deleteIfExists(copy.path());
+            copies.remove(copy.segment());
+        }
+    }
+
+    Path directory() {
+        return directory;
+    }
+
+    /** Renames a verified, synced file into place. The caller syncs the directory. */
+    synchronized void install(Path finished, long id, long checksum, long upload) throws IOException {
+        Path path = directory.resolve("%016x-%016x.segment".formatted(id, checksum));
+        Files.move(finished, path, StandardCopyOption.ATOMIC_MOVE);
+        record(id, checksum, upload, path);
+    }
+
+    private Copy record(long id, long checksum, long upload, Path path) {
+        Copy previous = copies.get(id);
+        long newestUpload = previous == null ? upload : Math.max(upload, previous.newestUpload());
+        Copy copy = new Copy(id, checksum, newestUpload, path);
+        copies.put(id, copy);
+        changes.incrementAndGet();
+        return copy;
+    }
+
+    private synchronized void markDamaged(Copy copy) {
+        if (!copy.damaged && isCurrent(copy)) {
+            LOG.warn("{} is damaged or missing", copy.path());
+            copy.damaged = true;
+            healthChanges.incrementAndGet();
+        }
+    }
+
+    private void discover(Path file) {
+        Matcher name = FILE_NAME.matcher(file.getFileName().toString());
+        if (name.matches()) {
+            long id = Long.parseUnsignedLong(name.group(1), 16);
+            copies.put(id, new Copy(id, Long.parseUnsignedLong(name.group(2), 16), 0, file));
+        }
+    }
+}
