@@ -1,0 +1,155 @@
+package dev.tideline.algebra;
+
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.algebra.fold.Bits;
+import dev.tideline.algebra.fold.Extreme;
+import dev.tideline.algebra.fold.Key;
+import dev.tideline.algebra.fold.Sums;
+import dev.tideline.algebra.state.Bitwise;
+import dev.tideline.algebra.state.Count;
+import dev.tideline.algebra.state.DoubleSum;
+import dev.tideline.algebra.state.IntegerSum;
+import dev.tideline.algebra.state.SingleValue;
+import dev.tideline.algebra.state.TextExtreme;
+import dev.tideline.algebra.state.Total;
+import dev.tideline.algebra.state.Variance;
+import dev.tideline.algebra.state.WordExtreme;
+import dev.tideline.algebra.term.Fold;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Assembles each built-in aggregate from folds, and gives it the laws that hold of all of them. */
+final class BuiltIns {
+    private BuiltIns() {}
+
+    static ProvedAggregate bind(BuiltIn function, List<Type> types) {
+        if (!accepts(function, types)) {
+            throw SqlException.notSupported(
+                    types.stream().map(Type::toString).collect(Collectors.joining(", ", function + "(", ")")));
+        }
+        return switch (function) {
+            case COUNT -> count();
+            case SUM -> sum(types.getFirst());
+            case AVG -> average(types.getFirst());
+            case MIN, BOOL_AND, ARG_MIN -> extreme(false, types);
+            case MAX, BOOL_OR, ARG_MAX -> extreme(true, types);
+            case BIT_AND -> bitwise(Bits.AND, types.getFirst());
+            case BIT_OR -> bitwise(Bits.OR, types.getFirst());
+            case VAR_POP -> variance(types.getFirst(), false, false);
+            case VAR_SAMP -> variance(types.getFirst(), true, false);
+            case STDDEV_POP -> variance(types.getFirst(), false, true);
+            case STDDEV_SAMP -> variance(types.getFirst(), true, true);
+            case SINGLE_VALUE -> singleValue(types);
+        };
+    }
+
+    private static boolean accepts(BuiltIn function, List<Type> types) {
+        return switch (function) {
+            case COUNT -> true;
+            case MIN, MAX, SINGLE_VALUE -> types.size() == 1;
+            case ARG_MIN, ARG_MAX -> types.size() == 2;
+            case BOOL_AND, BOOL_OR -> types.equals(List.of(Type.BOOLEAN));
+            case BIT_AND, BIT_OR -> types.size() == 1 && types.getFirst().isInteger();
+            case SUM, AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP ->
+                types.size() == 1 && isNumber(types.getFirst());
+        };
+    }
+
+    private static boolean isNumber(Type type) {
+        return type.isInteger() || type.kind() == Type.Kind.DECIMAL || type.kind() == Type.Kind.DOUBLE;
+    }
+
+    private static ProvedAggregate count() {
+        return new ProvedAggregate(Type.BIGINT, words(Sums.COUNT), ProvedLaws.of(Sums.COUNT), Count::new);
+    }
+
+    private static ProvedAggregate sum(Type type) {
+        if (type.layout() == Type.Layout.DOUBLE) {
+            return withBands(Sums.DOUBLES, false);
+        }
+        Fold fold = type.layout() == Type.Layout.WIDE ? Sums.WIDES : Sums.LONGS;
+        Type result = type.isInteger() ? Type.BIGINT : Type.decimal(Type.MAX_PRECISION, type.scale());
+        return new ProvedAggregate(result, words(fold), ProvedLaws.of(fold), () -> new IntegerSum(fold, type, result));
+    }
+
+    private static ProvedAggregate average(Type type) {
+        if (type.layout() == Type.Layout.DOUBLE) {
+            return withBands(Sums.COUNTED_DOUBLES, true);
+        }
+        Fold fold = type.layout() == Type.Layout.WIDE ? Sums.COUNTED_WIDES : Sums.COUNTED_LONGS;
+        return new ProvedAggregate(
+                Type.DOUBLE, words(fold), ProvedLaws.of(fold), () -> new IntegerSum(fold, type, Type.DOUBLE));
+    }
+
+    private static ProvedAggregate withBands(Fold window, boolean average) {
+        return new ProvedAggregate(
+                Type.DOUBLE,
+                concatenate(words(window), List.of(Type.TEXT)),
+                both(ProvedLaws.of(window), ProvedLaws.of(Sums.SHIFTED)),
+                () -> new DoubleSum(window, average));
+    }
+
+    private static ProvedAggregate variance(Type type, boolean sample, boolean root) {
+        ProvedAggregate average = average(type);
+        boolean ofLongs = type.layout() == Type.Layout.LONG;
+        return new ProvedAggregate(
+                Type.DOUBLE,
+                concatenate(ofLongs ? words(Sums.SQUARES) : List.of(Type.TEXT), average.stateTypes()),
+                both(average.laws(), ProvedLaws.of(ofLongs ? Sums.SQUARES : Sums.SHIFTED)),
+                () -> new Variance((Total) average.newAccumulator(), type, sample, root));
+    }
+
+    private static ProvedAggregate extreme(boolean greatest, List<Type> types) {
+        if (types.contains(Type.TEXT)) {
+            Set<Law> laws = ProvedLaws.ofModel(TextExtreme.model(greatest, types.size()));
+            return new ProvedAggregate(types.getFirst(), types, laws, () -> new TextExtreme(greatest, types));
+        }
+        // A word for "no rows" is saved only where it pays: it would double the folds of two keys.
+        List<Key> keys = types.reversed().stream()
+                .map(Key::of)
+                .map(key -> key == Key.NARROW && types.size() > 1 ? Key.LONG : key)
+                .toList();
+        Extreme extreme = new Extreme(greatest, keys);
+        Fold fold = extreme.fold();
+        return new ProvedAggregate(
+                types.getFirst(), words(fold), ProvedLaws.of(fold), () -> new WordExtreme(extreme, fold));
+    }
+
+    private static ProvedAggregate bitwise(Fold fold, Type type) {
+        return new ProvedAggregate(type, words(fold), ProvedLaws.of(fold), () -> new Bitwise(fold));
+    }
+
+    private static ProvedAggregate singleValue(List<Type> types) {
+        ProvedAggregate maximum = extreme(true, types);
+        Set<Law> laws = both(count().laws(), maximum.laws());
+        laws.remove(Law.RISES); // Both parts rise, but a second row is an error.
+        return new ProvedAggregate(
+                types.getFirst(),
+                concatenate(words(Sums.COUNT), maximum.stateTypes()),
+                laws,
+                () -> new SingleValue(maximum.newAccumulator()));
+    }
+
+    private static List<Type> words(Fold fold) {
+        return Collections.nCopies(fold.words(), Type.BIGINT);
+    }
+
+    private static List<Type> concatenate(List<Type> first, List<Type> second) {
+        List<Type> types = new ArrayList<>(first);
+        types.addAll(second);
+        return List.copyOf(types);
+    }
+
+    private static Set<Law> both(Set<Law> first, Set<Law> second) {
+        Set<Law> laws = EnumSet.allOf(Law.class);
+        laws.retainAll(first);
+        laws.retainAll(second);
+        return laws;
+    }
+}

@@ -1,0 +1,176 @@
+package dev.tideline.algebra.state;
+
+import dev.tideline.algebra.fold.Sums;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.VectorBuilder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Exact sums of numbers of any size. Exponents are cut into bands of 64, and a group has a slot only
+ * for the bands that it has met, so this is a map of sums. It costs nothing until it is used.
+ */
+final class Bands {
+    // NaNs and infinities are counted in bands that no exponent reaches.
+    private static final int NAN = 100;
+    private static final int POSITIVE_INFINITY = 101;
+    private static final int NEGATIVE_INFINITY = 102;
+
+    private static final int NO_SLOT = 0;
+    private static final int DIGITS = 2;
+    private static final int FIELDS = DIGITS + 2;
+
+    private final Words sums = new Words(Sums.SHIFTED);
+    private int[] firstSlots = {};
+    private int[] nextSlots = new int[1];
+    private int[] bands = new int[1];
+    private int slots = 1;
+
+    private int[] pendingSlots = {};
+    private long[] pendingValues = {};
+    private long[] pendingShifts = {};
+    private int pending;
+
+    /** Adds {@code value * 2^exponent}, which counts from the next {@link #flush}. */
+    void add(int group, long value, int exponent) {
+        if (pending == Batch.USUAL_ROWS) {
+            flush();
+        } else if (pending == pendingSlots.length) {
+            int length = Math.max(16, 2 * pending);
+            pendingSlots = Arrays.copyOf(pendingSlots, length);
+            pendingValues = Arrays.copyOf(pendingValues, length);
+            pendingShifts = Arrays.copyOf(pendingShifts, length);
+        }
+        pendingSlots[pending] = slot(group, exponent >> 6);
+        pendingValues[pending] = value;
+        pendingShifts[pending++] = exponent;
+    }
+
+    void add(int group, double value) {
+        if (Double.isFinite(value)) {
+            add(group, significand(value), exponent(value));
+        } else {
+            add(group, 1, 64 * (Double.isNaN(value) ? NAN : value > 0 ? POSITIVE_INFINITY : NEGATIVE_INFINITY));
+        }
+    }
+
+    void flush() {
+        sums.add(
+                pendingSlots,
+                pending,
+                List.of(new LongVector(pendingValues, null, pending), new LongVector(pendingShifts, null, pending)));
+        pending = 0;
+    }
+
+    /** A finite double is its signed significand times two to its exponent. */
+    static long significand(double value) {
+        return (long) Math.scalb(value, -exponent(value));
+    }
+
+    static int exponent(double value) {
+        return Math.max(Math.getExponent(value), Double.MIN_EXPONENT) - 52;
+    }
+
+    boolean isEmpty(int group) {
+        return firstSlot(group) == NO_SLOT;
+    }
+
+    Dyadic exact(int group) {
+        Dyadic total = Dyadic.ZERO;
+        for (int slot = firstSlot(group); slot != NO_SLOT; slot = nextSlots[slot]) {
+            if (bands[slot] < NAN) {
+                total = total.plus(new Dyadic(Total.integer(sums, slot, DIGITS), 64 * bands[slot]));
+            }
+        }
+        return total;
+    }
+
+    double nonFinite(int group) {
+        double total = 0;
+        for (int slot = firstSlot(group); slot != NO_SLOT; slot = nextSlots[slot]) {
+            total += switch (bands[slot]) {
+                case NAN -> Double.NaN;
+                case POSITIVE_INFINITY -> Double.POSITIVE_INFINITY;
+                case NEGATIVE_INFINITY -> Double.NEGATIVE_INFINITY;
+                default -> 0;
+            };
+        }
+        return Double.isNaN(total) ? Double.NaN : total; // The sign of a computed NaN depends on the order.
+    }
+
+    /** For each group, NULL or a text that lists each band and its words. */
+    Vector export(int[] groups, int count) {
+        if (slots == 1) {
+            return Batches.nulls(Type.TEXT, count);
+        }
+        VectorBuilder texts = new VectorBuilder(Type.TEXT);
+        for (int i = 0; i < count; i++) {
+            texts.add(isEmpty(groups[i]) ? null : text(groups[i]));
+        }
+        return texts.build();
+    }
+
+    private String text(int group) {
+        List<String> fields = new ArrayList<>();
+        for (int slot = firstSlot(group); slot != NO_SLOT; slot = nextSlots[slot]) {
+            fields.add(Long.toString(bands[slot], Character.MAX_RADIX));
+            for (int word = 0; word < sums.width(); word++) {
+                fields.add(Long.toString(sums.get(slot, word), Character.MAX_RADIX));
+            }
+        }
+        return String.join(" ", fields);
+    }
+
+    void merge(int[] groups, int count, Vector texts) {
+        boolean[] nulls = texts.nulls();
+        for (int row = 0; row < count; row++) {
+            if (nulls == null || !nulls[row]) {
+                merge(groups[row], ((String) texts.get(row)).split(" "));
+            }
+        }
+    }
+
+    private void merge(int group, String[] fields) {
+        for (int at = 0; at < fields.length; at += FIELDS) {
+            List<Vector> state = new ArrayList<>();
+            for (int field = 1; field < FIELDS; field++) {
+                state.add(new LongVector(
+                        new long[] {Long.parseLong(fields[at + field], Character.MAX_RADIX)}, null, 1));
+            }
+            sums.merge(new int[] {slot(group, Integer.parseInt(fields[at], Character.MAX_RADIX))}, 1, state);
+        }
+    }
+
+    long retainedBytes() {
+        return sums.retainedBytes() + 4L * firstSlots.length + 8L * bands.length + 20L * pendingSlots.length;
+    }
+
+    private int firstSlot(int group) {
+        return group < firstSlots.length ? firstSlots[group] : NO_SLOT;
+    }
+
+    private int slot(int group, int band) {
+        for (int slot = firstSlot(group); slot != NO_SLOT; slot = nextSlots[slot]) {
+            if (bands[slot] == band) {
+                return slot;
+            }
+        }
+        if (group >= firstSlots.length) {
+            firstSlots = Arrays.copyOf(firstSlots, Math.max(group + 1, 2 * firstSlots.length));
+        }
+        if (slots == bands.length) {
+            bands = Arrays.copyOf(bands, 2 * slots);
+            nextSlots = Arrays.copyOf(nextSlots, 2 * slots);
+            sums.ensureGroups(2 * slots);
+        }
+        bands[slots] = band;
+        nextSlots[slots] = firstSlots[group];
+        firstSlots[group] = slots;
+        return slots++;
+    }
+}

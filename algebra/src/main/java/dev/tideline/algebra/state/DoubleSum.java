@@ -1,0 +1,89 @@
+package dev.tideline.algebra.state;
+
+import dev.tideline.algebra.fold.Sums;
+import dev.tideline.algebra.term.Fold;
+import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.Vector;
+import java.math.BigInteger;
+import java.util.List;
+
+/**
+ * SUM or AVG of doubles, exact until it is rounded once. Values of everyday size go to a fixed-point
+ * window, and the few that escape it go to {@link Bands}.
+ */
+public final class DoubleSum extends Total {
+    private static final double UNIT = Math.scalb(1.0, Sums.WINDOW_UNIT_EXPONENT);
+
+    private final Bands escaped = new Bands();
+    private final boolean average;
+
+    public DoubleSum(Fold fold, boolean average) {
+        super(fold, 2);
+        this.average = average;
+    }
+
+    @Override
+    public void add(int[] groups, int count, List<Vector> arguments) {
+        if (!words.add(groups, count, arguments)) {
+            return;
+        }
+        DoubleVector vector = (DoubleVector) arguments.getFirst();
+        for (int row = 0; row < count; row++) {
+            double value = vector.values()[row];
+            if (escapes(value) && !vector.isNull(row)) {
+                escaped.add(groups[row], value);
+            }
+        }
+        escaped.flush();
+    }
+
+    private static boolean escapes(double value) {
+        return value != 0 && (Bands.exponent(value) - Sums.WINDOW_UNIT_EXPONENT) >>> 6 != 0;
+    }
+
+    @Override
+    public void merge(int[] groups, int count, List<Vector> states) {
+        super.merge(groups, count, states);
+        escaped.merge(groups, count, states.getLast());
+    }
+
+    @Override
+    public List<Vector> export(int[] groups, int count) {
+        List<Vector> columns = super.export(groups, count);
+        columns.add(escaped.export(groups, count));
+        return columns;
+    }
+
+    @Override
+    public Vector finish(int[] groups, int count) {
+        double[] results = new double[count];
+        for (int i = 0; i < count; i++) {
+            results[i] = tally(groups[i]) == 0 ? 0 : result(groups[i]);
+        }
+        return new DoubleVector(results, emptyGroups(groups, count), count);
+    }
+
+    private double result(int group) {
+        long divisor = average ? rows(group) : 1;
+        if (tally(group) == PLAIN && escaped.isEmpty(group) && divisor <= Integer.MAX_VALUE) {
+            return Rounding.quotient(words.get(group, 1), words.get(group, 0), (int) divisor) * UNIT;
+        }
+        double nonFinite = nonFinite(group);
+        return nonFinite != 0 ? nonFinite : Rounding.quotient(exact(group), BigInteger.valueOf(divisor));
+    }
+
+    @Override
+    Dyadic exact(int group) {
+        return new Dyadic(super.exact(group).integer(), Sums.WINDOW_UNIT_EXPONENT).plus(escaped.exact(group));
+    }
+
+    @Override
+    double nonFinite(int group) {
+        return escaped.nonFinite(group);
+    }
+
+    @Override
+    public long retainedBytes() {
+        return super.retainedBytes() + escaped.retainedBytes();
+    }
+}

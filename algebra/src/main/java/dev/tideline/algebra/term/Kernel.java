@@ -1,0 +1,18 @@
+package dev.tideline.algebra.term;
+
+/** A fold compiled to a loop. */
+public interface Kernel {
+    /**
+     * Lifts each row and merges it into its group's state.
+     *
+     * @param states the groups' words, group after group
+     * @param inputs a {@code long[]} or {@code double[]} for each input word
+     * @param skipped the rows to leave out, or null
+     * @return whether any row escaped
+     */
+    boolean run(long[] states, int[] groups, int count, Object[] inputs, boolean[] skipped);
+
+    static Kernel compile(Fold fold) {
+        return KernelCompiler.compile(fold);
+    }
+}

@@ -1,0 +1,223 @@
+package dev.tideline.algebra;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Values;
+import dev.tideline.columns.Vector;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
+/** One suite over every built-in aggregate, for every type that it takes. */
+class BuiltInsTest {
+    private static final int GROUPS = 3;
+    private static final List<Call> CALLS = calls();
+
+    private record Call(BuiltIn function, List<Type> types) {
+        Aggregate aggregate() {
+            return Aggregates.bind(function, types);
+        }
+    }
+
+    private record Row(int group, List<Object> values) {}
+
+    @Property(tries = 200, shrinking = ShrinkingMode.OFF)
+    void anyTreeOfMergesGivesTheExactAnswer(@ForAll Random random) {
+        for (Call call : CALLS) {
+            List<Row> rows = rows(call, random);
+            assertThat(call.aggregate().mergeable()).as("%s", call).isTrue();
+            assertThat(results(mergeTree(call, rows, random)))
+                    .as("%s of %s", call, rows)
+                    .isEqualTo(expected(call, rows));
+        }
+    }
+
+    @Property(tries = 50, shrinking = ShrinkingMode.OFF)
+    void idempotentAggregatesIgnoreRepeats(@ForAll Random random) {
+        for (Call call : CALLS) {
+            if (call.aggregate().idempotent()) {
+                List<Row> rows = rows(call, random);
+                List<Row> repeated = new ArrayList<>(rows);
+                repeated.addAll(rows.subList(0, rows.size() / 2));
+                assertThat(results(mergeTree(call, repeated, random)))
+                        .as("%s of %s", call, rows)
+                        .isEqualTo(expected(call, rows));
+            }
+        }
+    }
+
+    @Property(tries = 100, shrinking = ShrinkingMode.OFF)
+    void resultsMoveAsClaimed(@ForAll Random random) {
+        for (Call call : CALLS) {
+            List<Row> rows = rows(call, random);
+            assertMoves(call, rows, call.aggregate().motion());
+            for (int sign : new int[] {1, -1}) {
+                List<Row> signed = rows.stream()
+                        .filter(row -> row.values().stream().allMatch(value -> hasSign(value, sign)))
+                        .toList();
+                assertMoves(call, signed, call.aggregate().motionGivenSign(sign > 0));
+            }
+        }
+    }
+
+    @Example
+    void onlyMergesThatForgetCountsAreIdempotent() {
+        assertThat(CALLS.stream()
+                        .filter(call -> call.aggregate().idempotent())
+                        .map(Call::function)
+                        .distinct())
+                .containsExactly(
+                        BuiltIn.MIN,
+                        BuiltIn.MAX,
+                        BuiltIn.BOOL_AND,
+                        BuiltIn.BOOL_OR,
+                        BuiltIn.BIT_AND,
+                        BuiltIn.BIT_OR,
+                        BuiltIn.ARG_MIN,
+                        BuiltIn.ARG_MAX);
+    }
+
+    @Example
+    void aSumMovesOnlyIfItsSignIsKnown() {
+        for (Type type : List.of(Type.INTEGER, Type.decimal(38, 2), Type.DOUBLE)) {
+            Aggregate sum = Aggregates.bind(BuiltIn.SUM, List.of(type));
+            assertThat(List.of(sum.motion(), sum.motionGivenSign(true), sum.motionGivenSign(false)))
+                    .containsExactly(Motion.UNKNOWN, Motion.RISING, Motion.FALLING);
+        }
+    }
+
+    @Example
+    void aWindowThatWrapsLosesNothing() {
+        // 10,000 of the largest values in the window pass 2^127 units. Those just outside fill several batches.
+        for (double value : new double[] {Math.nextDown(0x1p40), -Math.nextDown(0x1p40), 0x1.1p40}) {
+            Call call = new Call(BuiltIn.AVG, List.of(Type.DOUBLE));
+            List<Row> rows = Collections.nCopies(10_000, new Row(0, List.of(value)));
+            assertThat(results(accumulate(call, rows)).getFirst()).isEqualTo(value);
+        }
+    }
+
+    @Example
+    void typesThatDoNotFitAreRefused() {
+        assertThatThrownBy(() -> Aggregates.bind(BuiltIn.SUM, List.of(Type.TEXT)))
+                .isInstanceOfSatisfying(
+                        SqlException.class, error -> assertThat(error.state()).isEqualTo(SqlState.NOT_SUPPORTED));
+    }
+
+    private static boolean hasSign(Object value, int sign) {
+        return value instanceof Number number
+                && Double.isFinite(number.doubleValue())
+                && number.doubleValue() * sign >= 0;
+    }
+
+    private static void assertMoves(Call call, List<Row> rows, Motion motion) {
+        if (motion == Motion.UNKNOWN) {
+            return;
+        }
+        List<Object> early = results(accumulate(call, rows.subList(0, rows.size() / 2)));
+        List<Object> late = results(accumulate(call, rows));
+        for (int group = 0; group < GROUPS; group++) {
+            if (early.get(group) != null && late.get(group) != SqlState.OVERFLOW) {
+                int change = Values.compare(late.get(group), early.get(group));
+                assertThat(motion == Motion.RISING ? change : -change)
+                        .as("%s of %s", call, rows)
+                        .isNotNegative();
+            }
+        }
+    }
+
+    private static List<Call> calls() {
+        List<List<Type>> signatures = new ArrayList<>(List.of(List.of()));
+        for (Type first : Samples.TYPES) {
+            signatures.add(List.of(first));
+            Samples.TYPES.forEach(second -> signatures.add(List.of(first, second)));
+        }
+        List<Call> calls = new ArrayList<>();
+        for (BuiltIn function : BuiltIn.values()) {
+            for (List<Type> types : signatures) {
+                try {
+                    Aggregates.bind(function, types);
+                    calls.add(new Call(function, types));
+                } catch (SqlException _) {
+                    // Not a signature of this function.
+                }
+            }
+        }
+        assertThat(calls.stream().map(Call::function)).contains(BuiltIn.values());
+        return calls;
+    }
+
+    private static List<Row> rows(Call call, Random random) {
+        Samples samples = new Samples(random);
+        List<Row> rows = new ArrayList<>();
+        for (int left = random.nextInt(16); left > 0; left--) {
+            rows.add(new Row(
+                    random.nextInt(GROUPS),
+                    call.types().stream().map(samples::value).toList()));
+        }
+        return rows;
+    }
+
+    /** Splits the rows at random, into parts that may be empty, and merges the parts in any order. */
+    private static Accumulator mergeTree(Call call, List<Row> rows, Random random) {
+        if (random.nextInt(5) < 3) {
+            return accumulate(call, rows);
+        }
+        List<List<Row>> parts = List.of(new ArrayList<>(), new ArrayList<>());
+        rows.forEach(row -> parts.get(random.nextInt(2)).add(row));
+        Accumulator into = mergeTree(call, parts.getFirst(), random);
+        int[] groups = {2, 0, 1};
+        List<Vector> states = mergeTree(call, parts.getLast(), random).export(groups, GROUPS);
+        Batch exported = new Batch(GROUPS, states);
+        assertThat(states).hasSameSizeAs(call.aggregate().stateTypes());
+        Batch rebuilt = Batch.ofRows(
+                call.aggregate().stateTypes(),
+                IntStream.range(0, GROUPS).mapToObj(exported::row).toList());
+        into.merge(groups, GROUPS, rebuilt.columns());
+        return into;
+    }
+
+    private static Accumulator accumulate(Call call, List<Row> rows) {
+        Accumulator accumulator = call.aggregate().newAccumulator();
+        accumulator.ensureGroups(1);
+        accumulator.ensureGroups(GROUPS);
+        Batch batch = Batch.ofRows(call.types(), rows.stream().map(Row::values).toList());
+        accumulator.add(rows.stream().mapToInt(Row::group).toArray(), rows.size(), batch.columns());
+        return accumulator;
+    }
+
+    private static List<Object> results(Accumulator accumulator) {
+        List<Object> results = new ArrayList<>();
+        for (int group = 0; group < GROUPS; group++) {
+            try {
+                results.add(accumulator.finish(new int[] {group}, 1).get(0));
+            } catch (SqlException error) {
+                results.add(error.state());
+            }
+        }
+        return results;
+    }
+
+    private static List<Object> expected(Call call, List<Row> rows) {
+        return IntStream.range(0, GROUPS)
+                .mapToObj(group -> Reference.of(
+                        call.function(),
+                        call.types(),
+                        rows.stream()
+                                .filter(row -> row.group() == group)
+                                .map(Row::values)
+                                .toList()))
+                .toList();
+    }
+}

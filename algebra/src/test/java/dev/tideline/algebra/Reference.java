@@ -1,0 +1,107 @@
+package dev.tideline.algebra;
+
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Values;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
+import java.util.Comparator;
+import java.util.List;
+
+/** What each aggregate means, said slowly with BigDecimal. An error is returned as its {@link SqlState}. */
+final class Reference {
+    /** More digits than any tie between two doubles has. */
+    private static final MathContext PLENTY = new MathContext(1600);
+
+    private Reference() {}
+
+    static Object of(BuiltIn function, List<Type> types, List<List<Object>> allRows) {
+        List<List<Object>> rows =
+                allRows.stream().filter(row -> !row.contains(null)).toList();
+        if (function == BuiltIn.COUNT) {
+            return (long) rows.size();
+        }
+        if (function == BuiltIn.SINGLE_VALUE && allRows.size() > 1) {
+            return SqlState.CARDINALITY_VIOLATION;
+        }
+        if (rows.isEmpty()) {
+            return null;
+        }
+        List<Object> values = rows.stream().map(List::getFirst).toList();
+        Comparator<List<Object>> order = Comparator.<List<Object>, Object>comparing(List::getLast, Reference::compare)
+                .thenComparing(List::getFirst, Reference::compare);
+        return switch (function) {
+            case COUNT, SINGLE_VALUE -> values.getFirst();
+            case MIN, BOOL_AND, ARG_MIN ->
+                rows.stream().min(order).orElseThrow().getFirst();
+            case MAX, BOOL_OR, ARG_MAX -> rows.stream().max(order).orElseThrow().getFirst();
+            case BIT_AND -> values.stream().mapToLong(Long.class::cast).reduce(-1, (a, b) -> a & b);
+            case BIT_OR -> values.stream().mapToLong(Long.class::cast).reduce(0, (a, b) -> a | b);
+            case SUM, AVG -> total(function == BuiltIn.AVG, types.getFirst(), values);
+            case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> spread(function, types.getFirst(), values);
+        };
+    }
+
+    private static int compare(Object left, Object right) {
+        return left instanceof Double number ? number.compareTo((Double) right) : Values.compare(left, right);
+    }
+
+    private static Object total(boolean average, Type type, List<Object> values) {
+        if (nonFinite(values) != 0) {
+            return nonFinite(values);
+        }
+        BigDecimal total = values.stream().map(value -> exact(type, value)).reduce(BigDecimal.ZERO, BigDecimal::add);
+        if (average) {
+            return rounded(total.divide(BigDecimal.valueOf(values.size()), PLENTY));
+        }
+        if (type.isInteger()) {
+            return total.toBigInteger().bitLength() < 64 ? total.longValueExact() : SqlState.OVERFLOW;
+        }
+        if (type.kind() == Type.Kind.DECIMAL) {
+            return total.precision() <= Type.MAX_PRECISION ? total.unscaledValue() : SqlState.OVERFLOW;
+        }
+        return rounded(total);
+    }
+
+    /** The sum of squared differences between all pairs, which is not the formula under test. */
+    private static Object spread(BuiltIn function, Type type, List<Object> values) {
+        long freedom = function.name().endsWith("SAMP") ? values.size() - 1 : values.size();
+        if (freedom == 0) {
+            return null;
+        }
+        if (nonFinite(values) != 0) {
+            return Double.NaN;
+        }
+        BigDecimal squares = BigDecimal.ZERO;
+        for (int i = 0; i < values.size(); i++) {
+            for (int j = 0; j < i; j++) {
+                squares = squares.add(exact(type, values.get(i))
+                        .subtract(exact(type, values.get(j)))
+                        .pow(2));
+            }
+        }
+        BigDecimal variance = squares.divide(BigDecimal.valueOf(values.size() * freedom), PLENTY);
+        return rounded(function.name().startsWith("STDDEV") ? variance.sqrt(new MathContext(800)) : variance);
+    }
+
+    private static double nonFinite(List<Object> values) {
+        return values.stream()
+                .filter(value -> value instanceof Double number && !Double.isFinite(number))
+                .map(Double.class::cast)
+                .reduce(0.0, Double::sum);
+    }
+
+    private static Object rounded(BigDecimal value) {
+        return Double.isInfinite(value.doubleValue()) ? SqlState.OVERFLOW : (Object) value.doubleValue();
+    }
+
+    private static BigDecimal exact(Type type, Object value) {
+        return switch (value) {
+            case Double number -> new BigDecimal(number);
+            case Long number -> BigDecimal.valueOf(number, type.scale());
+            default -> new BigDecimal((BigInteger) value, type.scale());
+        };
+    }
+}
