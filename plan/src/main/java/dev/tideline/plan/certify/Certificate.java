@@ -6,9 +6,11 @@ import java.util.List;
 /**
  * A plan, with the claim for each step of when its rows may leave.
  *
- * @param delay the wait that this step adds by itself
+ * @param delay the wait that this step adds to that of its inputs
+ * @param reason why, for people
  */
-public record Certificate(Plan plan, List<Certificate> inputs, Release release, Wait delay, String reason) {
+public record Certificate(
+        Plan plan, List<Certificate> inputs, Release release, Wait delay, EdgeType type, String reason) {
     /** The longest wait that this step's rows face, its inputs included. */
     public Wait waits() {
         Wait longest = delay;
@@ -16,5 +18,14 @@ public record Certificate(Plan plan, List<Certificate> inputs, Release release, 
             longest = longest.orLonger(input.waits());
         }
         return longest;
+    }
+
+    /** How many steps, from here down, wait for all partitions of some input. */
+    public int barriers() {
+        int barriers = delay == Wait.BARRIER ? 1 : 0;
+        for (Certificate input : inputs) {
+            barriers += input.barriers();
+        }
+        return barriers;
     }
 }

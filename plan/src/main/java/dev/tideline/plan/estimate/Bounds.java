@@ -26,8 +26,8 @@ public record Bounds(Snapshot snapshot) {
         return switch (plan) {
             case Plan.Scan scan -> scanned(scan, scan.ordinals().get(column));
             case Plan.Rows rows -> listed(rows, column);
-            case Plan.Found _, Plan.Received _, Plan.Recursion _ ->
-                Range.ANY.withNullable(plan.columns().get(column).nullable());
+            case Plan.Found _, Plan.Received _ -> Range.ANY;
+            case Plan.Recursion recursion -> column(recursion.seed(), column).union(column(recursion.step(), column));
             case Plan.Filter filter -> filtered(filter, column);
             case Plan.Project project ->
                 of(project.input(), project.expressions().get(column)).withMayFail(false);

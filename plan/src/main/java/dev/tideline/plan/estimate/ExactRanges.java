@@ -1,6 +1,7 @@
 package dev.tideline.plan.estimate;
 
 import dev.tideline.columns.Type;
+import dev.tideline.plan.Casts;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Function;
 import java.math.BigDecimal;
@@ -13,15 +14,11 @@ import java.util.TreeSet;
 final class ExactRanges {
     private ExactRanges() {}
 
-    static boolean isExact(Type type) {
-        return type.isInteger() || type.kind() == Type.Kind.DECIMAL;
-    }
-
     static Range of(Call call, Range[] arguments, boolean nullable, boolean mayFail) {
         Range unknown = new Range(null, null, true, nullable, true);
         Type leftType = call.arguments().getFirst().type();
         Type rightType = call.arguments().getLast().type();
-        if (!isExact(call.type()) || !isExact(leftType) || !isExact(rightType)) {
+        if (!Casts.isExact(call.type()) || !Casts.isExact(leftType) || !Casts.isExact(rightType)) {
             return unknown;
         }
         BigDecimal[] lefts = ends(arguments[0], leftType);
@@ -50,7 +47,7 @@ final class ExactRanges {
 
     /** Whether any total of up to this many such values fits the type. */
     static boolean totalFits(Range range, Type type, double rows, Type totalType) {
-        if (!isExact(type) || !isExact(totalType) || Double.isInfinite(rows)) {
+        if (!Casts.isExact(type) || !Casts.isExact(totalType) || Double.isInfinite(rows)) {
             return false;
         }
         BigDecimal[] ends = ends(range, type);

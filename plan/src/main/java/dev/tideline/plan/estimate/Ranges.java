@@ -1,6 +1,7 @@
 package dev.tideline.plan.estimate;
 
 import dev.tideline.columns.Type;
+import dev.tideline.plan.Casts;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
@@ -104,7 +105,7 @@ public final class Ranges {
         if (from.isInteger() && to.kind() == Type.Kind.DOUBLE) {
             return map(value, number -> ((Long) number).doubleValue());
         }
-        if (to.kind() == Type.Kind.TEXT || (ExactRanges.isExact(from) && to.kind() == Type.Kind.DOUBLE)) {
+        if (to.kind() == Type.Kind.TEXT || (Casts.isExact(from) && to.kind() == Type.Kind.DOUBLE)) {
             return new Range(null, null, true, value.nullable(), value.mayFail());
         }
         return ExactRanges.of(call, new Range[] {value}, value.nullable(), value.mayFail());

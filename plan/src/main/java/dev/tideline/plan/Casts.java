@@ -1,0 +1,27 @@
+package dev.tideline.plan;
+
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression.Call;
+
+/** What is known of conversions. */
+public final class Casts {
+    private Casts() {}
+
+    public static boolean isExact(Type type) {
+        return type.isInteger() || type.kind() == Type.Kind.DECIMAL;
+    }
+
+    /** Whether this is a cast that never turns a greater value into a lesser one. It may round, or fail. */
+    public static boolean keepsOrder(Call call) {
+        if (call.function() != Function.CAST) {
+            return false;
+        }
+        Type from = call.arguments().getFirst().type();
+        Type to = call.type();
+        return (isExact(from) && (isExact(to) || to.kind() == Type.Kind.DOUBLE)) || (isTime(from) && isTime(to));
+    }
+
+    private static boolean isTime(Type type) {
+        return type.kind() == Type.Kind.DATE || type.kind() == Type.Kind.TIMESTAMP;
+    }
+}

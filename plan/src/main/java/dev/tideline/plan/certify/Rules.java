@@ -1,0 +1,68 @@
+package dev.tideline.plan.certify;
+
+import static dev.tideline.plan.certify.Verdict.afterRight;
+import static dev.tideline.plan.certify.Verdict.atEnd;
+import static dev.tideline.plan.certify.Verdict.streams;
+
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Plan;
+
+/**
+ * Why each step streams or waits. A row may leave once more input can neither remove it nor change it.
+ * Otherwise it waits for the least input that could: some partitions (a seal), or all (a barrier).
+ */
+final class Rules {
+    private Rules() {}
+
+    static Verdict judge(Plan plan, EdgeType type, Snapshot snapshot) {
+        return switch (plan) {
+            case Plan.Scan _, Plan.Received _ -> streams("the ledger counts each piece once");
+            case Plan.Rows _ -> streams("its rows are constants");
+            case Plan.Filter _, Plan.Project _ -> streams("each row is treated on its own");
+            case Plan.Union _ -> streams("each row is passed on as it is");
+            case Plan.Limit _ -> streams("the first rows to come will do");
+            case Plan.Recursion _, Plan.Found _ -> streams("what has been derived stays derived");
+            case Plan.Sort _ -> atEnd("any partition may hold the first row");
+            case Plan.Join join -> join(join);
+            case Plan.Tally tally ->
+                switch (tally.kind()) {
+                    case INTERSECT -> streams("the lesser of two counts only rises");
+                    case EXCEPT -> afterRight("any right row may cancel a left one");
+                };
+            case Plan.Grouped grouped -> grouping(grouped, type, snapshot);
+        };
+    }
+
+    private static Verdict join(Plan.Join join) {
+        return switch (join.kind()) {
+            case INNER -> streams("a match stays a match");
+            case SEMI ->
+                Expressions.isTrue(join.residual())
+                        ? streams("one match is enough")
+                        : afterRight("its extra condition is tried against the whole right side");
+            case ANTI -> afterRight("only the whole right side shows that there is no match");
+            case NOT_IN -> afterRight("a match or a NULL anywhere on the right drops the row");
+            case LEFT -> afterRight("only the whole right side shows which rows need padding");
+            case FULL -> atEnd("only both whole sides show which rows need padding");
+        };
+    }
+
+    private static Verdict grouping(Plan.Grouped grouped, EdgeType type, Snapshot snapshot) {
+        if (grouped.keys().isEmpty()) {
+            return atEnd("every partition adds to its one row");
+        }
+        if (grouped instanceof Plan.Aggregate && grouped.calls().isEmpty()) {
+            return streams("a key once seen stays seen");
+        }
+        if (grouped instanceof Plan.Having having && Thresholds.staysTrue(having.condition(), type.motions())) {
+            return streams(Thresholds.describe(having, type.motions()) + ", so once true it stays true");
+        }
+        return Seals.byPartition(grouped)
+                .or(() -> Seals.byRange(grouped, snapshot))
+                .orElse(atEnd(
+                        grouped instanceof Plan.Having
+                                ? "no rule proves that its condition stays true"
+                                : "any partition may still change a group's values"));
+    }
+}

@@ -1,0 +1,122 @@
+package dev.tideline.plan.certify;
+
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.plan.Casts;
+import dev.tideline.plan.Comparison;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Bounds;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Proves that every value of a column is finite and has one sign, which makes its SUM move one way. The
+ * proof holds for this snapshot only: after one refund is loaded, the same query waits.
+ */
+record Signs(Snapshot snapshot) {
+    enum Sign {
+        /** Zero or NULL. */
+        ZERO,
+        NON_NEGATIVE,
+        NON_POSITIVE,
+        UNKNOWN;
+
+        Sign or(Sign other) {
+            return this == ZERO ? other : other == ZERO || other == this ? this : UNKNOWN;
+        }
+
+        Sign negated() {
+            return this == NON_NEGATIVE ? NON_POSITIVE : this == NON_POSITIVE ? NON_NEGATIVE : this;
+        }
+
+        Sign times(Sign other) {
+            return this == UNKNOWN || other == UNKNOWN ? UNKNOWN : other == NON_POSITIVE ? negated() : this;
+        }
+    }
+
+    Sign of(Plan plan, int column) {
+        return switch (plan) {
+            case Plan.Scan scan ->
+                Bounds.table(snapshot, scan)
+                        .map(table -> of(table.statistics(scan.ordinals().get(column))))
+                        .orElse(Sign.UNKNOWN);
+            case Plan.Filter filter -> filtered(filter, column);
+            case Plan.Project project ->
+                of(project.input(), project.expressions().get(column));
+            case Plan.Join join ->
+                column < Plans.width(join.left())
+                        ? of(join.left(), column)
+                        : of(join.right(), column - Plans.width(join.left()));
+            case Plan.Union union ->
+                union.inputs().stream().map(input -> of(input, column)).reduce(Sign.ZERO, Sign::or);
+            case Plan.Grouped grouped
+            when column < grouped.keys().size() ->
+                of(grouped.input(), grouped.keys().get(column));
+            default -> Sign.UNKNOWN;
+        };
+    }
+
+    /** {@code x > 0} proves a sign, but not for a double, which may then be NaN or infinite. */
+    private Sign filtered(Plan.Filter filter, int column) {
+        Sign sign = of(filter.input(), column);
+        for (Expression conjunct : Expressions.conjuncts(filter.condition())) {
+            if (sign == Sign.UNKNOWN
+                    && Comparison.of(conjunct).orElse(null) instanceof Comparison comparison
+                    && comparison.subject() instanceof Reference subject
+                    && subject.column() == column
+                    && Casts.isExact(subject.type())) {
+                Sign bound = ofValue(comparison.constant());
+                if (comparison.boundsBelow() && bound != Sign.NON_POSITIVE) {
+                    sign = Sign.NON_NEGATIVE;
+                } else if (comparison.boundsAbove() && bound != Sign.NON_NEGATIVE) {
+                    sign = Sign.NON_POSITIVE;
+                }
+            }
+        }
+        return sign;
+    }
+
+    /** Arithmetic on finite values gives a finite value, or an error. */
+    private Sign of(Plan input, Expression expression) {
+        return switch (expression) {
+            case Reference reference -> of(input, reference.column());
+            case Literal literal -> literal.value() == null ? Sign.ZERO : ofValue(literal.value());
+            case Call call when !Casts.isExact(call.type()) && call.type().kind() != Type.Kind.DOUBLE -> Sign.UNKNOWN;
+            case Call call -> {
+                List<Sign> signs = call.arguments().stream()
+                        .map(argument -> of(input, argument))
+                        .toList();
+                yield switch (call.function()) {
+                    case CAST -> Casts.keepsOrder(call) ? signs.getFirst() : Sign.UNKNOWN;
+                    case NEGATE -> signs.getFirst().negated();
+                    case ADD, COALESCE -> signs.stream().reduce(Sign.ZERO, Sign::or);
+                    case MULTIPLY, DIVIDE -> signs.getFirst().times(signs.getLast());
+                    case CASE ->
+                        IntStream.range(0, signs.size())
+                                .filter(i -> i % 2 == 1)
+                                .mapToObj(signs::get)
+                                .reduce(signs.getLast(), Sign::or);
+                    default -> Sign.UNKNOWN;
+                };
+            }
+        };
+    }
+
+    private static Sign of(ColumnStatistics statistics) {
+        return statistics.hasValues() ? ofValue(statistics.minimum()).or(ofValue(statistics.maximum())) : Sign.ZERO;
+    }
+
+    private static Sign ofValue(Object value) {
+        if (!(value instanceof Number number) || !Double.isFinite(number.doubleValue())) {
+            return Sign.UNKNOWN;
+        }
+        return number.doubleValue() == 0 ? Sign.ZERO : number.doubleValue() > 0 ? Sign.NON_NEGATIVE : Sign.NON_POSITIVE;
+    }
+}

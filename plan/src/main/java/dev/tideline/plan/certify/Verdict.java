@@ -1,0 +1,16 @@
+package dev.tideline.plan.certify;
+
+/** When one step lets rows go, and why. */
+record Verdict(Release release, Wait delay, String because) {
+    static Verdict streams(String because) {
+        return new Verdict(new Release.AtOnce(), Wait.STREAMS, because);
+    }
+
+    static Verdict afterRight(String because) {
+        return new Verdict(new Release.AfterRight(), Wait.BARRIER, because);
+    }
+
+    static Verdict atEnd(String because) {
+        return new Verdict(new Release.AtEnd(), Wait.BARRIER, because);
+    }
+}

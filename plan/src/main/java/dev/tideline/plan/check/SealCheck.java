@@ -1,0 +1,114 @@
+package dev.tideline.plan.check;
+
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certify.Release;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Checks that the rows of each group can come only from the segments that its seal waits for. */
+final class SealCheck {
+    private SealCheck() {}
+
+    static boolean holds(Certificate certificate) {
+        Plan.Grouped grouped = (Plan.Grouped) certificate.plan();
+        List<Integer> positions = switch (certificate.release()) {
+            case Release.ByPartition seal -> seal.keys();
+            case Release.ByRange seal -> List.of(seal.key());
+            default -> List.of();
+        };
+        if (positions.isEmpty()
+                || positions.stream()
+                        .anyMatch(key -> key < 0 || key >= grouped.keys().size())) {
+            return false;
+        }
+        List<Expression> keys = positions.stream()
+                .<Expression>map(
+                        key -> new Reference(key, grouped.keyColumns().get(key).type()))
+                .toList();
+        return confined(certificate.inputs().getFirst(), below(grouped, keys), certificate.release());
+    }
+
+    /** Carries the keys down to the scan, where they must be what the seal says they are. */
+    private static boolean confined(Certificate step, List<Expression> keys, Release seal) {
+        if (keys.contains(null) || step.release() instanceof Release.AtEnd) {
+            return false;
+        }
+        return switch (step.plan()) {
+            case Plan.Scan scan -> matches(scan, keys, seal);
+            case Plan.Filter _, Plan.Project _ -> confined(step.inputs().getFirst(), below(step.plan(), keys), seal);
+            // An inner grouping must itself have let go of a partition's groups by the time that partition is in.
+            case Plan.Grouped _ ->
+                seal instanceof Release.ByPartition
+                        && !(step.release() instanceof Release.ByRange)
+                        && confined(step.inputs().getFirst(), below(step.plan(), keys), seal);
+            default -> false;
+        };
+    }
+
+    private static boolean matches(Plan.Scan scan, List<Expression> keys, Release seal) {
+        List<Expression> overTable = below(scan, keys);
+        if (seal instanceof Release.ByRange(int _, int ordinal, Expression mapping)) {
+            Reference column =
+                    new Reference(ordinal, scan.table().columns().get(ordinal).type());
+            return column.type().layout() == Type.Layout.LONG
+                    && mapping.type().layout() == Type.Layout.LONG
+                    && neverDecreases(mapping)
+                    && overTable.getFirst().equals(expand(mapping, _ -> column));
+        }
+        return overTable.stream()
+                .map(key -> key instanceof Reference column ? column.column() : -1)
+                .toList()
+                .equals(scan.table().partitionKey());
+    }
+
+    private static boolean neverDecreases(Expression mapping) {
+        if (!(mapping instanceof Call call)) {
+            return mapping instanceof Reference reference && reference.column() == 0;
+        }
+        Expression first = call.arguments().getFirst();
+        Expression last = call.arguments().getLast();
+        return switch (call.function()) {
+            case CAST -> Checker.orderedCast(call) && neverDecreases(first);
+            case DATE_TRUNC -> first instanceof Literal && neverDecreases(last);
+            case ADD, SUBTRACT -> Checker.exact(call) && !Double.isNaN(Checker.signOf(last)) && neverDecreases(first);
+            case MULTIPLY, DIVIDE -> Checker.exact(call) && Checker.signOf(last) > 0 && neverDecreases(first);
+            default -> false;
+        };
+    }
+
+    /** The same values in terms of what the step reads; null for one that depends on an aggregate. */
+    private static List<Expression> below(Plan step, List<Expression> expressions) {
+        UnaryOperator<Expression> definition = column -> {
+            int position = ((Reference) column).column();
+            return switch (step) {
+                case Plan.Project project -> project.expressions().get(position);
+                case Plan.Scan scan -> new Reference(scan.ordinals().get(position), column.type());
+                case Plan.Grouped grouped ->
+                    position < grouped.keys().size()
+                            ? new Reference(grouped.keys().get(position), column.type())
+                            : null;
+                default -> column;
+            };
+        };
+        List<Expression> expanded = new ArrayList<>();
+        expressions.forEach(expression -> expanded.add(expand(expression, definition)));
+        return expanded;
+    }
+
+    private static Expression expand(Expression expression, UnaryOperator<Expression> definition) {
+        if (!(expression instanceof Call call)) {
+            return expression instanceof Reference ? definition.apply(expression) : expression;
+        }
+        List<Expression> arguments = call.arguments().stream()
+                .map(argument -> expand(argument, definition))
+                .toList();
+        return arguments.contains(null) ? null : new Call(call.function(), arguments, call.type());
+    }
+}

@@ -1,0 +1,95 @@
+package dev.tideline.plan.rewrite;
+
+import dev.tideline.algebra.AggregateFunction;
+import dev.tideline.plan.AggregateCall;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Bounds;
+import dev.tideline.plan.estimate.Estimates;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Groups a join's left input first, if all the aggregates read only that side and few groups result. Left
+ * rows that agree on every column used above match the same right rows, so they can be joined as one.
+ */
+final class GroupBeforeJoin {
+    /** Each morsel makes its own groups, so they must be far fewer than a morsel's rows. */
+    private static final double MOST_GROUPS = 4096;
+
+    private static final double LEAST_ROWS_PER_GROUP = 100;
+    /** A join that drops most rows is better done first, where its keys can filter the scan. */
+    private static final double LEAST_SHARE_MATCHED = 0.25;
+
+    private GroupBeforeJoin() {}
+
+    static Plan apply(Plan plan, Bounds bounds, Estimates estimates) {
+        // A DISTINCT streams as it is. Without keys, a COUNT of nothing would become a NULL sum.
+        if (!(plan instanceof Plan.Aggregate grouping)
+                || grouping.calls().isEmpty()
+                || grouping.keys().isEmpty()) {
+            return plan;
+        }
+        Plan.Project between = Projector.view(grouping.input());
+        if (!(between.input() instanceof Plan.Join join) || join.kind() != JoinKind.INNER) {
+            return plan;
+        }
+        int leftWidth = Plans.width(join.left());
+        List<Expression> keys = Lists.map(grouping.keys(), between.expressions()::get);
+        BitSet used = Expressions.columnsUsed(join.residual());
+        keys.forEach(key -> Expressions.addColumnsUsed(key, used));
+        join.keys().forEach(key -> used.set(key.left()));
+        List<Integer> earlyKeys = Lists.of(used.get(0, leftWidth));
+        if (earlyKeys.isEmpty() || !pays(join, earlyKeys, estimates)) {
+            return plan;
+        }
+
+        Projector left = Projector.extending(join.left());
+        List<AggregateCall> earlyCalls = new ArrayList<>();
+        List<AggregateCall> lateCalls = new ArrayList<>();
+        for (AggregateCall call : grouping.calls()) {
+            List<Expression> arguments = Lists.map(call.arguments(), between.expressions()::get);
+            for (Expression argument : arguments) {
+                if (!Expressions.readsOnly(argument, 0, leftWidth) || bounds.mayFail(join.left(), argument)) {
+                    return plan;
+                }
+            }
+            AggregateCall early = new AggregateCall(call.function(), Lists.map(arguments, left::add), call.result());
+            Optional<AggregateFunction> combiner = Regrouping.combiner(early, left.build(), bounds);
+            if (combiner.isEmpty()) {
+                return plan;
+            }
+            lateCalls.add(
+                    new AggregateCall(combiner.get(), List.of(earlyKeys.size() + earlyCalls.size()), call.result()));
+            earlyCalls.add(early);
+        }
+
+        int earlyWidth = earlyKeys.size() + earlyCalls.size();
+        IntUnaryOperator moved =
+                column -> column < leftWidth ? earlyKeys.indexOf(column) : column - leftWidth + earlyWidth;
+        Projector joined = Projector.extending(new Plan.Join(
+                JoinKind.INNER,
+                new Plan.Aggregate(left.build(), earlyKeys, earlyCalls),
+                join.right(),
+                Lists.map(
+                        join.keys(),
+                        key -> new Plan.Join.Key(moved.applyAsInt(key.left()), key.right(), key.nullsMatch())),
+                Expressions.remap(join.residual(), moved)));
+        List<Integer> lateKeys = Lists.map(keys, key -> joined.add(Expressions.remap(key, moved)));
+        return new Plan.Aggregate(joined.build(), lateKeys, lateCalls);
+    }
+
+    private static boolean pays(Plan.Join join, List<Integer> keys, Estimates estimates) {
+        double rows = estimates.rows(join.left());
+        double groups = estimates.distinct(join.left(), keys);
+        return groups <= MOST_GROUPS
+                && rows >= groups * LEAST_ROWS_PER_GROUP
+                && estimates.rows(join) >= rows * LEAST_SHARE_MATCHED;
+    }
+}

@@ -1,0 +1,161 @@
+package dev.tideline.plan.rewrite;
+
+import dev.tideline.plan.Comparison;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Bounds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Finds the place for each condition in or above a join: on one input, as a key, or where it was. A
+ * conjunct that can fail stays behind, because an input holds rows that the join would have dropped.
+ */
+final class JoinConditions {
+    /** Each side is over its own input's columns. */
+    private record Equality(Expression left, Expression right, boolean nullsMatch) {}
+
+    private final Bounds bounds;
+    /** Has the columns that a residual sees, whatever the join's kind. */
+    private final Plan.Join pairs;
+
+    private final int leftWidth;
+    private final int width;
+    private final JoinKind kind;
+    private final List<Expression> left = new ArrayList<>();
+    private final List<Expression> right = new ArrayList<>();
+    private final List<Equality> equalities = new ArrayList<>();
+    private final List<Expression> residual = new ArrayList<>();
+    private final List<Expression> above = new ArrayList<>();
+
+    JoinConditions(Plan.Join join, List<Expression> filter, Bounds bounds) {
+        this.bounds = bounds;
+        this.pairs = new Plan.Join(JoinKind.INNER, join.left(), join.right(), join.keys(), Expression.TRUE);
+        this.leftWidth = Plans.width(join.left());
+        this.width = Plans.width(pairs);
+        this.kind = withoutDoomedPadding(join.kind(), filter);
+        Expressions.conjuncts(join.residual()).forEach(this::placeMatchCondition);
+        filter.forEach(kind == JoinKind.INNER ? this::placeMatchCondition : this::placeFilter);
+    }
+
+    /** Padding that the filter is sure to drop need not be made, so its wait goes too. */
+    private JoinKind withoutDoomedPadding(JoinKind written, List<Expression> filter) {
+        JoinKind needed = written;
+        if (needed == JoinKind.FULL && Bounds.rejectsNulls(Expressions.and(filter), 0, leftWidth)) {
+            needed = JoinKind.LEFT;
+        }
+        if (needed == JoinKind.LEFT && Bounds.rejectsNulls(Expressions.and(filter), leftWidth, width)) {
+            needed = JoinKind.INNER;
+        }
+        return needed;
+    }
+
+    private void placeFilter(Expression conjunct) {
+        boolean moves = kind != JoinKind.FULL && onLeft(conjunct) && !bounds.mayFail(pairs, conjunct);
+        (moves ? left : above).add(conjunct);
+    }
+
+    /** A row that can match nothing may be dropped early, unless the join keeps unmatched rows of that side. */
+    private void placeMatchCondition(Expression conjunct) {
+        if (bounds.mayFail(pairs, conjunct)) {
+            (kind == JoinKind.INNER ? above : residual).add(conjunct);
+        } else if (onLeft(conjunct) && dropsUnmatchedLeft()) {
+            left.add(conjunct);
+        } else if (onRight(conjunct) && kind != JoinKind.FULL) {
+            right.add(overRight(conjunct));
+        } else if (kind == JoinKind.NOT_IN || !addEquality(conjunct)) {
+            residual.add(conjunct);
+        }
+    }
+
+    private boolean addEquality(Expression conjunct) {
+        if (!(conjunct instanceof Call call)
+                || (call.function() != Function.EQUAL && call.function() != Function.NOT_DISTINCT)) {
+            return false;
+        }
+        for (List<Expression> sides : List.of(call.arguments(), call.arguments().reversed())) {
+            if (onLeft(sides.getFirst())
+                    && !onRight(sides.getFirst())
+                    && onRight(sides.getLast())
+                    && !onLeft(sides.getLast())) {
+                return equalities.add(new Equality(
+                        sides.getFirst(), overRight(sides.getLast()), call.function() == Function.NOT_DISTINCT));
+            }
+        }
+        return false;
+    }
+
+    List<Expression> forLeft() {
+        return dropsUnmatchedLeft() ? Lists.join(left, carried(right, false, left)) : left;
+    }
+
+    List<Expression> forRight() {
+        return kind == JoinKind.FULL || kind == JoinKind.NOT_IN ? right : Lists.join(right, carried(left, true, right));
+    }
+
+    /** Matching keys are equal, so what one side's key is compared with holds for the other's too. */
+    private List<Expression> carried(List<Expression> conjuncts, boolean toRight, List<Expression> known) {
+        List<Expression> copies = new ArrayList<>();
+        for (Expression conjunct : conjuncts) {
+            if (Comparison.of(conjunct).map(Comparison::subject).orElse(null) instanceof Reference subject) {
+                for (Plan.Join.Key key : plainKeys()) {
+                    if (subject.column() == (toRight ? key.left() : key.right())) {
+                        copies.add(Expressions.remap(conjunct, _ -> toRight ? key.right() : key.left()));
+                    }
+                }
+            }
+        }
+        copies.removeAll(known);
+        return copies;
+    }
+
+    private List<Plan.Join.Key> plainKeys() {
+        List<Plan.Join.Key> keys = new ArrayList<>(pairs.keys());
+        for (Equality equality : equalities) {
+            if (equality.left() instanceof Reference first && equality.right() instanceof Reference second) {
+                keys.add(new Plan.Join.Key(first.column(), second.column(), equality.nullsMatch()));
+            }
+        }
+        return keys;
+    }
+
+    /** Joins the inputs, which have had their own conditions applied. Computed keys become extra columns. */
+    Plan join(Plan filteredLeft, Plan filteredRight) {
+        Projector leftSide = Projector.extending(filteredLeft);
+        Projector rightSide = Projector.extending(filteredRight);
+        List<Plan.Join.Key> keys = new ArrayList<>(pairs.keys());
+        for (Equality equality : equalities) {
+            keys.add(new Plan.Join.Key(
+                    leftSide.add(equality.left()), rightSide.add(equality.right()), equality.nullsMatch()));
+        }
+        int added = leftSide.width() - leftWidth;
+        IntUnaryOperator moved = column -> column < leftWidth ? column : column + added;
+        Plan joined = new Plan.Join(
+                kind, leftSide.build(), rightSide.build(), keys, Expressions.remap(Expressions.and(residual), moved));
+        List<Integer> visible = Plans.positions(0, kind.keepsRightColumns() ? width : leftWidth);
+        return Plans.filter(Plans.select(joined, Lists.map(visible, moved::applyAsInt)), above);
+    }
+
+    private boolean dropsUnmatchedLeft() {
+        return kind == JoinKind.INNER || kind == JoinKind.SEMI;
+    }
+
+    private boolean onLeft(Expression expression) {
+        return Expressions.readsOnly(expression, 0, leftWidth);
+    }
+
+    private boolean onRight(Expression expression) {
+        return Expressions.readsOnly(expression, leftWidth, width);
+    }
+
+    private Expression overRight(Expression expression) {
+        return Expressions.remap(expression, column -> column - leftWidth);
+    }
+}

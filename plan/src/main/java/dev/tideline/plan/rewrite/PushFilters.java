@@ -1,0 +1,64 @@
+package dev.tideline.plan.rewrite;
+
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Bounds;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Moves conditions towards the scans, and into joins.
+ *
+ * <p>A conjunct that cannot fail may be tried anywhere, in any order. One that can fail moves only to
+ * where it sees the same rows as before, and never ahead of an earlier conjunct, which may be its guard.
+ */
+record PushFilters(Bounds bounds) {
+    Plan apply(Plan plan) {
+        return push(plan, List.of());
+    }
+
+    private Plan push(Plan plan, List<Expression> conjuncts) {
+        return switch (plan) {
+            case Plan.Filter filter ->
+                push(filter.input(), Lists.join(Expressions.conjuncts(filter.condition()), conjuncts));
+            case Plan.Project project ->
+                beneath(
+                        plan,
+                        Lists.map(conjuncts, conjunct -> Expressions.substitute(conjunct, project.expressions())));
+            case Plan.Union _ -> beneath(plan, conjuncts);
+            case Plan.Sort sort when sort.limit() == Plan.Sort.ALL -> beneath(plan, conjuncts);
+            // Without keys there is a row even if no input passes.
+            case Plan.Aggregate grouping when !grouping.keys().isEmpty() -> intoGrouping(grouping, conjuncts);
+            case Plan.Join join -> intoJoin(join, conjuncts);
+            default -> Plans.filter(beneath(plan, List.of()), conjuncts);
+        };
+    }
+
+    private Plan beneath(Plan plan, List<Expression> conjuncts) {
+        return Plans.mapInputs(plan, input -> push(input, conjuncts));
+    }
+
+    /** A condition on keys alone keeps or drops whole groups. */
+    private Plan intoGrouping(Plan.Aggregate grouping, List<Expression> conjuncts) {
+        List<Expression> below = new ArrayList<>();
+        List<Expression> above = new ArrayList<>();
+        for (Expression conjunct : conjuncts) {
+            if (Expressions.readsOnly(conjunct, 0, grouping.keys().size())
+                    && (above.isEmpty() || !bounds.mayFail(grouping, conjunct))) {
+                below.add(Expressions.remap(conjunct, grouping.keys()::get));
+            } else {
+                above.add(conjunct);
+            }
+        }
+        return Plans.filter(beneath(grouping, below), above);
+    }
+
+    private Plan intoJoin(Plan.Join join, List<Expression> conjuncts) {
+        JoinConditions conditions = new JoinConditions(join, conjuncts, bounds);
+        Plan left = push(join.left(), conditions.forLeft());
+        Plan right = push(join.right(), conditions.forRight());
+        return conditions.join(left, right);
+    }
+}

@@ -1,0 +1,38 @@
+package dev.tideline.plan.rewrite;
+
+import dev.tideline.algebra.AggregateFunction;
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.plan.AggregateCall;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.estimate.Bounds;
+import java.util.Optional;
+
+/** Which aggregates give exactly the same result in two steps as in one. */
+final class Regrouping {
+    private Regrouping() {}
+
+    /**
+     * The aggregate that combines this call's results for parts of a group into its result for the whole.
+     * A sum of doubles has none, for it would be rounded twice. Nor has a sum of which a part might overflow.
+     */
+    static Optional<AggregateFunction> combiner(AggregateCall call, Plan input, Bounds bounds) {
+        if (ignoresRepeats(call.function())) {
+            return Optional.of(call.function());
+        }
+        boolean adds = call.function() == BuiltIn.COUNT
+                || (call.function() == BuiltIn.SUM
+                        && bounds.totalFits(
+                                input,
+                                call.arguments().getFirst(),
+                                call.result().type()));
+        return adds ? Optional.of(BuiltIn.SUM) : Optional.empty();
+    }
+
+    static boolean ignoresRepeats(AggregateFunction function) {
+        return function instanceof BuiltIn builtIn
+                && switch (builtIn) {
+                    case MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR -> true;
+                    default -> false;
+                };
+    }
+}
