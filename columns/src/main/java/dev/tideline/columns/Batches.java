@@ -84,7 +84,7 @@ public final class Batches {
     }
 
     private static long share(Dictionary dictionary, long rows) {
-        long whole = dictionary.offsets()[dictionary.size()] + (long) dictionary.size() * Integer.BYTES;
+        long whole = dictionary.usedBytes();
         return rows >= dictionary.size() ? whole : whole * rows / dictionary.size();
     }
 

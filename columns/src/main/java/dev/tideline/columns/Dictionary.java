@@ -13,6 +13,11 @@ public record Dictionary(byte[] bytes, int[] offsets, int size) {
         return offsets[code + 1] - offsets[code];
     }
 
+    /** The memory that the entries take. */
+    public long usedBytes() {
+        return offsets[size] + (long) size * Integer.BYTES;
+    }
+
     public String string(int code) {
         return new String(bytes, offsets[code], length(code), StandardCharsets.UTF_8);
     }

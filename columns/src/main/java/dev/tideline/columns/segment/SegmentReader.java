@@ -1,50 +1,115 @@
 package dev.tideline.columns.segment;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.RowHash;
-import dev.tideline.columns.wire.Codec;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.chunk.Selection;
+import dev.tideline.columns.chunk.Slice;
+import dev.tideline.columns.wire.MalformedException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
-/** Reads one segment, verifying all that it reads. Thread-safe. */
+/**
+ * Reads one segment, verifying all that it reads, and throws {@link SegmentUnavailableException} if it is
+ * damaged or missing. It holds nothing open, and is cheap to open again. Thread-safe.
+ */
 public final class SegmentReader {
-    private final Batch content;
+    private final Content content;
+    private final ChunkCache cache;
+    private final ChunkCache.Shelf shelf;
+    private final Runnable onDamage;
 
-    private SegmentReader(Batch content) {
+    private SegmentReader(Content content, ChunkCache.Key key, ChunkCache cache, Runnable onDamage) {
         this.content = content;
+        this.cache = cache;
+        this.onDamage = onDamage;
+        ChunkCache.Shelf cached = cache.shelf(key);
+        try {
+            shelf = cached != null ? cached : cache.add(key, Directory.read(content, key.checksum()));
+        } catch (IOException | MalformedException failure) {
+            throw unavailable(failure);
+        }
     }
 
+    /** Runs {@code onDamage} on the reading thread whenever a read fails. */
     public static SegmentReader open(Path file, long checksum, ChunkCache cache, Runnable onDamage) {
-        try {
-            return of(Files.readAllBytes(file), checksum);
-        } catch (IOException | SegmentUnavailableException failure) {
-            onDamage.run();
-            throw new SegmentUnavailableException("Cannot read " + file, failure);
-        }
+        return new SegmentReader(new Content.InFile(file), new ChunkCache.Key(file, checksum), cache, onDamage);
     }
 
     public static SegmentReader of(byte[] bytes, long checksum) {
-        if (RowHash.ofBytes(bytes, 0, bytes.length) != checksum) {
-            throw new SegmentUnavailableException("The checksum differs");
-        }
-        return new SegmentReader(Codec.of(Batch.class).decode(bytes));
+        return new SegmentReader(new Content.InMemory(bytes), new ChunkCache.Key(null, checksum), new ChunkCache(Long.MAX_VALUE), () -> {});
     }
 
+    /** Whether every byte of the file is right, whatever is cached. */
     public static boolean verify(Path file, long checksum) {
+        return verify(new Content.InFile(file), checksum);
+    }
+
+    public static boolean verify(byte[] bytes, long checksum) {
+        return verify(new Content.InMemory(bytes), checksum);
+    }
+
+    public int rows() {
+        return shelf.directory.rows();
+    }
+
+    /** One column of a stripe, the rows from {@code stripe * Chunk.MAX_ROWS}. */
+    public Chunk chunk(int stripe, int column) {
+        int index = stripe * shelf.directory.layouts().size() + column;
+        Chunk chunk = shelf.slots[index].get();
+        if (chunk == null) {
+            chunk = load(index);
+            cache.fill(shelf.slots[index], chunk);
+        }
+        return chunk;
+    }
+
+    /** Every row, in order. This is for rewriting a segment, so it leaves the cache alone. */
+    public List<Batch> readAll() {
+        Chunk[] chunks = new Chunk[shelf.directory.layouts().size()];
+        Selection selection = new Selection();
+        Slice slice = new Slice(selection);
+        List<Batch> batches = new ArrayList<>();
+        for (int stripe = 0; stripe < Math.ceilDiv(rows(), Chunk.MAX_ROWS); stripe++) {
+            for (int column = 0; column < chunks.length; column++) {
+                chunks[column] = load(stripe * chunks.length + column);
+            }
+            selection.selectFirst(shelf.directory.stripeRows(stripe));
+            for (slice.rewind(); slice.next(); ) {
+                List<Vector> columns = new ArrayList<>(chunks.length);
+                for (Chunk chunk : chunks) {
+                    columns.add(chunk.read(slice));
+                }
+                batches.add(new Batch(slice.size(), columns));
+            }
+        }
+        return batches;
+    }
+
+    private static boolean verify(Content content, long checksum) {
         try {
-            return open(file, checksum, null, () -> {}) != null;
-        } catch (SegmentUnavailableException damaged) {
+            Directory directory = Directory.read(content, checksum);
+            for (int chunk = 0; chunk < directory.chunks(); chunk++) {
+                directory.readBytes(content, chunk);
+            }
+            return true;
+        } catch (IOException | MalformedException damaged) {
             return false;
         }
     }
 
-    public int rows() {
-        return content.size();
+    private Chunk load(int index) {
+        try {
+            return shelf.directory.readChunk(content, index);
+        } catch (IOException | MalformedException failure) {
+            throw unavailable(failure);
+        }
     }
 
-    public List<Batch> readAll() {
-        return List.of(content);
+    private SegmentUnavailableException unavailable(Exception cause) {
+        onDamage.run();
+        return new SegmentUnavailableException(content + " cannot be read: " + cause.getMessage(), cause);
     }
 }

@@ -75,27 +75,15 @@ final class VectorFormat {
         DictionaryBuilder builder = new DictionaryBuilder();
         int[] codes = new int[text.size()];
         builder.addAll(text, codes, 0);
-        Dictionary dictionary = builder.build();
-        out.writeUnsigned(dictionary.size());
-        out.writeInts(dictionary.offsets(), dictionary.size() + 1);
-        out.writeBytes(dictionary.bytes(), 0, dictionary.offsets()[dictionary.size()]);
+        out.writeDictionary(builder.build());
         out.writeInts(codes, size);
     }
 
     private static TextVector readText(WireReader in, boolean[] nulls, int size) {
-        int entries = in.readCount();
-        int[] offsets = in.readInts(entries + 1);
-        int previous = 0;
-        for (int offset : offsets) {
-            if (offset < previous) {
-                throw new MalformedException("A string has a negative length");
-            }
-            previous = offset;
-        }
-        Dictionary dictionary = new Dictionary(in.readBytes(offsets[entries]), offsets, entries);
+        Dictionary dictionary = in.readDictionary();
         int[] codes = in.readInts(size);
         for (int code : codes) {
-            if (code < 0 || code >= entries) {
+            if (code < 0 || code >= dictionary.size()) {
                 throw new MalformedException("A code is not in its dictionary");
             }
         }

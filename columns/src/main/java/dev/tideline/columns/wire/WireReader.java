@@ -1,5 +1,6 @@
 package dev.tideline.columns.wire;
 
+import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.LittleEndian;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -69,6 +70,10 @@ public final class WireReader {
         return Arrays.copyOfRange(bytes, from, position);
     }
 
+    public void readBytes(byte[] target, int length) {
+        System.arraycopy(bytes, take(length), target, 0, length);
+    }
+
     public byte[] readSizedBytes() {
         return readBytes(readCount());
     }
@@ -128,6 +133,18 @@ public final class WireReader {
             values[i] = (bytes[from + (i >>> 3)] >>> (i & 7) & 1) != 0;
         }
         return values;
+    }
+
+    public Dictionary readDictionary() {
+        long[] lengths = readLongs(readCount());
+        int[] offsets = new int[lengths.length + 1];
+        for (int code = 0; code < lengths.length; code++) {
+            if (lengths[code] < 0 || lengths[code] > remaining() - offsets[code]) {
+                throw new MalformedException("A string has an impossible length");
+            }
+            offsets[code + 1] = offsets[code] + (int) lengths[code];
+        }
+        return new Dictionary(readBytes(offsets[lengths.length]), offsets, lengths.length);
     }
 
     /** Brackets a nested value, so that hostile bytes cannot exhaust the stack. */

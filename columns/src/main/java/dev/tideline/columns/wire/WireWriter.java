@@ -1,5 +1,6 @@
 package dev.tideline.columns.wire;
 
+import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.LittleEndian;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -105,6 +106,17 @@ public final class WireWriter {
             bytes[size + (i >>> 3)] |= (byte) ((values[i] ? 1 : 0) << (i & 7));
         }
         size += length;
+    }
+
+    public void writeDictionary(Dictionary dictionary) {
+        long[] lengths = new long[dictionary.size()];
+        for (int code = 0; code < lengths.length; code++) {
+            lengths[code] = dictionary.length(code);
+        }
+        writeUnsigned(lengths.length);
+        writeLongs(lengths, lengths.length);
+        int from = dictionary.offsets()[0];
+        writeBytes(dictionary.bytes(), from, dictionary.offsets()[lengths.length] - from);
     }
 
     private void makeRoom(long more) {

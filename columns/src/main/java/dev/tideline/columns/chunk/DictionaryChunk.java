@@ -1,0 +1,63 @@
+package dev.tideline.columns.chunk;
+
+import dev.tideline.columns.Dictionary;
+import dev.tideline.columns.DictionaryBuilder;
+import dev.tideline.columns.TextVector;
+import dev.tideline.columns.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** Text as codes into a sorted dictionary, which all the vectors read from it share. */
+final class DictionaryChunk extends OrderedChunk {
+    private final Dictionary dictionary;
+
+    DictionaryChunk(NullMask nulls, Dictionary dictionary, PackedLongs codes) {
+        super(nulls, codes);
+        this.dictionary = dictionary;
+    }
+
+    static void write(WireWriter out, TextVector vector) {
+        DictionaryBuilder builder = new DictionaryBuilder();
+        int[] codes = new int[vector.size()];
+        builder.addAll(vector, codes, 0);
+        Dictionary distinct = builder.build();
+
+        Integer[] order = new Integer[distinct.size()];
+        Arrays.setAll(order, code -> code);
+        Arrays.sort(order, (left, right) -> distinct.compare(left, distinct, right));
+        DictionaryBuilder sorted = new DictionaryBuilder();
+        int[] ranks = new int[order.length];
+        for (int code : order) {
+            ranks[code] = sorted.add(distinct, code);
+        }
+
+        long[] numbers = new long[codes.length];
+        for (int row = 0; row < codes.length; row++) {
+            numbers[row] = ranks[codes[row]];
+        }
+        out.writeDictionary(sorted.build());
+        PackedLongs.write(out, numbers, vector.nulls(), vector.size());
+    }
+
+    @Override
+    public TextVector read(Slice slice) {
+        long[] stored = numbers.gather(slice, slice.scratch);
+        int[] codes = new int[slice.size()];
+        for (int i = 0; i < codes.length; i++) {
+            codes[i] = (int) stored[i];
+        }
+        return new TextVector(codes, dictionary, nulls.gather(slice), codes.length);
+    }
+
+    @Override
+    public long bytes() {
+        return super.bytes() + dictionary.usedBytes();
+    }
+
+    @Override
+    int compare(long number, Object value) {
+        byte[] text = ((String) value).getBytes(StandardCharsets.UTF_8);
+        int[] offsets = dictionary.offsets();
+        return Arrays.compareUnsigned(dictionary.bytes(), offsets[(int) number], offsets[(int) number + 1], text, 0, text.length);
+    }
+}

@@ -1,0 +1,63 @@
+package dev.tideline.columns.chunk;
+
+import java.util.Arrays;
+
+/**
+ * A chunk that stores each value as a number, in the values' own order. So a comparison with a constant
+ * becomes a comparison of packed numbers, whatever the type.
+ */
+public abstract sealed class OrderedChunk implements Chunk permits LongChunk, DoubleChunk, DictionaryChunk {
+    final NullMask nulls;
+    final PackedLongs numbers;
+
+    OrderedChunk(NullMask nulls, PackedLongs numbers) {
+        this.nulls = nulls;
+        this.numbers = numbers;
+    }
+
+    /** Compares the value that a number stands for with a boxed one. */
+    abstract int compare(long number, Object value);
+
+    /** Drops the rows whose values are not in the set. */
+    public final void keep(Selection selection, ValueSet set) {
+        boolean lowestPasses = set.holdsLowest();
+        long[] limits = new long[set.cuts().size()];
+        int count = 0;
+        for (ValueSet.Cut cut : set.cuts()) {
+            if (!isBelow(numbers.minimum(), cut)) {
+                lowestPasses = !lowestPasses;
+            } else if (!isBelow(numbers.maximum(), cut)) {
+                long limit = lastBelow(cut);
+                if (count > 0 && limits[count - 1] == limit) {
+                    count--; // No number lies between the two cuts.
+                } else {
+                    limits[count++] = limit;
+                }
+            }
+        }
+        numbers.keep(selection, lowestPasses, Arrays.copyOf(limits, count), nulls, set.holdsNull());
+    }
+
+    @Override
+    public long bytes() {
+        return 64 + nulls.bytes() + numbers.bytes();
+    }
+
+    private boolean isBelow(long number, ValueSet.Cut cut) {
+        return compare(number, cut.value()) < (cut.above() ? 1 : 0);
+    }
+
+    private long lastBelow(ValueSet.Cut cut) {
+        long below = numbers.minimum();
+        long beyond = numbers.maximum();
+        while (below + 1 < beyond) {
+            long middle = below + (beyond - below >>> 1);
+            if (isBelow(middle, cut)) {
+                below = middle;
+            } else {
+                beyond = middle;
+            }
+        }
+        return below;
+    }
+}

@@ -1,0 +1,179 @@
+package dev.tideline.columns.chunk;
+
+import static dev.tideline.columns.chunk.Chunk.BLOCK_ROWS;
+import static dev.tideline.columns.chunk.Selection.WORDS_PER_BLOCK;
+
+import dev.tideline.columns.wire.WireReader;
+import dev.tideline.columns.wire.WireWriter;
+import java.util.Arrays;
+
+/**
+ * A number for each row of a chunk. Each block keeps its least and greatest number, and packs every
+ * number's distance from the least. Any row can be read without its neighbours.
+ */
+final class PackedLongs {
+    /** With more limits inside a block than this, searching them for each row beats a pass for each pair. */
+    private static final int MAX_PACKED_LIMITS = 16;
+
+    private final int rows;
+    private final long[] least;
+    private final long[] greatest;
+    private final int[] offsets;
+    private final byte[] bytes;
+    private long minimum = Long.MAX_VALUE;
+    private long maximum = Long.MIN_VALUE;
+
+    PackedLongs(WireReader in, int rows) {
+        this.rows = rows;
+        int blocks = Math.ceilDiv(rows, BLOCK_ROWS);
+        least = in.readLongs(blocks);
+        greatest = in.readLongs(blocks);
+        offsets = new int[blocks];
+        int length = 0;
+        for (int block = 0; block < blocks; block++) {
+            minimum = Math.min(minimum, least[block]);
+            maximum = Math.max(maximum, greatest[block]);
+            offsets[block] = length;
+            length += Math.ceilDiv(rows(block) * width(block), Byte.SIZE);
+        }
+        // The inner loops round the last block up to 64 rows, and load past that.
+        bytes = new byte[length + width(blocks - 1) * Byte.SIZE + Long.SIZE];
+        in.readBytes(bytes, length);
+    }
+
+    /** NULL rows repeat a neighbour, so that they widen no block. */
+    static void write(WireWriter out, long[] numbers, boolean[] nulls, int rows) {
+        long[] filled = nulls == null ? numbers : fillNulls(numbers, nulls, rows);
+        int blocks = Math.ceilDiv(rows, BLOCK_ROWS);
+        long[] least = new long[blocks];
+        long[] greatest = new long[blocks];
+        byte[] bytes = new byte[(rows + 1) * Long.BYTES];
+        int length = 0;
+        for (int block = 0; block < blocks; block++) {
+            int from = block * BLOCK_ROWS;
+            int count = Math.min(BLOCK_ROWS, rows - from);
+            long low = filled[from];
+            long high = low;
+            for (int row = from; row < from + count; row++) {
+                low = Math.min(low, filled[row]);
+                high = Math.max(high, filled[row]);
+            }
+            least[block] = low;
+            greatest[block] = high;
+            int width = BitPacking.width(high - low);
+            BitPacking.pack(filled, from, count, low, width, bytes, length);
+            length += Math.ceilDiv(count * width, Byte.SIZE);
+        }
+        out.writeLongs(least, blocks);
+        out.writeLongs(greatest, blocks);
+        out.writeBytes(bytes, 0, length);
+    }
+
+    long minimum() {
+        return minimum;
+    }
+
+    long maximum() {
+        return maximum;
+    }
+
+    long bytes() {
+        return 128 + bytes.length + 20L * offsets.length;
+    }
+
+    /** Writes the numbers of the slice's rows to the start of the array, and returns it. */
+    long[] gather(Slice slice, long[] out) {
+        int at = 0;
+        for (int block = slice.firstBlock; block < slice.endBlock; block++) {
+            int end = at + slice.selection.count(block);
+            if (end - at == rows(block)) {
+                BitPacking.unpack(bytes, offsets[block], width(block), least[block], out, at, end);
+            } else if (end > at) {
+                BitPacking.gather(bytes, offsets[block], width(block), least[block], block * BLOCK_ROWS, slice.rows(), out, at, end);
+            }
+            at = end;
+        }
+        return out;
+    }
+
+    /**
+     * Narrows a selection. The lowest numbers pass or not as given, and the verdict flips just above each of
+     * the strictly ascending limits. A block with no limit inside is decided without reading it.
+     */
+    void keep(Selection selection, boolean lowestPasses, long[] limits, NullMask nulls, boolean nullPasses) {
+        for (int block = 0; block < selection.blocks(); block++) {
+            if (selection.count(block) == 0) {
+                continue;
+            }
+            int from = countBelow(limits, least[block]);
+            int to = countBelow(limits, greatest[block]);
+            boolean leastPasses = lowestPasses ^ from % 2 == 1;
+            if (from == to && (leastPasses == nullPasses || !nulls.any())) {
+                if (!leastPasses) {
+                    selection.drop(block);
+                }
+                continue;
+            }
+            Arrays.fill(selection.verdicts, leastPasses ? -1L : 0);
+            if (from < to) {
+                flipAtLimits(selection, block, limits, from, to);
+            }
+            nulls.overrule(block, selection.verdicts, nullPasses);
+            selection.keepVerdicts(block);
+        }
+    }
+
+    private void flipAtLimits(Selection selection, int block, long[] limits, int from, int to) {
+        int width = width(block);
+        boolean few = selection.count(block) * BitPacking.groupSize(width) < rows(block) / 4;
+        if (few || to - from > MAX_PACKED_LIMITS) {
+            flipRowByRow(selection, block, limits, from);
+            return;
+        }
+        for (int i = from; i < to; i += 2) {
+            // Nothing exceeds the greatest, so it can partner an odd limit.
+            long second = i + 1 < to ? limits[i + 1] : greatest[block];
+            BitPacking.flipBetween(bytes, offsets[block], width, limits[i] - least[block], second - least[block], selection.verdicts, Math.ceilDiv(rows(block), Long.SIZE));
+        }
+    }
+
+    private void flipRowByRow(Selection selection, int block, long[] limits, int from) {
+        int width = width(block);
+        for (int i = 0; i < WORDS_PER_BLOCK; i++) {
+            for (long word = selection.words[block * WORDS_PER_BLOCK + i]; word != 0; word &= word - 1) {
+                int bit = Long.numberOfTrailingZeros(word);
+                long number = least[block] + BitPacking.get(bytes, offsets[block], width, i * Long.SIZE + bit);
+                selection.verdicts[i] ^= (countBelow(limits, number) - from & 1L) << bit;
+            }
+        }
+    }
+
+    private int rows(int block) {
+        return Math.min(BLOCK_ROWS, rows - block * BLOCK_ROWS);
+    }
+
+    private int width(int block) {
+        return BitPacking.width(greatest[block] - least[block]);
+    }
+
+    private static int countBelow(long[] limits, long number) {
+        int found = Arrays.binarySearch(limits, number);
+        return found < 0 ? ~found : found;
+    }
+
+    private static long[] fillNulls(long[] numbers, boolean[] nulls, int rows) {
+        long[] filled = Arrays.copyOf(numbers, rows);
+        long last = 0;
+        for (int row = 0; row < rows; row++) {
+            if (row % BLOCK_ROWS == 0) {
+                int first = row;
+                while (first < rows && nulls[first]) {
+                    first++;
+                }
+                last = first < rows ? numbers[first] : last;
+            }
+            last = filled[row] = nulls[row] ? last : numbers[row];
+        }
+        return filled;
+    }
+}

@@ -1,0 +1,63 @@
+package dev.tideline.columns.chunk;
+
+import java.util.Arrays;
+
+/** The rows of a chunk that a scan still wants, one bit each. Filters only ever clear bits. */
+public final class Selection {
+    static final int WORDS_PER_BLOCK = Chunk.BLOCK_ROWS / Long.SIZE;
+
+    final long[] words = new long[Chunk.MAX_ROWS / Long.SIZE];
+
+    /** Room for a filter's verdicts on one block. */
+    final long[] verdicts = new long[WORDS_PER_BLOCK];
+
+    private final int[] blockCounts = new int[Chunk.MAX_ROWS / Chunk.BLOCK_ROWS];
+    private int blocks;
+    private int count;
+
+    /** Starts afresh with the first rows of a chunk. */
+    public void selectFirst(int rows) {
+        blocks = Math.ceilDiv(rows, Chunk.BLOCK_ROWS);
+        count = rows;
+        int wholeWords = rows / Long.SIZE;
+        Arrays.fill(words, 0, wholeWords, -1L);
+        Arrays.fill(words, wholeWords, blocks * WORDS_PER_BLOCK, 0);
+        if (rows % Long.SIZE != 0) {
+            words[wholeWords] = (1L << rows) - 1;
+        }
+        for (int block = 0; block < blocks; block++) {
+            blockCounts[block] = Math.min(Chunk.BLOCK_ROWS, rows - block * Chunk.BLOCK_ROWS);
+        }
+    }
+
+    public int count() {
+        return count;
+    }
+
+    int blocks() {
+        return blocks;
+    }
+
+    /** A block whose count is zero is out, whatever its words say. */
+    int count(int block) {
+        return blockCounts[block];
+    }
+
+    void drop(int block) {
+        setCount(block, 0);
+    }
+
+    /** Keeps the block's rows whose verdict is set. */
+    void keepVerdicts(int block) {
+        int kept = 0;
+        for (int i = 0; i < WORDS_PER_BLOCK; i++) {
+            kept += Long.bitCount(words[block * WORDS_PER_BLOCK + i] &= verdicts[i]);
+        }
+        setCount(block, kept);
+    }
+
+    private void setCount(int block, int kept) {
+        count += kept - blockCounts[block];
+        blockCounts[block] = kept;
+    }
+}

@@ -1,0 +1,31 @@
+package dev.tideline.columns.chunk;
+
+import dev.tideline.columns.WideVector;
+import dev.tideline.columns.wire.WireWriter;
+
+/** 128-bit decimals. The upper word is stored less the lower one's sign, so it takes no bits while values are small. */
+record WideChunk(NullMask nulls, PackedLongs excess, PackedLongs low) implements Chunk {
+    static void write(WireWriter out, WideVector vector) {
+        long[] excess = new long[vector.size()];
+        for (int row = 0; row < excess.length; row++) {
+            excess[row] = vector.high()[row] - (vector.low()[row] >> 63);
+        }
+        PackedLongs.write(out, excess, vector.nulls(), vector.size());
+        PackedLongs.write(out, vector.low(), vector.nulls(), vector.size());
+    }
+
+    @Override
+    public WideVector read(Slice slice) {
+        long[] highs = excess.gather(slice, new long[slice.size()]);
+        long[] lows = low.gather(slice, new long[slice.size()]);
+        for (int i = 0; i < highs.length; i++) {
+            highs[i] += lows[i] >> 63;
+        }
+        return new WideVector(highs, lows, nulls.gather(slice), highs.length);
+    }
+
+    @Override
+    public long bytes() {
+        return 64 + nulls.bytes() + excess.bytes() + low.bytes();
+    }
+}

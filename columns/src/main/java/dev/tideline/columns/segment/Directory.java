@@ -1,0 +1,106 @@
+package dev.tideline.columns.segment;
+
+import dev.tideline.columns.LittleEndian;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.wire.WireReader;
+import dev.tideline.columns.wire.WireWriter;
+import java.io.IOException;
+import java.util.List;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+
+/**
+ * The start of a segment file. The segment's checksum is the directory's, and the directory holds each
+ * chunk's, so a reader can trust one chunk without reading the others.
+ *
+ * <pre>
+ * file      = directory, then the chunks of each stripe of 65,536 rows, column by column
+ * directory = "TIDESEG", version byte, directory's length, rows, column layouts, each chunk's length and checksum
+ * </pre>
+ *
+ * @param offsets where each chunk starts, and then where the file ends
+ */
+record Directory(int rows, List<Type.Layout> layouts, long[] offsets, long[] checksums) {
+    private static final long MAGIC = 0x47_45_53_45_44_49_54L;
+    private static final long VERSION = 1;
+    private static final int PREFIX_BYTES = 2 * Long.BYTES;
+
+    static byte[] encode(int rows, List<Type> types, List<byte[]> chunks) {
+        WireWriter out = new WireWriter();
+        out.writeFixed(VERSION << 56 | MAGIC);
+        out.writeFixed(0);
+        out.writeUnsigned(rows);
+        out.writeUnsigned(types.size());
+        types.forEach(type -> out.writeByte(type.layout().ordinal()));
+        for (byte[] chunk : chunks) {
+            out.writeUnsigned(chunk.length);
+            out.writeFixed(checksum(chunk));
+        }
+        byte[] bytes = out.toBytes();
+        LittleEndian.putLong(bytes, Long.BYTES, bytes.length);
+        return bytes;
+    }
+
+    static Directory read(Content content, long checksum) throws IOException {
+        byte[] prefix = content.read(0, PREFIX_BYTES);
+        if (LittleEndian.getLong(prefix, 0) != (VERSION << 56 | MAGIC)) {
+            throw new IOException("it is not a segment of version " + VERSION);
+        }
+        long length = LittleEndian.getLong(prefix, Long.BYTES);
+        WireReader in = new WireReader(verified(content.read(0, length), checksum));
+        in.readBytes(PREFIX_BYTES);
+        int rows = in.readBelow(Integer.MAX_VALUE);
+        Type.Layout[] layouts = new Type.Layout[in.readBelow(in.remaining() + 1)];
+        for (int column = 0; column < layouts.length; column++) {
+            layouts[column] = Type.Layout.values()[in.readBelow(Type.Layout.values().length)];
+        }
+        long chunks = (long) Math.ceilDiv(rows, Chunk.MAX_ROWS) * layouts.length;
+        if (chunks > in.remaining()) {
+            throw new IOException("its directory is too short");
+        }
+        long[] checksums = new long[(int) chunks];
+        long[] offsets = new long[checksums.length + 1];
+        offsets[0] = length;
+        for (int chunk = 0; chunk < checksums.length; chunk++) {
+            offsets[chunk + 1] = offsets[chunk] + in.readUnsigned();
+            checksums[chunk] = in.readFixed();
+        }
+        if (offsets[checksums.length] != content.length()) {
+            throw new IOException("it has the wrong length");
+        }
+        return new Directory(rows, List.of(layouts), offsets, checksums);
+    }
+
+    /** Two CRCs with different polynomials: 64 bits, both computed by the processor. */
+    static long checksum(byte[] bytes) {
+        CRC32C upper = new CRC32C();
+        CRC32 lower = new CRC32();
+        upper.update(bytes);
+        lower.update(bytes);
+        return upper.getValue() << 32 | lower.getValue();
+    }
+
+    int chunks() {
+        return checksums.length;
+    }
+
+    int stripeRows(int stripe) {
+        return Math.min(Chunk.MAX_ROWS, rows - stripe * Chunk.MAX_ROWS);
+    }
+
+    byte[] readBytes(Content content, int chunk) throws IOException {
+        return verified(content.read(offsets[chunk], offsets[chunk + 1] - offsets[chunk]), checksums[chunk]);
+    }
+
+    Chunk readChunk(Content content, int chunk) throws IOException {
+        return Chunk.decode(readBytes(content, chunk), layouts.get(chunk % layouts.size()), stripeRows(chunk / layouts.size()));
+    }
+
+    private static byte[] verified(byte[] bytes, long checksum) throws IOException {
+        if (checksum(bytes) != checksum) {
+            throw new IOException("a checksum differs");
+        }
+        return bytes;
+    }
+}
