@@ -47,7 +47,8 @@ final class BitPacking {
     }
 
     /** Like {@link #unpack}, but {@code out[i]} comes from row {@code rows[i]}, where the first number is {@code firstRow}. */
-    static void gather(byte[] bytes, int at, int width, long base, int firstRow, int[] rows, long[] out, int from, int to) {
+    static void gather(
+            byte[] bytes, int at, int width, long base, int firstRow, int[] rows, long[] out, int from, int to) {
         long mask = mask(width);
         int origin = at * Byte.SIZE - firstRow * width;
         for (int i = from; i < to; i++) {

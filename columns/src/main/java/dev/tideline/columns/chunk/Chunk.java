@@ -50,9 +50,10 @@ public sealed interface Chunk permits OrderedChunk, PlainTextChunk, WideChunk {
             case LONG -> new LongChunk(nulls, in.readUnsigned(), new PackedLongs(in, rows));
             case DOUBLE -> new DoubleChunk(nulls, in.readUnsigned(), new PackedLongs(in, rows));
             case WIDE -> new WideChunk(nulls, new PackedLongs(in, rows), new PackedLongs(in, rows));
-            case TEXT -> in.readBoolean()
-                    ? new PlainTextChunk(nulls, in.readDictionary())
-                    : new DictionaryChunk(nulls, in.readDictionary(), new PackedLongs(in, rows));
+            case TEXT ->
+                in.readBoolean()
+                        ? new PlainTextChunk(nulls, in.readDictionary())
+                        : new DictionaryChunk(nulls, in.readDictionary(), new PackedLongs(in, rows));
         };
     }
 }

@@ -58,6 +58,7 @@ final class DictionaryChunk extends OrderedChunk {
     int compare(long number, Object value) {
         byte[] text = ((String) value).getBytes(StandardCharsets.UTF_8);
         int[] offsets = dictionary.offsets();
-        return Arrays.compareUnsigned(dictionary.bytes(), offsets[(int) number], offsets[(int) number + 1], text, 0, text.length);
+        return Arrays.compareUnsigned(
+                dictionary.bytes(), offsets[(int) number], offsets[(int) number + 1], text, 0, text.length);
     }
 }

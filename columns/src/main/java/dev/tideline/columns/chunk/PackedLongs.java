@@ -89,7 +89,16 @@ final class PackedLongs {
             if (end - at == rows(block)) {
                 BitPacking.unpack(bytes, offsets[block], width(block), least[block], out, at, end);
             } else if (end > at) {
-                BitPacking.gather(bytes, offsets[block], width(block), least[block], block * BLOCK_ROWS, slice.rows(), out, at, end);
+                BitPacking.gather(
+                        bytes,
+                        offsets[block],
+                        width(block),
+                        least[block],
+                        block * BLOCK_ROWS,
+                        slice.rows(),
+                        out,
+                        at,
+                        end);
             }
             at = end;
         }
@@ -133,7 +142,14 @@ final class PackedLongs {
         for (int i = from; i < to; i += 2) {
             // Nothing exceeds the greatest, so it can partner an odd limit.
             long second = i + 1 < to ? limits[i + 1] : greatest[block];
-            BitPacking.flipBetween(bytes, offsets[block], width, limits[i] - least[block], second - least[block], selection.verdicts, Math.ceilDiv(rows(block), Long.SIZE));
+            BitPacking.flipBetween(
+                    bytes,
+                    offsets[block],
+                    width,
+                    limits[i] - least[block],
+                    second - least[block],
+                    selection.verdicts,
+                    Math.ceilDiv(rows(block), Long.SIZE));
         }
     }
 

@@ -56,7 +56,9 @@ public record ValueSet(boolean holdsLowest, List<Cut> cuts, boolean holdsNull) {
         int here = 0;
         int there = 0;
         while (here < cuts.size() || there < other.cuts.size()) {
-            int order = here == cuts.size() ? 1 : there == other.cuts.size() ? -1 : cuts.get(here).compareTo(other.cuts.get(there));
+            int order = here == cuts.size()
+                    ? 1
+                    : there == other.cuts.size() ? -1 : cuts.get(here).compareTo(other.cuts.get(there));
             Cut cut = order <= 0 ? cuts.get(here) : other.cuts.get(there);
             boolean before = inThis && inOther;
             if (order <= 0) {

@@ -94,7 +94,8 @@ record Directory(int rows, List<Type.Layout> layouts, long[] offsets, long[] che
     }
 
     Chunk readChunk(Content content, int chunk) throws IOException {
-        return Chunk.decode(readBytes(content, chunk), layouts.get(chunk % layouts.size()), stripeRows(chunk / layouts.size()));
+        return Chunk.decode(
+                readBytes(content, chunk), layouts.get(chunk % layouts.size()), stripeRows(chunk / layouts.size()));
     }
 
     private static byte[] verified(byte[] bytes, long checksum) throws IOException {

@@ -39,7 +39,11 @@ public final class SegmentReader {
     }
 
     public static SegmentReader of(byte[] bytes, long checksum) {
-        return new SegmentReader(new Content.InMemory(bytes), new ChunkCache.Key(null, checksum), new ChunkCache(Long.MAX_VALUE), () -> {});
+        return new SegmentReader(
+                new Content.InMemory(bytes),
+                new ChunkCache.Key(null, checksum),
+                new ChunkCache(Long.MAX_VALUE),
+                () -> {});
     }
 
     /** Whether every byte of the file is right, whatever is cached. */

@@ -49,9 +49,14 @@ public final class SegmentWriter {
 
     private EncodedSegment finish(List<Type> types, int rows) {
         byte[] directory = Directory.encode(rows, types, chunks);
-        long length = directory.length + chunks.stream().mapToLong(chunk -> chunk.length).sum();
+        long length = directory.length
+                + chunks.stream().mapToLong(chunk -> chunk.length).sum();
         ByteBuffer file = ByteBuffer.allocate(Math.toIntExact(length)).put(directory);
         chunks.forEach(file::put);
-        return new EncodedSegment(file.array(), Directory.checksum(directory), rows, collectors.stream().map(StatisticsCollector::finish).toList());
+        return new EncodedSegment(
+                file.array(),
+                Directory.checksum(directory),
+                rows,
+                collectors.stream().map(StatisticsCollector::finish).toList());
     }
 }

@@ -48,7 +48,12 @@ final class StatisticsCollector {
         }
         long distinct = Math.min(Math.round(bits * Math.log(bits / clear)), total.rows() - total.nulls());
         boolean bounded = total.hasBounds();
-        return new ColumnStatistics(bounded ? total.minimum() : null, bounded ? total.maximum() : null, total.rows(), total.nulls(), distinct);
+        return new ColumnStatistics(
+                bounded ? total.minimum() : null,
+                bounded ? total.maximum() : null,
+                total.rows(),
+                total.nulls(),
+                distinct);
     }
 
     /** The least value if the direction is negative, or else the greatest. */
@@ -96,7 +101,9 @@ final class StatisticsCollector {
         for (int row = 1; row < vector.size(); row++) {
             if (!compared[codes[row]]) {
                 compared[codes[row]] = true;
-                best = vector.dictionary().compare(codes[row], vector.dictionary(), codes[best]) * direction > 0 ? row : best;
+                best = vector.dictionary().compare(codes[row], vector.dictionary(), codes[best]) * direction > 0
+                        ? row
+                        : best;
             }
         }
         return best;

@@ -40,15 +40,23 @@ public record KeyFilter(int column, long minimum, long maximum, boolean exact, l
         return new KeyFilter(column, minimum, maximum, exact, words);
     }
 
-    public boolean mayContain(long value) {
-        if (value < minimum || value > maximum) {
-            return false;
-        }
+    /** Lists the indexes of the values that pass, and counts them. The values must be within the filter's range. */
+    int select(long[] values, int count, int[] passed) {
+        int found = 0;
         if (exact) {
-            return (words[(int) (value - minimum >>> 6)] >>> value - minimum & 1) != 0;
+            for (int i = 0; i < count; i++) {
+                long distance = values[i] - minimum;
+                passed[found] = i;
+                found += (int) (words[(int) (distance >>> 6)] >>> distance & 1);
+            }
+        } else {
+            for (int i = 0; i < count; i++) {
+                long hash = RowHash.mix(values[i]);
+                passed[found] = i;
+                found += (~words[(int) (hash >>> 32) & words.length - 1] & bloomBits(hash)) == 0 ? 1 : 0;
+            }
         }
-        long hash = RowHash.mix(value);
-        return (~words[(int) (hash >>> 32) & words.length - 1] & bloomBits(hash)) == 0;
+        return found;
     }
 
     /** All of a key's bits are in one word, so that a test costs one load. */

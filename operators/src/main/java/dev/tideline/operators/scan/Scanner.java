@@ -1,0 +1,75 @@
+package dev.tideline.operators.scan;
+
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Plan;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Reads the rows of segments that meet a condition, a stripe at a time. Sieves narrow a bitmap of the
+ * stripe's rows, and only the survivors are decoded. For one thread, and meant to be reused.
+ *
+ * <p>Rows leave in stored order. Neither they nor the cuts between batches depend on what was scanned before.
+ */
+public final class Scanner {
+    /**
+     * First come tests of packed columns, then key filters. Those cannot fail, so they may run in any order.
+     * The other conjuncts keep their written order, since an earlier one may guard a later one.
+     */
+    private final List<Sieve> sieves = new ArrayList<>();
+
+    private final int packedSieves;
+    private final Stripe stripe;
+    private final int[] outputColumns;
+
+    /** The condition, the output columns and the key filters number the scan's columns. */
+    public Scanner(Plan.Scan scan, Expression condition, List<Integer> outputColumns, List<KeyFilter> keyFilters) {
+        this.stripe = new Stripe(scan.ordinals());
+        this.outputColumns = outputColumns.stream().mapToInt(Integer::intValue).toArray();
+        Map<Integer, Sieve.Packed> packed = new LinkedHashMap<>();
+        List<Sieve> general = new ArrayList<>();
+        for (Expression conjunct : Expressions.conjuncts(condition)) {
+            ColumnTest.of(conjunct)
+                    .ifPresentOrElse(
+                            test -> packed.merge(test.column(), new Sieve.Packed(test, conjunct), Sieve.Packed::and),
+                            () -> general.add(new Sieve.General(conjunct)));
+        }
+        packedSieves = packed.size();
+        sieves.addAll(packed.values());
+        keyFilters.forEach(filter -> sieves.add(new Sieve.Keys(filter)));
+        sieves.addAll(general);
+    }
+
+    /** Scans from a multiple of {@link Chunk#MAX_ROWS}. Sends no empty batch, and does not finish the sink. */
+    public void scan(SegmentReader segment, int fromRow, int toRow, Sink sink) {
+        if (fromRow % Chunk.MAX_ROWS != 0 || toRow > segment.rows()) {
+            throw new IllegalArgumentException(
+                    "Cannot scan rows " + fromRow + " to " + toRow + " of " + segment.rows());
+        }
+        for (int number = fromRow / Chunk.MAX_ROWS; number < Math.ceilDiv(toRow, Chunk.MAX_ROWS); number++) {
+            stripe.moveTo(segment, number, Math.min(Chunk.MAX_ROWS, toRow - number * Chunk.MAX_ROWS));
+            for (int i = 0; i < sieves.size() && stripe.selection.count() > 0; i++) {
+                sieves.get(i).apply(stripe);
+            }
+            for (stripe.slice.rewind(); stripe.slice.next(); ) {
+                sink.accept(stripe.read(outputColumns));
+            }
+            promoteSelectiveSieves();
+        }
+    }
+
+    private void promoteSelectiveSieves() {
+        for (int i = packedSieves - 1; i > 0; i--) {
+            if (sieves.get(i).passRate() < sieves.get(i - 1).passRate()) {
+                Collections.swap(sieves, i, i - 1);
+            }
+        }
+    }
+}

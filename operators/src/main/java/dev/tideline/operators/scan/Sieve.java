@@ -1,0 +1,96 @@
+package dev.tideline.operators.scan;
+
+import dev.tideline.columns.chunk.LongChunk;
+import dev.tideline.columns.chunk.OrderedChunk;
+import dev.tideline.columns.chunk.Slice;
+import dev.tideline.columns.chunk.ValueSet;
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
+import java.util.Arrays;
+import java.util.List;
+
+/** One way of dropping rows from a stripe's selection. */
+abstract sealed class Sieve {
+    private long rowsIn = 1;
+    private long rowsOut;
+
+    abstract void narrow(Stripe stripe);
+
+    final void apply(Stripe stripe) {
+        rowsIn += stripe.selection.count();
+        narrow(stripe);
+        rowsOut += stripe.selection.count();
+    }
+
+    /** The share of rows that have passed so far. */
+    final double passRate() {
+        return (double) rowsOut / rowsIn;
+    }
+
+    /** Tests one column without unpacking it. */
+    static final class Packed extends Sieve {
+        private final ColumnTest test;
+        private final Expression condition;
+        private General fallback;
+
+        Packed(ColumnTest test, Expression condition) {
+            this.test = test;
+            this.condition = condition;
+        }
+
+        Packed and(Packed other) {
+            return new Packed(test.and(other.test), Expressions.and(List.of(condition, other.condition)));
+        }
+
+        @Override
+        void narrow(Stripe stripe) {
+            if (stripe.chunk(test.column()) instanceof OrderedChunk chunk) {
+                chunk.keep(stripe.selection, test.whenTrue());
+            } else {
+                fallback = fallback == null ? new General(condition) : fallback;
+                fallback.narrow(stripe);
+            }
+        }
+    }
+
+    /** Looks each value up in a key filter, once the filter's range has dropped what it can. */
+    static final class Keys extends Sieve {
+        private final KeyFilter filter;
+        private final ValueSet range;
+
+        Keys(KeyFilter filter) {
+            this.filter = filter;
+            range = ValueSet.above(filter.minimum(), true).intersection(ValueSet.below(filter.maximum(), true));
+        }
+
+        @Override
+        void narrow(Stripe stripe) {
+            LongChunk chunk = (LongChunk) stripe.chunk(filter.column());
+            chunk.keep(stripe.selection, range);
+            Slice slice = stripe.slice;
+            for (slice.rewind(); slice.next(); ) {
+                slice.keep(stripe.passed, filter.select(chunk.peek(slice), slice.size(), stripe.passed));
+            }
+        }
+    }
+
+    /** Decodes the columns that a condition reads, for the rows that are left, and evaluates it. */
+    static final class General extends Sieve {
+        private final int[] columns;
+        private final Evaluator evaluator;
+
+        General(Expression condition) {
+            columns = Expressions.columnsUsed(condition).stream().toArray();
+            evaluator = Evaluator.of(Expressions.remap(condition, column -> Arrays.binarySearch(columns, column)));
+        }
+
+        @Override
+        void narrow(Stripe stripe) {
+            Slice slice = stripe.slice;
+            for (slice.rewind(); slice.next(); ) {
+                slice.keep(stripe.passed, evaluator.select(stripe.read(columns), stripe.passed));
+            }
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package dev.tideline.operators.scan;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.chunk.Selection;
+import dev.tideline.columns.chunk.Slice;
+import dev.tideline.columns.segment.SegmentReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The stripe of a segment that a scanner is at, and the rows still wanted. A column is fetched only when asked for. */
+final class Stripe {
+    final Selection selection = new Selection();
+    final Slice slice = new Slice(selection);
+
+    /** Room for the indexes of the slice's rows that pass a filter. */
+    final int[] passed = new int[Slice.MAX_ROWS];
+
+    private final List<Integer> ordinals;
+    private final Chunk[] chunks;
+    private SegmentReader segment;
+    private int number;
+
+    Stripe(List<Integer> ordinals) {
+        this.ordinals = ordinals;
+        chunks = new Chunk[ordinals.size()];
+    }
+
+    void moveTo(SegmentReader segment, int number, int rows) {
+        this.segment = segment;
+        this.number = number;
+        Arrays.fill(chunks, null);
+        selection.selectFirst(rows);
+    }
+
+    Chunk chunk(int column) {
+        if (chunks[column] == null) {
+            chunks[column] = segment.chunk(number, ordinals.get(column));
+        }
+        return chunks[column];
+    }
+
+    /** Decodes the slice's rows. */
+    Batch read(int[] columns) {
+        List<Vector> vectors = new ArrayList<>(columns.length);
+        for (int column : columns) {
+            vectors.add(chunk(column).read(slice));
+        }
+        return new Batch(slice.size(), vectors);
+    }
+}
