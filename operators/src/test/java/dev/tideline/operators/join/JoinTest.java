@@ -1,0 +1,204 @@
+package dev.tideline.operators.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Values;
+import dev.tideline.columns.Vector;
+import dev.tideline.operators.samples.Arrivals;
+import dev.tideline.operators.samples.RandomRows;
+import dev.tideline.operators.samples.Recording;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class JoinTest {
+    private final MemoryBudget budget = new MemoryBudget(1L << 30);
+
+    /** Equality at every step means that no row leaves too soon, and none later than it could. */
+    @Property(tries = 500)
+    void inEveryArrivalOrderExactlyTheCertainRowsHaveLeft(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        Plan.Join join = anyJoin(random);
+        List<Type> types = join.left().types();
+        List<Batch> rows = Arrivals.oneByOne(types, random.awkward(types, 2 + random.below(4)));
+        int cut = random.below(rows.size() + 1);
+        for (List<Arrivals.Arrival> order : Arrivals.all(rows.subList(0, cut), rows.subList(cut, rows.size()))) {
+            stream(join, order, true);
+        }
+    }
+
+    @Property(tries = 600)
+    void largerInputsJoinLikeNestedLoops(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        Plan.Join join = anyJoin(random);
+        List<Type> types = join.left().types();
+        List<List<Object>> rows = random.any(types, 250, 250);
+        int cut = random.below(rows.size() + 1);
+        List<Batch> left = random.batches(types, rows.subList(0, cut));
+        List<Batch> right = random.batches(types, rows.subList(cut, rows.size()));
+
+        Recording streamed = stream(join, Arrivals.any(random, left, right), false);
+
+        if (join.kind() != JoinKind.FULL) {
+            Recording probed = new Recording();
+            try (JoinTable table = new JoinTable(join, right, budget)) {
+                Sink probe = table.probe(probed);
+                left.forEach(probe::accept);
+                probe.finish();
+            }
+            assertThat(probed.finished()).isTrue();
+            assertThat(probed.bag()).isEqualTo(streamed.bag());
+            assertThat(budget.usedBytes()).isZero();
+        }
+    }
+
+    @Example
+    void aKeyThatHoldsMostRowsComesOutInBoundedBatches() {
+        Recording out = new Recording();
+        StreamingJoin join = new StreamingJoin(onFirstColumn(JoinKind.INNER), budget, out);
+        join.left().accept(sevens(30));
+        join.right().accept(sevens(4000));
+        join.right().accept(sevens(4000));
+        join.left().accept(sevens(1));
+
+        assertThat(out.batches()).allMatch(batch -> batch.size() <= Batch.USUAL_ROWS);
+        assertThat(out.batches().stream().mapToInt(Batch::size).sum()).isEqualTo(31 * 8000);
+    }
+
+    @Example
+    void aSideIsKeptOnlyWhileTheOtherIsUnfinished() {
+        StreamingJoin join = new StreamingJoin(onFirstColumn(JoinKind.INNER), budget, new Recording());
+        join.right().accept(sevens(1));
+        join.left().accept(sevens(100_000));
+        assertThat(budget.usedBytes()).isGreaterThan(400_000);
+
+        join.right().finish();
+        join.left().accept(sevens(100_000));
+        assertThat(budget.usedBytes()).isLessThan(1000);
+    }
+
+    @Example
+    void aTableBeyondTheBudgetIsAnError() {
+        assertThatThrownBy(() -> new JoinTable(
+                        onFirstColumn(JoinKind.INNER), List.of(sevens(100_000)), new MemoryBudget(100_000)))
+                .isInstanceOfSatisfying(
+                        SqlException.class, error -> assertThat(error.state()).isEqualTo(SqlState.RESOURCE_LIMIT));
+    }
+
+    @Example
+    void aTableListsItsKeysWithoutNull() {
+        Batch right = new Batch(4, List.of(Vector.of(Type.BIGINT, Arrays.asList(3L, null, -9L, 3L))));
+        assertThat(new JoinTable(onFirstColumn(JoinKind.INNER), List.of(right), budget).keys(0))
+                .containsExactlyInAnyOrder(3, -9);
+    }
+
+    private Recording stream(Plan.Join join, List<Arrivals.Arrival> order, boolean checkEveryStep) {
+        Recording out = new Recording();
+        StreamingJoin operator = new StreamingJoin(join, budget, out);
+        Seen left = new Seen();
+        Seen right = new Seen();
+        for (Arrivals.Arrival arrival : order) {
+            arrival.deliver(operator.left(), operator.right());
+            (arrival.left() ? left : right).add(arrival.batch());
+            assertThat(out.finished()).isEqualTo(left.complete && right.complete);
+            if (checkEveryStep || out.finished()) {
+                assertThat(out.bag()).isEqualTo(RandomRows.bag(certainRows(join, left, right)));
+            }
+        }
+        assertThat(budget.usedBytes()).isZero();
+        return out;
+    }
+
+    private static List<List<Object>> certainRows(Plan.Join join, Seen left, Seen right) {
+        List<Object> nulls = Collections.nCopies(join.left().columns().size(), null);
+        List<List<Object>> result = new ArrayList<>();
+        for (List<Object> row : left.rows) {
+            List<List<Object>> partners = right.rows.stream()
+                    .filter(other -> matches(join, row, other))
+                    .toList();
+            if (join.kind().keepsRightColumns()) {
+                partners.forEach(partner -> result.add(beside(row, partner)));
+            }
+            boolean unmatched = partners.isEmpty() && right.complete;
+            switch (join.kind()) {
+                case INNER -> {}
+                case SEMI -> result.addAll(partners.isEmpty() ? List.of() : List.of(row));
+                case LEFT, FULL -> result.addAll(unmatched ? List.of(beside(row, nulls)) : List.of());
+                case ANTI, NOT_IN -> result.addAll(unmatched ? List.of(row) : List.of());
+            }
+        }
+        if (join.kind() == JoinKind.FULL && left.complete) {
+            right.rows.stream()
+                    .filter(row -> left.rows.stream().noneMatch(other -> matches(join, other, row)))
+                    .forEach(row -> result.add(beside(nulls, row)));
+        }
+        return result;
+    }
+
+    private static boolean matches(Plan.Join join, List<Object> left, List<Object> right) {
+        for (Plan.Join.Key key : join.keys()) {
+            Object one = left.get(key.left());
+            Object other = right.get(key.right());
+            boolean equal = one == null || other == null
+                    ? join.kind() == JoinKind.NOT_IN || key.nullsMatch() && one == other
+                    : Values.compare(one, other) == 0;
+            if (!equal) {
+                return false;
+            }
+        }
+        return join.residual().equals(Expression.TRUE)
+                || left.getLast() != null
+                        && right.getLast() != null
+                        && Values.compare(left.getLast(), right.getLast()) < 0;
+    }
+
+    /** Both inputs have the key types twice over, then one more column, which a residual may compare. */
+    private static Plan.Join anyJoin(RandomRows random) {
+        JoinKind kind = random.oneOf(List.of(JoinKind.values()));
+        List<Type> keyTypes = random.types(kind == JoinKind.NOT_IN ? 1 : random.oneOf(List.of(0, 1, 1, 1, 2)));
+        List<Type> types = new ArrayList<>(keyTypes);
+        types.addAll(keyTypes);
+        types.addAll(random.types(1));
+        List<Plan.Join.Key> keys = new ArrayList<>();
+        for (int key = 0; key < keyTypes.size(); key++) {
+            int right = random.below(3) == 0 ? key + keyTypes.size() : key;
+            keys.add(new Plan.Join.Key(key, right, kind != JoinKind.NOT_IN && random.coin()));
+        }
+        List<Expression> lastColumns = List.of(
+                new Expression.Reference(types.size() - 1, types.getLast()),
+                new Expression.Reference(2 * types.size() - 1, types.getLast()));
+        Expression residual =
+                random.coin() ? Expression.TRUE : new Expression.Call(Function.LESS, lastColumns, Type.BOOLEAN);
+        return new Plan.Join(kind, RandomRows.input(types), RandomRows.input(types), keys, residual);
+    }
+
+    private static Plan.Join onFirstColumn(JoinKind kind) {
+        Plan input = RandomRows.input(List.of(Type.BIGINT));
+        return new Plan.Join(kind, input, input, List.of(new Plan.Join.Key(0, 0, false)), Expression.TRUE);
+    }
+
+    private static Batch sevens(int count) {
+        return new Batch(count, List.of(Batches.constant(Type.BIGINT, 7L, count)));
+    }
+
+    private static List<Object> beside(List<Object> left, List<Object> right) {
+        return Stream.concat(left.stream(), right.stream()).toList();
+    }
+}

@@ -1,0 +1,85 @@
+package dev.tideline.operators.key;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import dev.tideline.operators.samples.RandomRows;
+import dev.tideline.operators.state.Room;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class KeyTableTest {
+    @Property(tries = 600)
+    void numbersKeysLikeALinkedMap(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        List<Type> types = random.types(random.below(4));
+        List<Batch> batches = random.batches(types, random.any(types, 60, 6000));
+        KeyTable table = KeyTable.of(types);
+        KeyTable.Finder finder = table.finder();
+        Map<List<Object>, Integer> expected = new LinkedHashMap<>();
+
+        for (Batch batch : batches) {
+            int[] groups = new int[batch.size()];
+            finder.find(batch.columns(), batch.size(), groups);
+            assertThat(groups).isEqualTo(groupsOf(batch, expected));
+            for (int row = 0; row < batch.size(); row++) {
+                expected.putIfAbsent(RandomRows.canonical(batch.row(row)), expected.size());
+            }
+            table.insert(batch.columns(), batch.size(), groups);
+            assertThat(groups).isEqualTo(groupsOf(batch, expected));
+        }
+
+        assertThat(table.size()).isEqualTo(expected.size());
+        List<List<Object>> keys = new ArrayList<>(expected.keySet());
+        int count = random.coin() ? keys.size() : keys.size() / 2;
+        Batch stored = new Batch(count, table.keys(Room.sequence(keys.size() - count, count), count));
+        assertThat(IntStream.range(0, count).mapToObj(stored::row).toList())
+                .isEqualTo(keys.subList(keys.size() - count, keys.size()));
+    }
+
+    /** Among 400,000 keys, about 18 pairs share a 32-bit tag. */
+    @Example
+    void tellsApartKeysThatShareATag() {
+        long[] numbers = new SplittableRandom(1).longs(400_000).toArray();
+        Vector longs = new LongVector(numbers, null, numbers.length);
+        Vector texts = Vector.of(
+                Type.TEXT, LongStream.of(numbers).mapToObj(Long::toString).toList());
+        Map.of(Type.BIGINT, longs, Type.TEXT, texts).forEach((type, keys) -> {
+            KeyTable table = KeyTable.of(List.of(type));
+            int[] groups = new int[keys.size()];
+            table.insert(List.of(keys), keys.size(), groups);
+            assertThat(groups).isEqualTo(Room.sequence(0, keys.size()));
+            table.finder().find(List.of(keys), keys.size(), groups);
+            assertThat(groups).isEqualTo(Room.sequence(0, keys.size()));
+        });
+    }
+
+    @Example
+    void doesNotFindAKeyThatOnlyWrapsAroundToAStoredOne() {
+        for (long other : List.of(6L, 1_000_000L)) {
+            KeyTable table = KeyTable.of(List.of(Type.BIGINT));
+            int[] groups = new int[3];
+            table.insert(List.of(Vector.of(Type.BIGINT, List.of(5L, other))), 2, groups);
+            table.finder()
+                    .find(List.of(Vector.of(Type.BIGINT, List.of(5 + (1L << 32), 5 + Long.MIN_VALUE, 5L))), 3, groups);
+            assertThat(groups).containsExactly(KeyTable.ABSENT, KeyTable.ABSENT, 0);
+        }
+    }
+
+    private static int[] groupsOf(Batch batch, Map<List<Object>, Integer> known) {
+        return IntStream.range(0, batch.size())
+                .map(row -> known.getOrDefault(RandomRows.canonical(batch.row(row)), KeyTable.ABSENT))
+                .toArray();
+    }
+}

@@ -1,0 +1,69 @@
+package dev.tideline.operators.sort;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Values;
+import dev.tideline.operators.samples.RandomRows;
+import dev.tideline.operators.samples.Recording;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.SortKey;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class SorterTest {
+    @Property(tries = 400)
+    void ordersAndLimitsLikeAStableSort(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        List<Type> types = random.types(3);
+        List<List<Object>> rows = random.any(types, random.coin() ? 10 : 5000, 6000);
+        List<SortKey> keys = Stream.generate(() -> new SortKey(random.below(3), random.coin(), random.coin()))
+                .limit(random.below(4))
+                .toList();
+        long limit = random.oneOf(List.of(0L, 1L, 20L, 1500L, Plan.Sort.ALL, Plan.Sort.ALL));
+        MemoryBudget budget = new MemoryBudget(1L << 30);
+        Recording out = new Recording();
+
+        Sorter sorter = new Sorter(new Plan.Sort(RandomRows.input(types), keys, limit), budget, out);
+        random.batches(types, rows).forEach(sorter::accept);
+        sorter.finish();
+
+        assertThat(out.rows())
+                .isEqualTo(rows.stream().sorted(order(keys)).limit(limit).toList());
+        assertThat(out.finished()).isTrue();
+        assertThat(budget.usedBytes()).isZero();
+    }
+
+    @Example
+    void aLimitBoundsMemoryEvenIfEveryRowBeatsAllBeforeIt() {
+        Plan.Sort sort = new Plan.Sort(RandomRows.input(List.of(Type.BIGINT)), List.of(new SortKey(0, true, false)), 2);
+        Recording out = new Recording();
+        Sorter sorter = new Sorter(sort, new MemoryBudget(100_000), out);
+        for (int from = 0; from < 500_000; from += 1000) {
+            long[] values = LongStream.range(from, from + 1000).toArray();
+            sorter.accept(new Batch(1000, List.of(new LongVector(values, null, 1000))));
+        }
+        sorter.finish();
+        assertThat(out.rows()).containsExactly(List.of(499_999L), List.of(499_998L));
+    }
+
+    private static Comparator<List<Object>> order(List<SortKey> keys) {
+        Comparator<List<Object>> order = (_, _) -> 0;
+        for (SortKey key : keys) {
+            Comparator<Object> ascending = Values::compare;
+            Comparator<Object> values = key.descending() ? ascending.reversed() : ascending;
+            order = order.thenComparing(
+                    row -> row.get(key.column()),
+                    key.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values));
+        }
+        return order;
+    }
+}
