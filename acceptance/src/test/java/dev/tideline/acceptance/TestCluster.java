@@ -1,0 +1,217 @@
+package dev.tideline.acceptance;
+
+import dev.tideline.cli.Connections;
+import dev.tideline.cli.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Real node processes on free ports in a temporary folder. Closing it kills them and deletes the folder. */
+public final class TestCluster implements AutoCloseable {
+    private static final int FIRST_PORT = 22000;
+    private static final int PORTS_PER_BLOCK = 200;
+    private static final int BLOCKS = 50;
+
+    private final Path directory;
+    private final ServerSocket reservation;
+    private final LocalCluster cluster;
+    private final Thread cleanUpOnExit = new Thread(this::destroy);
+
+    private TestCluster(int nodes, String memory) throws IOException {
+        directory = Files.createTempDirectory("tideline-test");
+        reservation = reservePorts(nodes);
+        int port = reservation.getLocalPort() + 1;
+        cluster = LocalCluster.create(
+                directory, new LocalCluster.Settings(nodes, port, memory, 1, LocalCluster.NOT_PINNED));
+        Runtime.getRuntime().addShutdownHook(cleanUpOnExit);
+    }
+
+    /** One-core nodes of 768 MB, answering SQL. */
+    public static TestCluster start(int nodes) {
+        return start(nodes, "768m");
+    }
+
+    public static TestCluster start(int nodes, String memory) {
+        TestCluster test = create(nodes, memory);
+        try {
+            test.cluster.start();
+            return test;
+        } catch (RuntimeException e) {
+            String logs = test.logs();
+            test.close();
+            throw new IllegalStateException(logs, e);
+        }
+    }
+
+    /** Ports and a folder, with nothing started. */
+    public static TestCluster create(int nodes, String memory) {
+        try {
+            return new TestCluster(nodes, memory);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public LocalCluster local() {
+        return cluster;
+    }
+
+    public Path directory() {
+        return directory;
+    }
+
+    public String url(int node) {
+        return cluster.url(node);
+    }
+
+    public Connection connect(int node) throws SQLException {
+        return Connections.open(url(node));
+    }
+
+    /** Runs statements on one new connection. */
+    public void execute(int node, String... statements) throws SQLException {
+        try (Connection connection = connect(node);
+                Statement statement = connection.createStatement()) {
+            for (String sql : statements) {
+                statement.execute(sql);
+            }
+        }
+    }
+
+    /** Each row as its values' text joined by "|", with NULL for nulls, in the order of arrival. */
+    public List<String> query(int node, String sql) throws SQLException {
+        try (Connection connection = connect(node)) {
+            return query(connection, sql);
+        }
+    }
+
+    public static List<String> query(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            return rows(statement.executeQuery(sql));
+        }
+    }
+
+    public static List<String> rows(ResultSet results) throws SQLException {
+        List<String> rows = new ArrayList<>();
+        while (results.next()) {
+            String[] values = new String[results.getMetaData().getColumnCount()];
+            for (int i = 0; i < values.length; i++) {
+                String value = results.getString(i + 1);
+                values[i] = value == null ? "NULL" : value;
+            }
+            rows.add(String.join("|", values));
+        }
+        return rows;
+    }
+
+    public void kill(int... nodes) {
+        cluster.kill(Arrays.stream(nodes).boxed().toList());
+    }
+
+    /** Starts those of the nodes that are not running; with none given, all of them. */
+    public void restart(int... nodes) {
+        cluster.start(
+                nodes.length == 0
+                        ? cluster.nodes()
+                        : Arrays.stream(nodes).boxed().toList());
+    }
+
+    public void pause(int... nodes) {
+        signal("-STOP", nodes);
+    }
+
+    public void resume(int... nodes) {
+        signal("-CONT", nodes);
+    }
+
+    /** Deletes a stopped node's data. */
+    public void wipe(int node) {
+        delete(cluster.dataDirectory(node));
+    }
+
+    /** The end of each node's log, for a failure's message. */
+    public String logs() {
+        StringBuilder text = new StringBuilder();
+        for (int node : cluster.nodes()) {
+            text.append("\n--- node ").append(node).append('\n');
+            try {
+                List<String> lines = Files.readAllLines(cluster.log(node));
+                text.append(String.join("\n", lines.subList(Math.max(0, lines.size() - 40), lines.size())));
+            } catch (IOException e) {
+                text.append(e);
+            }
+        }
+        return text.toString();
+    }
+
+    @Override
+    public void close() {
+        Runtime.getRuntime().removeShutdownHook(cleanUpOnExit);
+        destroy();
+    }
+
+    private void destroy() {
+        cluster.kill(cluster.nodes());
+        delete(directory);
+        try {
+            reservation.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void signal(String signal, int... nodes) {
+        StringBuilder command = new StringBuilder("kill " + signal);
+        for (int node : nodes) {
+            command.append(' ').append(cluster.process(node).orElseThrow().pid());
+        }
+        Finished finished = Finished.run("", "sh", "-c", command.toString());
+        if (finished.exitCode() != 0) {
+            throw new IllegalStateException(finished.errors());
+        }
+    }
+
+    /** Holding a block's first port keeps other tests out of the block, even while our nodes are down. */
+    private static ServerSocket reservePorts(int nodes) throws IOException {
+        int ports = nodes * LocalCluster.PORTS_PER_NODE;
+        if (ports >= PORTS_PER_BLOCK) {
+            throw new IllegalArgumentException("Too many nodes for a test cluster: " + nodes);
+        }
+        int first = ThreadLocalRandom.current().nextInt(BLOCKS);
+        for (int i = 0; i < BLOCKS; i++) {
+            int port = FIRST_PORT + (first + i) % BLOCKS * PORTS_PER_BLOCK;
+            if (IntStream.rangeClosed(port, port + ports).allMatch(LocalCluster::isFree)) {
+                try {
+                    return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+                } catch (IOException _) {
+                    // Another test was quicker.
+                }
+            }
+        }
+        throw new IOException("No free block of ports");
+    }
+
+    private static void delete(Path folder) {
+        try (Stream<Path> paths = Files.walk(folder)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

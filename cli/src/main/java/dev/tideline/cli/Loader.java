@@ -1,0 +1,126 @@
+package dev.tideline.cli;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.server.copy.BatchFrames;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+/** Loads batches into a table as one commit, and repeats the load safely if its reply is lost. Thread-safe. */
+public final class Loader {
+    private static final int ATTEMPTS = 6;
+
+    /** The rows of one load. After a failure it is asked again, and must give the same rows. */
+    @FunctionalInterface
+    public interface Source {
+        /** Batches have all the table's columns, in its order. Any one of them may take up to 64 MB. */
+        void writeTo(Consumer<Batch> out) throws IOException;
+    }
+
+    private final String url;
+
+    /** Takes {@code postgresql://tideline@HOST:PORT/tideline}. That node encodes the segments. */
+    public Loader(String url) {
+        this.url = url;
+    }
+
+    public List<Column> columns(String table) throws SQLException {
+        String query =
+                "SELECT column_name, kind, digits, decimals, nullable FROM system.columns WHERE table_name = ? ORDER BY ordinal_position";
+        try (Connection connection = Connections.open(url);
+                PreparedStatement statement = connection.prepareStatement(query)) {
+            statement.setString(1, table);
+            List<Column> columns = new ArrayList<>();
+            for (ResultSet rows = statement.executeQuery(); rows.next(); ) {
+                Type type = new Type(Type.Kind.valueOf(rows.getString(2)), rows.getInt(3), rows.getInt(4));
+                columns.add(new Column(rows.getString(1), type, rows.getBoolean(5)));
+            }
+            if (columns.isEmpty()) {
+                throw new SQLException("There is no table \"" + table + "\".", SqlState.UNDEFINED_TABLE.code());
+            }
+            return columns;
+        }
+    }
+
+    /** Returns the number of rows once they are saved. */
+    public long load(String table, Source source) throws SQLException, IOException {
+        return load(table, UUID.randomUUID().toString(), source);
+    }
+
+    /** Commits at most once under this id, so a caller that crashed can simply repeat the call. */
+    public long load(String table, String loadId, Source source) throws SQLException, IOException {
+        boolean maybeSaved = false;
+        for (int attempt = 1; ; attempt++) {
+            Attempt current = new Attempt();
+            try {
+                return current.run(table, loadId, source);
+            } catch (SQLException e) {
+                String state = String.valueOf(e.getSQLState());
+                boolean inDoubt = state.startsWith("08") || state.equals(SqlState.OUTCOME_UNKNOWN.code());
+                maybeSaved |= inDoubt && current.sentAll;
+                if (attempt == ATTEMPTS || !(inDoubt || state.equals(SqlState.UNREACHABLE.code()))) {
+                    throw maybeSaved ? outcomeUnknown(loadId, e) : e;
+                }
+                LockSupport.parkNanos(Duration.ofMillis(125L << attempt).toNanos());
+            }
+        }
+    }
+
+    private static SQLException outcomeUnknown(String loadId, SQLException cause) {
+        return new SQLException(
+                "The load may or may not be saved. Repeat it with the load id %s. (%s)"
+                        .formatted(loadId, cause.getMessage()),
+                SqlState.OUTCOME_UNKNOWN.code(),
+                cause);
+    }
+
+    private final class Attempt {
+        private boolean sentAll;
+        private long rows;
+
+        long run(String table, String loadId, Source source) throws SQLException, IOException {
+            try (Connection connection = Connections.open(url);
+                    Statement statement = connection.createStatement()) {
+                PGConnection postgres = connection.unwrap(PGConnection.class);
+                statement.execute("SET tideline.load_id = '" + postgres.escapeLiteral(loadId) + "'");
+                CopyIn copy = postgres.getCopyAPI()
+                        .copyIn("COPY " + postgres.escapeIdentifier(table) + " FROM STDIN (FORMAT batches)");
+                // If the source fails, closing the connection abandons the load.
+                source.writeTo(batch -> send(copy, batch));
+                sentAll = true;
+                copy.endCopy();
+                return rows;
+            } catch (UncheckedIOException e) {
+                if (e.getCause().getCause() instanceof SQLException cause) {
+                    throw cause;
+                }
+                throw e.getCause();
+            }
+        }
+
+        private void send(CopyIn copy, Batch batch) {
+            byte[] frame = BatchFrames.encode(batch);
+            try {
+                copy.writeToCopy(frame, 0, frame.length);
+                rows += batch.size();
+            } catch (SQLException e) {
+                throw new UncheckedIOException(new IOException(e));
+            }
+        }
+    }
+}

@@ -1,0 +1,280 @@
+package dev.tideline.cli;
+
+import dev.tideline.server.NodeOptions;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.Proxy;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Node processes on this machine. They outlive whoever starts them; the folder alone says who they are. */
+public final class LocalCluster {
+    public static final int VOTERS = 5;
+    public static final int PORTS_PER_NODE = 10;
+    public static final int NOT_PINNED = -1;
+
+    private static final String HOST = "127.0.0.1";
+    private static final String SETTINGS_FILE = "cluster.properties";
+    private static final Duration START_LIMIT = Duration.ofMinutes(5);
+    private static final Duration GRACE = Duration.ofSeconds(10);
+
+    /**
+     * @param memory for each node, such as "2g"
+     * @param cores for each node
+     * @param firstCpu node K runs only on the {@code cores} processors from {@code firstCpu + K * cores}; or {@link #NOT_PINNED}
+     */
+    public record Settings(int nodes, int port, String memory, int cores, int firstCpu) {
+        public Settings {
+            if (nodes < VOTERS) {
+                throw new IllegalArgumentException("A cluster needs at least five nodes, to survive the loss of two.");
+            }
+        }
+
+        /** An even share of this machine's processors. */
+        public static int defaultCores(int nodes) {
+            return Math.max(1, Runtime.getRuntime().availableProcessors() / nodes);
+        }
+    }
+
+    private final Path directory;
+    private final Settings settings;
+    private final NodeResources resources;
+
+    private LocalCluster(Path directory, Settings settings) throws IOException {
+        this.directory = directory.toRealPath();
+        this.settings = settings;
+        this.resources = new NodeResources(NodeResources.parseBytes(settings.memory()), settings.cores());
+    }
+
+    /** Records the settings in the folder, which may hold data already. Starts nothing. */
+    public static LocalCluster create(Path directory, Settings settings) {
+        Properties properties = new Properties();
+        properties.setProperty("nodes", Integer.toString(settings.nodes()));
+        properties.setProperty("port", Integer.toString(settings.port()));
+        properties.setProperty("memory", settings.memory());
+        properties.setProperty("cores", Integer.toString(settings.cores()));
+        properties.setProperty("firstCpu", Integer.toString(settings.firstCpu()));
+        try {
+            LocalCluster cluster = new LocalCluster(Files.createDirectories(directory), settings);
+            try (OutputStream out = Files.newOutputStream(directory.resolve(SETTINGS_FILE))) {
+                properties.store(out, "A local Tideline cluster");
+            }
+            return cluster;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The cluster that was created in this folder, if one was. */
+    public static Optional<LocalCluster> open(Path directory) {
+        try (InputStream in = Files.newInputStream(directory.resolve(SETTINGS_FILE))) {
+            Properties properties = new Properties();
+            properties.load(in);
+            return Optional.of(new LocalCluster(
+                    directory,
+                    new Settings(
+                            Integer.parseInt(properties.getProperty("nodes")),
+                            Integer.parseInt(properties.getProperty("port")),
+                            properties.getProperty("memory"),
+                            Integer.parseInt(properties.getProperty("cores")),
+                            Integer.parseInt(properties.getProperty("firstCpu")))));
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public Settings settings() {
+        return settings;
+    }
+
+    public List<Integer> nodes() {
+        return IntStream.range(0, settings.nodes()).boxed().toList();
+    }
+
+    public int sqlPort(int node) {
+        return settings.port() + PORTS_PER_NODE * node;
+    }
+
+    public String url(int node) {
+        return "postgresql://tideline@" + HOST + ":" + sqlPort(node) + "/tideline";
+    }
+
+    public Path dataDirectory(int node) {
+        return directory.resolve("node-" + node);
+    }
+
+    public Path log(int node) {
+        return directory.resolve("node-" + node + ".log");
+    }
+
+    /** The node's process, if it is running or paused. */
+    public Optional<ProcessHandle> process(int node) {
+        String marker = NodeResources.marker(dataDirectory(node)) + " ";
+        try {
+            return ProcessHandle.of(
+                            Long.parseLong(Files.readString(pidFile(node)).strip()))
+                    .filter(process -> process.info().commandLine().orElse("").contains(marker));
+        } catch (NoSuchFileException | NumberFormatException e) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Starts every node that is not running, as {@link #start(List)} does. */
+    public boolean start() {
+        return start(nodes());
+    }
+
+    /**
+     * Starts those of the given nodes that are not running, and waits until they answer SQL.
+     *
+     * @return false if they run, but cannot answer until more voters do
+     */
+    public boolean start(List<Integer> nodes) {
+        return start(nodes, false);
+    }
+
+    /** With {@code trustDisk}, voters do not wait to hear from others. Saved writes are lost if their disks are old. */
+    public boolean start(List<Integer> nodes, boolean trustDisk) {
+        List<Integer> starting =
+                nodes.stream().filter(node -> process(node).isEmpty()).toList();
+        List<Process> processes =
+                starting.stream().map(node -> launch(node, trustDisk)).toList();
+        BooleanSupplier serving = () -> allAnswer(starting, processes, "ready");
+        if (await(() -> allAnswer(starting, processes, "health"), START_LIMIT)) {
+            long voters = IntStream.range(0, VOTERS)
+                    .filter(node -> starting.contains(node) || answers(node, "health"))
+                    .count();
+            // A restarted voter waits to hear from three others.
+            if (voters < VOTERS - 1) {
+                return await(serving, voters > VOTERS / 2 ? GRACE : Duration.ZERO);
+            }
+            // Nodes that were waiting for these voters should be serving too when we return.
+            List<Integer> waiting =
+                    nodes().stream().filter(node -> answers(node, "health")).toList();
+            if (await(serving, START_LIMIT)) {
+                await(() -> waiting.stream().allMatch(node -> answers(node, "ready")), GRACE);
+                return true;
+            }
+        }
+        throw new IllegalStateException("The nodes did not become ready. Their logs are in " + directory + ".");
+    }
+
+    /** Stops all nodes. Their data stays. */
+    public void stop() {
+        nodes().forEach(node -> process(node).ifPresent(ProcessHandle::destroy));
+        // A paused node cannot act on a polite signal.
+        await(() -> nodes().stream().allMatch(node -> process(node).isEmpty()), Duration.ofSeconds(3));
+        kill(nodes());
+    }
+
+    /** Crashes the nodes at one moment, as {@code kill -9} does, and waits until they are gone. */
+    public void kill(List<Integer> nodes) {
+        nodes.forEach(node -> process(node).ifPresent(ProcessHandle::destroyForcibly));
+        for (int node : nodes) {
+            try {
+                if (Files.exists(pidFile(node))) {
+                    // A process closes its sockets some time after it loses its name.
+                    await(() -> process(node).isEmpty() && isFree(sqlPort(node)), GRACE);
+                    Files.deleteIfExists(pidFile(node));
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    public static boolean isFree(int port) {
+        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private Process launch(int node, boolean trustDisk) {
+        if (!await(() -> isFree(sqlPort(node)), Duration.ofSeconds(3))) {
+            throw new IllegalStateException("Port " + sqlPort(node) + " is in use. Choose another with --port.");
+        }
+        List<String> seeds =
+                nodes().stream().map(seed -> HOST + ":" + sqlPort(seed)).toList();
+        List<String> command = new ArrayList<>();
+        if (Files.isExecutable(Path.of("/usr/bin/setsid"))) {
+            command.add("/usr/bin/setsid");
+        }
+        if (settings.firstCpu() != NOT_PINNED) {
+            int first = settings.firstCpu() + node * settings.cores();
+            command.addAll(List.of("taskset", "-c", first + "-" + (first + settings.cores() - 1)));
+        }
+        command.addAll(resources.command(new NodeOptions(
+                dataDirectory(node), HOST, sqlPort(node), seeds, resources.cacheBytes(), false, trustDisk)));
+        try {
+            Process process = new ProcessBuilder(command)
+                    .redirectInput(new File("/dev/null"))
+                    .redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.appendTo(log(node).toFile()))
+                    .start();
+            Files.writeString(pidFile(node), process.pid() + "\n");
+            return process;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private boolean allAnswer(List<Integer> nodes, List<Process> processes, String question) {
+        for (int i = 0; i < nodes.size(); i++) {
+            if (!processes.get(i).isAlive()) {
+                throw new IllegalStateException("Node %d stopped. See %s.".formatted(nodes.get(i), log(nodes.get(i))));
+            }
+        }
+        return nodes.stream().allMatch(node -> answers(node, question));
+    }
+
+    private boolean answers(int node, String question) {
+        try {
+            URI uri = URI.create("http://" + HOST + ":" + (sqlPort(node) + 1) + "/" + question);
+            HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+            connection.setConnectTimeout(1000);
+            connection.setReadTimeout(2000);
+            int status = connection.getResponseCode();
+            connection.disconnect();
+            return status == HttpURLConnection.HTTP_OK;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private Path pidFile(int node) {
+        return directory.resolve("node-" + node + ".pid");
+    }
+
+    private static boolean await(BooleanSupplier condition, Duration limit) {
+        long deadline = System.nanoTime() + limit.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadline >= 0) {
+                return false;
+            }
+            LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+        }
+        return true;
+    }
+}

@@ -1,0 +1,76 @@
+package dev.tideline.cli;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.tideline.server.NodeOptions;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Writes the node's JVM command to a file. {@code ./tideline} then replaces itself with that command. */
+@Command(
+        name = "node",
+        sortOptions = false,
+        description = {
+            "Runs one node in the foreground. The same command on every machine forms the cluster.",
+            "Clients on other machines need the password that is in TIDELINE_PASSWORD."
+        })
+final class NodeCommand implements Callable<Integer> {
+    static final String TRUST_DISK =
+            "Vote without hearing from other voters first. If this disk is old, saved writes may be lost.";
+
+    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Holds this node's data.")
+    private Path directory;
+
+    @Option(names = "--host", required = true, paramLabel = "NAME", description = "How other nodes reach this one.")
+    private String host;
+
+    @Option(
+            names = "--seeds",
+            required = true,
+            split = ",",
+            paramLabel = "HOST[:PORT]",
+            description = "At least five nodes, in the same order everywhere. The first five vote.")
+    private List<String> seeds;
+
+    @Option(
+            names = "--port",
+            paramLabel = "P",
+            description = "For SQL; the next two are used too. The default is 5439.")
+    private int port = Connections.DEFAULT_PORT;
+
+    @Option(names = "--memory", paramLabel = "SIZE", description = "The default is half of the machine's.")
+    private String memory;
+
+    @Option(names = "--cores", paramLabel = "C", description = "The default is all of the machine's.")
+    private int cores = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--insecure", description = "Without a password set, lets anyone in.")
+    private boolean insecure;
+
+    @Option(names = "--trust-disk", description = TRUST_DISK)
+    private boolean trustDisk;
+
+    @Override
+    public Integer call() throws IOException {
+        List<String> addresses = seeds.stream()
+                .map(seed -> seed.contains(":") ? seed : seed + ":" + port)
+                .toList();
+        if (addresses.size() < LocalCluster.VOTERS
+                || addresses.stream().distinct().count() < addresses.size()) {
+            throw new IllegalArgumentException("Give at least five seeds, all different.");
+        }
+        long machineBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        NodeResources resources =
+                new NodeResources(memory == null ? machineBytes / 2 : NodeResources.parseBytes(memory), cores);
+        List<String> command = resources.command(new NodeOptions(
+                directory.toAbsolutePath(), host, port, addresses, resources.cacheBytes(), insecure, trustDisk));
+        Files.writeString(Path.of(System.getProperty("tideline.commandFile")), String.join("\0", command));
+        return 0;
+    }
+}

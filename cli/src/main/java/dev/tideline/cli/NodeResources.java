@@ -1,0 +1,80 @@
+package dev.tideline.cli;
+
+import dev.tideline.server.NodeOptions;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** What one node may use, and the JVM command that keeps it within that. */
+record NodeResources(long memoryBytes, int cores) {
+    private static final long MEGABYTE = 1 << 20;
+    private static final long LEAST_MEMORY = 512 * MEGABYTE;
+    /** Classes, compiled code, thread stacks and network buffers. */
+    private static final long JVM_OVERHEAD = 256 * MEGABYTE;
+
+    private static final Pattern SIZE = Pattern.compile("(\\d+(?:\\.\\d+)?)([mg])i?b?");
+
+    NodeResources {
+        if (memoryBytes < LEAST_MEMORY || cores < 1) {
+            throw new IllegalArgumentException("A node needs at least 512m of memory and one core.");
+        }
+    }
+
+    static long parseBytes(String size) {
+        Matcher matcher = SIZE.matcher(size.toLowerCase(Locale.ROOT));
+        if (!matcher.matches()) {
+            throw new IllegalArgumentException("Write memory like 2g or 768m, not " + size + ".");
+        }
+        long unit = matcher.group(2).equals("g") ? 1024 * MEGABYTE : MEGABYTE;
+        return (long) (Double.parseDouble(matcher.group(1)) * unit);
+    }
+
+    /** Small nodes need most of their heap for planning and working; large ones can give half to the cache. */
+    long cacheBytes() {
+        return Math.clamp(memoryBytes - 1024 * MEGABYTE, memoryBytes / 8, memoryBytes / 2);
+    }
+
+    List<String> command(NodeOptions options) {
+        long heapBytes = memoryBytes - JVM_OVERHEAD - memoryBytes / 64;
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                marker(options.directory()),
+                "-Xmx" + heapBytes / MEGABYTE + "m",
+                "-Xms" + heapBytes / MEGABYTE + "m",
+                "-Xmn" + (heapBytes - cacheBytes()) / 4 / MEGABYTE + "m",
+                cores <= 2 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
+                "-XX:ActiveProcessorCount=" + cores,
+                // Without this, each step of the class metadata's growth costs a full collection.
+                "-XX:MetaspaceSize=256m",
+                // A node that ran out of memory may have lost a thread. The cluster copes better with a dead one.
+                "-XX:+ExitOnOutOfMemoryError",
+                // The counters' mapped file would let a busy disk stall collections.
+                "-XX:+PerfDisableSharedMem",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow"));
+        String extra = System.getenv("TIDELINE_JAVA_OPTIONS");
+        if (extra != null && !extra.isBlank()) {
+            command.addAll(List.of(extra.strip().split("\\s+")));
+        }
+        command.addAll(List.of("-cp", absoluteClassPath(), "dev.tideline.server.Node"));
+        command.addAll(options.toArguments());
+        return command;
+    }
+
+    /** Tells a node's process from a stranger that was given the same id later. */
+    static String marker(Path nodeDirectory) {
+        return "-Dtideline.node=" + nodeDirectory;
+    }
+
+    private static String absoluteClassPath() {
+        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+}

@@ -1,0 +1,217 @@
+package dev.tideline.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.ongres.scram.client.ScramClient;
+import com.ongres.scram.common.exception.ScramException;
+import dev.tideline.server.wire.Message;
+import dev.tideline.server.wire.MessageReader;
+import dev.tideline.server.wire.MessageWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A small client that hands over each row as it arrives. The JDBC driver cannot: it either holds all
+ * rows until the end and drops them on an error, or pays a round trip for each.
+ */
+public final class StreamingClient implements AutoCloseable {
+    private static final int CONNECT_MILLIS = 10_000;
+    private static final int VERSION_3 = 3 << 16;
+    private static final int CANCEL_REQUEST = 80877102;
+    private static final String CONNECTION_FAILURE = "08006";
+
+    /** Hears what a query returns. Values are in PostgreSQL's text forms, or null. */
+    public interface Listener {
+        void row(String[] values);
+
+        default void columns(List<String> names) {}
+
+        /** One line of a COPY TO. */
+        default void copied(byte[] line) {}
+
+        /** A statement's result is final, or its write is saved. */
+        default void completed(String tag) {}
+    }
+
+    private final Socket socket = new Socket();
+    private final MessageReader in;
+    private final MessageWriter out;
+    private byte[] cancelKey;
+
+    public StreamingClient(String url) throws SQLException {
+        URI uri = Connections.parse(url);
+        try {
+            socket.connect(new InetSocketAddress(uri.getHost(), Connections.port(uri)), CONNECT_MILLIS);
+            socket.setTcpNoDelay(true);
+            socket.setKeepAlive(true);
+            in = new MessageReader(socket);
+            out = new MessageWriter(socket.getOutputStream());
+            logIn(uri);
+        } catch (IOException | UncheckedIOException | ScramException e) {
+            close();
+            throw new SQLException(
+                    "Cannot connect to %s:%d: %s".formatted(uri.getHost(), Connections.port(uri), e.getMessage()),
+                    "08001",
+                    e);
+        } catch (SQLException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /** Runs one or more statements. Returns only if all are final or saved; rows heard before an exception are still true. */
+    public void run(String sql, Listener listener) throws SQLException {
+        SQLException failure = null;
+        try {
+            out.begin('Q').string(sql).end().flush();
+            for (Message message = in.next(); message.type() != 'Z'; message = in.next()) {
+                switch (message.type()) {
+                    case 'D' -> listener.row(values(message));
+                    case 'T' -> listener.columns(names(message));
+                    case 'd' -> listener.copied(message.rest());
+                    case 'C' -> listener.completed(message.string());
+                    case 'E' -> failure = error(message);
+                    case 'G' ->
+                        out.begin('f')
+                                .string("this client sends no data; use ./tideline load")
+                                .end()
+                                .flush();
+                    default -> {}
+                }
+            }
+        } catch (IOException | UncheckedIOException e) {
+            close();
+            throw failure != null
+                    ? failure
+                    : new SQLException("The connection to the node was lost.", CONNECTION_FAILURE, e);
+        }
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    /** Runs statements whose rows do not matter. */
+    public void run(String sql) throws SQLException {
+        run(sql, _ -> {});
+    }
+
+    /** Whether more has already arrived, so that a listener may put off flushing its own output. */
+    public boolean hasMoreReady() {
+        try {
+            return in.hasBytesReady();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    /** Asks the node to stop the running statement. From any thread. */
+    public void cancel() throws IOException {
+        try (Socket other = new Socket()) {
+            other.connect(socket.getRemoteSocketAddress(), CONNECT_MILLIS);
+            new MessageWriter(other.getOutputStream())
+                    .beginUntyped()
+                    .int32(CANCEL_REQUEST)
+                    .bytes(cancelKey)
+                    .end()
+                    .flush();
+        }
+    }
+
+    public boolean isClosed() {
+        return socket.isClosed();
+    }
+
+    @Override
+    public void close() {
+        try {
+            socket.close();
+        } catch (IOException _) {
+            // There is nothing left to lose.
+        }
+    }
+
+    private void logIn(URI uri) throws IOException, SQLException, ScramException {
+        out.beginUntyped()
+                .int32(VERSION_3)
+                .string("user")
+                .string(Connections.user(uri))
+                .int8(0)
+                .end()
+                .flush();
+        for (Message message = expect(); message.type() != 'Z'; message = expect()) {
+            if (message.type() == 'K') {
+                cancelKey = message.rest();
+            } else if (message.type() == 'R' && message.int32() != 0) {
+                provePassword(message.string(), Connections.password(uri));
+            }
+        }
+    }
+
+    private void provePassword(String mechanism, String password) throws IOException, SQLException, ScramException {
+        if (password.isEmpty()) {
+            throw new SQLException("This node needs a password. Set TIDELINE_PASSWORD.", "28P01");
+        }
+        ScramClient scram = ScramClient.builder()
+                .advertisedMechanisms(List.of(mechanism))
+                .username("*")
+                .password(password.toCharArray())
+                .build();
+        byte[] first = scram.clientFirstMessage().toString().getBytes(UTF_8);
+        out.begin('p').string(mechanism).int32(first.length).bytes(first).end().flush();
+        scram.serverFirstMessage(saslText());
+        out.begin('p')
+                .bytes(scram.clientFinalMessage().toString().getBytes(UTF_8))
+                .end()
+                .flush();
+        scram.serverFinalMessage(saslText());
+    }
+
+    private String saslText() throws IOException, SQLException {
+        Message message = expect();
+        message.int32();
+        return new String(message.rest(), UTF_8);
+    }
+
+    private Message expect() throws IOException, SQLException {
+        Message message = in.next();
+        if (message.type() == 'E') {
+            throw error(message);
+        }
+        return message;
+    }
+
+    private static String[] values(Message row) {
+        String[] values = new String[row.int16()];
+        for (int i = 0; i < values.length; i++) {
+            byte[] value = row.value();
+            values[i] = value == null ? null : new String(value, UTF_8);
+        }
+        return values;
+    }
+
+    private static List<String> names(Message description) {
+        int bytesAfterName = 18;
+        List<String> names = new ArrayList<>();
+        for (int left = description.int16(); left > 0; left--) {
+            names.add(description.string());
+            description.bytes(bytesAfterName);
+        }
+        return names;
+    }
+
+    private static SQLException error(Message message) {
+        Map<Character, String> fields = new HashMap<>();
+        for (char field = message.character(); field != 0; field = message.character()) {
+            fields.put(field, message.string());
+        }
+        return new SQLException(fields.get('M'), fields.get('C'));
+    }
+}

@@ -1,0 +1,77 @@
+package dev.tideline.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tideline.cli.LocalCluster.Settings;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "up",
+        sortOptions = false,
+        description = "Starts a cluster on this machine, or those of its nodes that are not running.")
+final class UpCommand implements Runnable {
+    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Holds the data, logs and process ids.")
+    private Path directory;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "At least five, which is the default.")
+    private Integer nodes;
+
+    @Option(names = "--port", paramLabel = "P", description = "Node K serves SQL on P + 10*K. The default is 5439.")
+    private Integer port;
+
+    @Option(names = "--memory", paramLabel = "SIZE", description = "For each node. The default is 2g.")
+    private String memory;
+
+    @Option(names = "--cores", paramLabel = "C", description = "For each node. The default is an even share.")
+    private Integer cores;
+
+    @Option(
+            names = "--pin",
+            paramLabel = "FIRST_CPU",
+            description = "Gives each node its own processors, from this one up.")
+    private Integer firstCpu;
+
+    @Option(names = "--only", paramLabel = "K", split = ",", description = "Starts only this node.")
+    private List<Integer> only;
+
+    @Option(names = "--trust-disk", description = NodeCommand.TRUST_DISK)
+    private boolean trustDisk;
+
+    @Override
+    public void run() {
+        LocalCluster cluster = LocalCluster.create(directory, settings());
+        List<Integer> chosen = requireNonNullElse(only, cluster.nodes());
+        if (!cluster.nodes().containsAll(chosen)) {
+            throw new IllegalArgumentException(
+                    "The nodes are numbered from 0 to " + cluster.nodes().getLast() + ".");
+        }
+        if (cluster.start(chosen, trustDisk)) {
+            System.out.println("Up. Connect with: ./tideline sql --url " + cluster.url(chosen.getFirst()));
+        } else {
+            System.out.println("Started, but waiting for more of the voters (nodes 0 to 4) before it answers.");
+        }
+    }
+
+    /** Options that are left out keep the values of the last run. */
+    private Settings settings() {
+        Optional<Settings> saved = LocalCluster.open(directory).map(LocalCluster::settings);
+        int count = requireNonNullElse(nodes, LocalCluster.VOTERS);
+        Settings base = saved.orElseGet(() -> new Settings(
+                count, Connections.DEFAULT_PORT, "2g", Settings.defaultCores(count), LocalCluster.NOT_PINNED));
+        Settings settings = new Settings(
+                requireNonNullElse(nodes, base.nodes()),
+                requireNonNullElse(port, base.port()),
+                requireNonNullElse(memory, base.memory()),
+                requireNonNullElse(cores, base.cores()),
+                requireNonNullElse(firstCpu, base.firstCpu()));
+        if (saved.isPresent() && (settings.port() != base.port() || settings.nodes() < base.nodes())) {
+            throw new IllegalArgumentException("%s holds a cluster of %d nodes on port %d. It cannot shrink or move."
+                    .formatted(directory, base.nodes(), base.port()));
+        }
+        return settings;
+    }
+}

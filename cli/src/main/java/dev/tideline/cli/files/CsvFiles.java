@@ -1,0 +1,71 @@
+package dev.tideline.cli.files;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.server.copy.ColumnMapping;
+import dev.tideline.server.copy.RecordBatches;
+import dev.tideline.server.copy.RecordReader;
+import dev.tideline.sql.Statement.CopyFormat;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
+
+/** CSV as PostgreSQL reads it, perhaps gzipped. With a header, columns go by name; without, by position. */
+final class CsvFiles {
+    private static final CopyFormat FORMAT = new CopyFormat(true, false, ',', "", '"', '"');
+    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+    private CsvFiles() {}
+
+    static void read(Path file, List<Column> columns, Optional<Boolean> header, Consumer<Batch> out)
+            throws IOException {
+        List<String> first = firstLine(file);
+        boolean hasHeader = header.orElseGet(() -> namesColumns(first, columns));
+        ColumnMapping mapping = DataFiles.byName(file, columns, hasHeader ? first : List.of());
+        try (InputStream in = open(file)) {
+            new RecordBatches(new RecordReader(in, FORMAT), mapping, file.toString()).readAll(hasHeader, out);
+        }
+    }
+
+    /** More than half is enough: a header with one misspelt name should be an error, not a row of data. */
+    private static boolean namesColumns(List<String> line, List<Column> columns) {
+        return 2
+                        * line.stream()
+                                .filter(name -> DataFiles.match(columns, name).isPresent())
+                                .count()
+                > line.size();
+    }
+
+    private static List<String> firstLine(Path file) throws IOException {
+        try (InputStream in = open(file)) {
+            RecordReader records = new RecordReader(in, FORMAT);
+            return records.next()
+                    ? IntStream.range(0, records.fields())
+                            .mapToObj(records::text)
+                            .toList()
+                    : List.of();
+        } catch (SqlException e) {
+            throw new SqlException(e.state(), file + ", line 1: " + e.getMessage());
+        }
+    }
+
+    private static InputStream open(Path file) throws IOException {
+        InputStream raw = Files.newInputStream(file);
+        InputStream in =
+                new BufferedInputStream(file.toString().endsWith(".gz") ? new GZIPInputStream(raw, 1 << 16) : raw);
+        in.mark(BYTE_ORDER_MARK.length);
+        if (!Arrays.equals(in.readNBytes(BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)) {
+            in.reset();
+        }
+        return in;
+    }
+}

@@ -1,0 +1,83 @@
+package dev.tideline.cli.files;
+
+import dev.hardwood.InputFile;
+import dev.hardwood.Validity;
+import dev.hardwood.reader.ColumnReader;
+import dev.hardwood.reader.ColumnReaders;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.ParquetReadException;
+import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.ColumnSchema;
+import dev.hardwood.schema.FileSchema;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.VectorBuilder;
+import dev.tideline.server.copy.ColumnMapping;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Flat Parquet files. Columns go by name. */
+final class ParquetFiles {
+    private static final int BATCH_ROWS = 4 * Batch.USUAL_ROWS;
+
+    private ParquetFiles() {}
+
+    static void read(Path file, List<Column> columns, Consumer<Batch> out) throws IOException {
+        try (ParquetFileReader parquet = ParquetFileReader.open(InputFile.of(file))) {
+            FileSchema schema = parquet.getFileSchema();
+            if (!schema.isFlatSchema()) {
+                throw SqlException.notSupported(file + ": a nested column");
+            }
+            ColumnMapping mapping = DataFiles.byName(
+                    file,
+                    columns,
+                    schema.getColumns().stream().map(ColumnSchema::name).toList());
+            try (ColumnReaders readers = parquet.buildColumnReaders(ColumnProjection.all())
+                    .batchSize(BATCH_ROWS)
+                    .build()) {
+                for (long before = 0; readers.nextBatch(); before += readers.getRecordCount()) {
+                    List<Vector> vectors = new ArrayList<>();
+                    for (int i = 0; i < mapping.given().size(); i++) {
+                        vectors.add(convert(
+                                readers.getColumnReader(i), mapping.given().get(i), file, before));
+                    }
+                    out.accept(mapping.complete(readers.getRecordCount(), vectors));
+                }
+            }
+        } catch (ParquetReadException e) {
+            throw new SqlException(SqlState.BAD_COPY_FORMAT, file + " is not a sound Parquet file: " + e.getMessage());
+        }
+    }
+
+    private static Vector convert(ColumnReader reader, Column column, Path file, long rowsBefore) {
+        VectorBuilder out = new VectorBuilder(column.type());
+        Validity validity = reader.getLeafValidity();
+        int rows = reader.getRecordCount();
+        int row = 0;
+        try {
+            ParquetValues.Copier copier = null;
+            for (; row < rows; row++) {
+                if (validity.isNotNull(row)) {
+                    // Made late, because a column of nothing but NULLs may have any type.
+                    copier = copier == null ? ParquetValues.copier(reader, column.type(), out) : copier;
+                    copier.copy(row);
+                } else if (column.nullable()) {
+                    out.addNull();
+                } else {
+                    throw ColumnMapping.nullNotAllowed();
+                }
+            }
+            return out.build();
+        } catch (SqlException e) {
+            throw new SqlException(
+                    e.state(),
+                    "%s, row %d, column %s: %s".formatted(file, rowsBefore + row + 1, column.name(), e.getMessage()));
+        }
+    }
+}

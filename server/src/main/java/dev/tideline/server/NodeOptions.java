@@ -1,0 +1,44 @@
+package dev.tideline.server;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * How a node is started. The command line that people write is the cli module's business.
+ *
+ * @param port for SQL; the next is for HTTP, and the one after for other nodes
+ * @param seeds {@code host:port} of the cluster's first nodes, the same list on every node
+ * @param insecure lets clients on other machines in without a password, if none is set
+ * @param trustDisk the operator's override: vote without first hearing from other voters
+ */
+public record NodeOptions(
+        Path directory,
+        String host,
+        int port,
+        List<String> seeds,
+        long cacheBytes,
+        boolean insecure,
+        boolean trustDisk) {
+
+    public List<String> toArguments() {
+        return List.of(
+                directory.toString(),
+                host,
+                Integer.toString(port),
+                String.join(",", seeds),
+                Long.toString(cacheBytes),
+                Boolean.toString(insecure),
+                Boolean.toString(trustDisk));
+    }
+
+    static NodeOptions fromArguments(String[] arguments) {
+        return new NodeOptions(
+                Path.of(arguments[0]),
+                arguments[1],
+                Integer.parseInt(arguments[2]),
+                List.of(arguments[3].split(",")),
+                Long.parseLong(arguments[4]),
+                Boolean.parseBoolean(arguments[5]),
+                Boolean.parseBoolean(arguments[6]));
+    }
+}

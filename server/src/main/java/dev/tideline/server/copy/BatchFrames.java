@@ -1,0 +1,82 @@
+package dev.tideline.server.copy;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Dictionary;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.TextVector;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.text.Utf8;
+import dev.tideline.columns.wire.Codec;
+import dev.tideline.columns.wire.MalformedException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** {@code COPY t FROM STDIN (FORMAT batches)}: encoded batches, each after its length. Nothing is parsed row by row. */
+public final class BatchFrames {
+    private static final int MAX_FRAME_BYTES = 64 << 20;
+    private static final Codec<Batch> CODEC = Codec.of(Batch.class);
+
+    private BatchFrames() {}
+
+    public static byte[] encode(Batch batch) {
+        byte[] body = CODEC.encode(batch);
+        return ByteBuffer.allocate(Integer.BYTES + body.length)
+                .putInt(body.length)
+                .put(body)
+                .array();
+    }
+
+    /** Checks each batch's shape and text. Ranges and NOT NULL are checked for every write, by storage. */
+    public static void read(InputStream in, List<Column> columns, Consumer<Batch> out) throws IOException {
+        for (byte[] header; (header = in.readNBytes(Integer.BYTES)).length > 0; ) {
+            int length =
+                    header.length == Integer.BYTES ? ByteBuffer.wrap(header).getInt() : -1;
+            if (length < 0 || length > MAX_FRAME_BYTES) {
+                throw malformed("its length is not between 0 and 64 MB");
+            }
+            byte[] body = in.readNBytes(length);
+            if (body.length < length) {
+                throw malformed("it is cut short");
+            }
+            out.accept(decode(body, columns));
+        }
+    }
+
+    private static Batch decode(byte[] body, List<Column> columns) {
+        Batch batch;
+        try {
+            batch = CODEC.decode(body);
+        } catch (MalformedException e) {
+            throw malformed(e.getMessage());
+        }
+        if (batch == null || batch.columns().size() != columns.size()) {
+            throw malformed("it must have " + columns.size() + " columns");
+        }
+        for (int i = 0; i < columns.size(); i++) {
+            Vector vector = batch.column(i);
+            if (vector.layout() != columns.get(i).type().layout()) {
+                throw malformed("column " + columns.get(i).name() + " must be "
+                        + columns.get(i).type());
+            }
+            if (vector instanceof TextVector text) {
+                Dictionary dictionary = text.dictionary();
+                for (int code = 0; code < dictionary.size(); code++) {
+                    Utf8.check(
+                            dictionary.bytes(),
+                            dictionary.offsets()[code],
+                            dictionary.offsets()[code + 1]);
+                }
+            }
+        }
+        return batch;
+    }
+
+    private static SqlException malformed(String why) {
+        return new SqlException(SqlState.BAD_COPY_FORMAT, "malformed batch: " + why);
+    }
+}

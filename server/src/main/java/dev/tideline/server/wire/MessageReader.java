@@ -1,0 +1,79 @@
+package dev.tideline.server.wire;
+
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+
+/** Cuts a socket's bytes into messages. */
+public final class MessageReader {
+    private static final int MAX_MESSAGE_BYTES = 65 << 20;
+    private static final int MAX_HANDSHAKE_BYTES = 10_000;
+    private static final int LOOKAHEAD_BYTES = 1 << 14;
+
+    private final Socket socket;
+    private final DataInputStream in;
+
+    public MessageReader(Socket socket) throws IOException {
+        this.socket = socket;
+        this.in = new DataInputStream(new BufferedInputStream(socket.getInputStream(), LOOKAHEAD_BYTES));
+    }
+
+    public Message next() throws IOException {
+        return read((char) in.readUnsignedByte(), MAX_MESSAGE_BYTES);
+    }
+
+    public boolean hasBytesReady() throws IOException {
+        return in.available() > 0;
+    }
+
+    /** A stranger may send only small messages. The very first has no type. */
+    Message nextInHandshake(boolean typed) throws IOException {
+        return read(typed ? (char) in.readUnsignedByte() : 0, MAX_HANDSHAKE_BYTES);
+    }
+
+    /** Waits for the start of a message, and says whether it came in time. */
+    boolean awaitMessage(int millis) throws IOException {
+        return hasBytesReady() || lookAhead(1, millis) >= 0;
+    }
+
+    /** Looks past any messages that wait their turn, for the end of the stream. */
+    boolean isDisconnected() {
+        try {
+            int found = lookAhead(LOOKAHEAD_BYTES, 1);
+            return found >= 0 && found < LOOKAHEAD_BYTES;
+        } catch (IOException e) {
+            return true;
+        }
+    }
+
+    /** How many of the wanted bytes precede the end of the stream, or -1 if the time ran out. Consumes nothing. */
+    private int lookAhead(int wanted, int millis) throws IOException {
+        in.mark(wanted);
+        socket.setSoTimeout(millis);
+        try {
+            return in.readNBytes(wanted).length;
+        } catch (SocketTimeoutException e) {
+            return -1;
+        } finally {
+            in.reset();
+            socket.setSoTimeout(0);
+        }
+    }
+
+    private Message read(char type, int limit) throws IOException {
+        int length = in.readInt() - Integer.BYTES;
+        if (length < 0 || length > limit) {
+            throw new ProtocolException("a message must have between 0 and " + limit + " bytes");
+        }
+        // This allocates as the bytes arrive, so a false length costs nothing.
+        byte[] body = in.readNBytes(length);
+        if (body.length < length) {
+            throw new EOFException();
+        }
+        return new Message(type, body);
+    }
+}

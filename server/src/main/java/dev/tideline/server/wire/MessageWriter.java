@@ -1,0 +1,141 @@
+package dev.tideline.server.wire;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** Builds messages in one buffer, and sends them when told to or when it is full. A broken socket is unchecked. */
+public final class MessageWriter {
+    private static final int FULL_BYTES = 1 << 16;
+    private static final int FIRST_CAPACITY = 1 << 12;
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+    private final OutputStream out;
+    private byte[] buffer = new byte[FIRST_CAPACITY];
+    private int size;
+    /** Where the last whole message ends. What follows is dropped if an error interrupts its writing. */
+    private int complete;
+
+    private int lengthPosition;
+
+    public MessageWriter(OutputStream out) {
+        this.out = out;
+    }
+
+    public MessageWriter begin(char type) {
+        size = complete;
+        int8(type);
+        lengthPosition = beginLength();
+        return this;
+    }
+
+    /** For a client's first message, which has no type. */
+    public MessageWriter beginUntyped() {
+        lengthPosition = beginLength();
+        return this;
+    }
+
+    public MessageWriter end() {
+        INT.set(buffer, lengthPosition, size - lengthPosition);
+        complete = size;
+        if (size >= FULL_BYTES) {
+            flush();
+        }
+        return this;
+    }
+
+    /** The one reply that is not a message. */
+    void sendByte(char reply) {
+        complete = int8(reply).size;
+        flush();
+    }
+
+    public void flush() {
+        try {
+            if (complete > 0) {
+                out.write(buffer, 0, complete);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        size = 0;
+        complete = 0;
+        if (buffer.length > 4 * FULL_BYTES) {
+            buffer = new byte[FIRST_CAPACITY];
+        }
+    }
+
+    public MessageWriter int8(int value) {
+        makeRoom(1);
+        buffer[size++] = (byte) value;
+        return this;
+    }
+
+    public MessageWriter int16(int value) {
+        return int8(value >> 8).int8(value);
+    }
+
+    public MessageWriter int32(int value) {
+        makeRoom(Integer.BYTES);
+        INT.set(buffer, size, value);
+        size += Integer.BYTES;
+        return this;
+    }
+
+    MessageWriter int64(long value) {
+        return int32((int) (value >> 32)).int32((int) value);
+    }
+
+    /** Text, and the zero byte that ends it. */
+    public MessageWriter string(String text) {
+        return bytes(text.replace('\0', ' ').getBytes(StandardCharsets.UTF_8)).int8(0);
+    }
+
+    public MessageWriter bytes(byte[] bytes) {
+        return bytes(bytes, 0, bytes.length);
+    }
+
+    MessageWriter bytes(byte[] bytes, int from, int length) {
+        makeRoom(length);
+        System.arraycopy(bytes, from, buffer, size, length);
+        size += length;
+        return this;
+    }
+
+    /** Leaves room for the length of what comes next, to be filled in by {@link #endLength}. */
+    int beginLength() {
+        return int32(0).size - Integer.BYTES;
+    }
+
+    void endLength(int position) {
+        INT.set(buffer, position, size - position - Integer.BYTES);
+    }
+
+    /** A number that is not negative, in decimal digits, padded with zeros to the width. */
+    MessageWriter digits(long number, int width) {
+        int count = 1;
+        for (long bound = 10; count < 19 && number >= bound; bound *= 10) {
+            count++;
+        }
+        count = Math.max(count, width);
+        makeRoom(count);
+        for (int at = size + count - 1; at >= size; at--) {
+            long rest = number / 10;
+            buffer[at] = (byte) ('0' + number - rest * 10);
+            number = rest;
+        }
+        size += count;
+        return this;
+    }
+
+    private void makeRoom(int more) {
+        if (more > buffer.length - size) {
+            buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, Math.addExact(size, more)));
+        }
+    }
+}
