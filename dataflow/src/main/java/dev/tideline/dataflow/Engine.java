@@ -1,0 +1,94 @@
+package dev.tideline.dataflow;
+
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.gateway.RunningQuery;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.layout.Layout;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Post;
+import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.dataflow.schedule.Suspicion;
+import dev.tideline.dataflow.schedule.Switchboard;
+import dev.tideline.dataflow.worker.Worker;
+import dev.tideline.plan.certify.Certificate;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * One node's part in running queries. Start reading here.
+ *
+ * <p>On a client's gateway, {@code layout} cuts a certified plan into stages, and {@code gateway} runs
+ * each stage as jobs and feeds their results through the last operators. For each job, {@code schedule}
+ * hands units of work to replicas, retries and hedges them, and counts each once in a ledger. On every
+ * node, {@code worker} does those units. The packages speak {@code protocol}, and reach the world only
+ * through {@code host}.
+ */
+public final class Engine {
+    private final Host host;
+    private final Post post;
+    private final Suspicion suspicion;
+    private final Switchboard switchboard;
+    private final Worker worker;
+    private final MemoryBudget budget;
+    private final Set<QueryId> running = new HashSet<>();
+
+    public Engine(Host host, SegmentSource segments, MemoryBudget budget) {
+        this.host = host;
+        this.budget = budget;
+        this.post = new Post(host, message -> handle(host.self(), message));
+        this.suspicion = new Suspicion(post);
+        this.switchboard = new Switchboard(post, suspicion);
+        this.worker = new Worker(switchboard, segments, budget, this::forget);
+    }
+
+    /** Starts a query, from any thread. The snapshot's files must be kept until it ends. */
+    public RunningQuery start(Certificate certificate, Snapshot snapshot, QueryOptions options) {
+        QueryId id = new QueryId(host.self(), host.random());
+        Query query = new Query(id, switchboard, options, budget.child(), () -> {
+            running.remove(id);
+            forget(id);
+        });
+        host.control(() -> {
+            running.add(id);
+            switchboard.open(id);
+        });
+        query.start(() -> new Layout(query, snapshot).connect(certificate));
+        return query.results();
+    }
+
+    /** Call on the control thread. */
+    public void receive(int from, byte[] message) {
+        handle(from, Post.MESSAGES.decode(message));
+    }
+
+    /** The connection to a node broke or was refused. Call on the control thread. */
+    public void peerLost(int node) {
+        suspicion.lost(node);
+    }
+
+    private void handle(int from, Message message) {
+        suspicion.heardFrom(from);
+        switch (message) {
+            case Message.ToWorker request -> worker.receive(from, request);
+            case Message.ToRelay request -> worker.receive(request);
+            case Message.ToCoordinator report -> switchboard.receive(from, report);
+            case Message.Close(QueryId query) -> forget(query);
+            case Message.Inquire(QueryId query) ->
+                post.send(from, running.contains(query) ? new Message.Running(query) : new Message.Close(query));
+            case Message.Running(QueryId query) -> worker.stillRunning(query);
+            case Message.Ping(long sentAt) -> post.send(from, new Message.Pong(sentAt));
+            case Message.Pong pong -> suspicion.answered(from, pong);
+        }
+    }
+
+    private void forget(QueryId query) {
+        if (!running.contains(query)) {
+            worker.close(query);
+            switchboard.close(query);
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package dev.tideline.dataflow.gateway;
+
+import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.protocol.Piece;
+import java.util.function.Consumer;
+
+/** Carries a stage's pieces to the gateway's operators, and then tells them which units those covered. */
+public record Delivery(Query query, Sink sink, Consumer<int[]> whenMerged) implements Outlet {
+    @Override
+    public void accept(Pass pass, Piece piece, int[] counted) {
+        Piece.Sent sent = (Piece.Sent) piece.content();
+        query.merge(sent.bytes(), () -> {
+            sent.batches().forEach(sink::accept);
+            whenMerged.accept(counted);
+        });
+    }
+
+    @Override
+    public void finish() {
+        query.later(sink::finish);
+    }
+}

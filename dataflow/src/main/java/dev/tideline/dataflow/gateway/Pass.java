@@ -1,0 +1,155 @@
+package dev.tideline.dataflow.gateway;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.SqlException;
+import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Output;
+import dev.tideline.dataflow.protocol.Piece;
+import dev.tideline.dataflow.protocol.Unit;
+import dev.tideline.dataflow.schedule.Coordinator;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** A pipeline over fixed ranges of its inputs. Nothing about it can change, so any of its units can be done again. */
+public final class Pass {
+    private final Query query;
+    private final Job job;
+    private final List<Unit> units;
+    private final Map<Integer, List<Holding>> shuffled = new TreeMap<>();
+    private Attempt main;
+
+    Pass(Query query, Pipeline pipeline, Output output, int[] from, int[] to) {
+        Map<Integer, List<Batch>> broadcasts = new HashMap<>();
+        for (int i = 0; i < from.length; i++) {
+            Pipeline.Input input = pipeline.inputs().get(i);
+            switch (input.side()) {
+                case Broadcast broadcast -> broadcasts.put(input.id(), broadcast.batches(from[i], to[i]));
+                case Shuffle shuffle -> shuffled.put(input.id(), shuffle.holdings(from[i], to[i]));
+            }
+        }
+        this.query = query;
+        this.job = new Job(pipeline.source(), pipeline.fragment(), broadcasts, output, query.policy());
+        this.units = pipeline.source() instanceof Job.Source.Table
+                ? pipeline.scanUnits()
+                : Reducers.forRows(
+                        holdings().mapToLong(holding -> holding.held().rows()).sum(), query);
+    }
+
+    void start(Outlet outlet, boolean rollCall, Runnable whenDone) {
+        main = new Attempt(units, Set.of(), (piece, counted) -> outlet.accept(this, piece, counted), whenDone);
+        if (rollCall) {
+            rollCall();
+        }
+        main.coordinator.start();
+    }
+
+    void rollCall() {
+        if (main != null) {
+            main.coordinator.rollCall();
+        }
+    }
+
+    /** Does some units again, away from the node that holds their first result. */
+    void redo(int[] numbers, int holder, boolean lost, Consumer<Piece> onPiece, Runnable whenDone) {
+        query.results().count(new Counts(0, lost ? numbers.length : 0, lost ? 0 : numbers.length, 0));
+        List<Unit> again = Arrays.stream(numbers).mapToObj(units::get).toList();
+        new Attempt(again, Set.of(holder), (piece, _) -> onPiece.accept(piece.renumbered(numbers)), whenDone)
+                .coordinator.start();
+    }
+
+    private Stream<Holding> holdings() {
+        return shuffled.values().stream().flatMap(List::stream).flatMap(Holding::current);
+    }
+
+    /** One job over some of the pass's units. */
+    private final class Attempt implements Coordinator.Client {
+        final Coordinator coordinator;
+        private final Set<Integer> shunned;
+        private final BiConsumer<Piece, int[]> onPiece;
+        private final Runnable whenDone;
+        private final Runnable reroute;
+
+        Attempt(List<Unit> units, Set<Integer> shunned, BiConsumer<Piece, int[]> onPiece, Runnable whenDone) {
+            this.coordinator = query.coordinate(job, units, this);
+            this.shunned = shunned;
+            this.onPiece = onPiece;
+            this.whenDone = whenDone;
+            this.reroute = coordinator::rerouted;
+        }
+
+        @Override
+        public void accepted(Piece piece, int[] counted) {
+            query.progressed();
+            onPiece.accept(piece, counted);
+        }
+
+        @Override
+        public void completed() {
+            whenDone.run();
+        }
+
+        @Override
+        public void failed(SqlException error) {
+            query.fail(error);
+        }
+
+        @Override
+        public void attempted(Counts counts) {
+            query.results().count(counts);
+        }
+
+        @Override
+        public boolean congested() {
+            return job.output().route() instanceof Output.Route.Send && query.isCongested();
+        }
+
+        @Override
+        public void progressed() {
+            query.progressed();
+        }
+
+        @Override
+        public Set<Integer> shunned() {
+            return shunned;
+        }
+
+        @Override
+        public Map<Integer, List<Piece.Held>> shuffled() {
+            Map<Integer, List<Piece.Held>> located = new TreeMap<>();
+            shuffled.forEach((input, holdings) -> located.put(
+                    input,
+                    holdings.stream()
+                            .flatMap(Holding::current)
+                            .map(Holding::held)
+                            .toList()));
+            return located;
+        }
+
+        @Override
+        public void stalled(Message.Stalled stall) {
+            List<Holding> late = holdings()
+                    .filter(holding -> stall.pieces().contains(holding.held().id()))
+                    .toList();
+            if (late.size() < stall.pieces().size()) {
+                // The reducer is working from an old list.
+                reroute.run();
+            }
+            for (Holding holding : late) {
+                boolean lost =
+                        stall.lost() || query.suspicion().isDown(holding.held().node());
+                if (lost || query.options().hedging()) {
+                    holding.remake(lost, reroute);
+                }
+            }
+        }
+    }
+}

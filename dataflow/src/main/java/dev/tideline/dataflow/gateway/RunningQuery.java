@@ -1,0 +1,109 @@
+package dev.tideline.dataflow.gateway;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.dataflow.protocol.Counts;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** The client's end of a query: certain rows, then either "final" or an error. Thread-safe. */
+public final class RunningQuery implements AutoCloseable {
+    private final Runnable stopWork;
+    private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
+    private volatile long waitingBytes;
+    private volatile Counts counts = Counts.NONE;
+    private boolean complete;
+    private SqlException error;
+
+    RunningQuery(Runnable stopWork) {
+        this.stopWork = stopWork;
+    }
+
+    /** Waits for more rows. Empty means final. An error is thrown only after the rows that came before it. */
+    public synchronized Optional<Batch> next() {
+        while (!isReady()) {
+            awaitReady(Duration.ofMinutes(1));
+        }
+        Batch batch = waiting.poll();
+        if (batch != null) {
+            waitingBytes -= Batches.bytes(batch);
+        } else if (error != null) {
+            throw error;
+        }
+        return Optional.ofNullable(batch);
+    }
+
+    /** Whether {@link #next} would return at once. */
+    public synchronized boolean isReady() {
+        return !waiting.isEmpty() || complete || error != null;
+    }
+
+    /** Waits at most so long until {@link #isReady}. An interrupt cancels the query. */
+    public synchronized boolean awaitReady(Duration patience) {
+        try {
+            if (!isReady()) {
+                TimeUnit.NANOSECONDS.timedWait(this, patience.toNanos());
+            }
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            close();
+        }
+        return isReady();
+    }
+
+    public Counts counts() {
+        return counts;
+    }
+
+    /** Drops the rows not yet taken, frees the work on all nodes, and has {@link #next} throw the reason. */
+    public synchronized void cancel(SqlException reason) {
+        if (complete && waiting.isEmpty()) {
+            return;
+        }
+        waiting.clear();
+        waitingBytes = 0;
+        complete = false;
+        fail(reason);
+        stopWork.run();
+    }
+
+    @Override
+    public synchronized void close() {
+        if (!complete || !waiting.isEmpty()) {
+            cancel(new SqlException(SqlState.CANCELLED, "The query was cancelled."));
+        }
+    }
+
+    long waitingBytes() {
+        return waitingBytes;
+    }
+
+    /** Only the control thread counts. */
+    void count(Counts more) {
+        counts = counts.plus(more);
+    }
+
+    synchronized void add(Batch batch) {
+        if (error == null && batch.size() > 0) {
+            waiting.add(batch);
+            waitingBytes += Batches.bytes(batch);
+            notifyAll();
+        }
+    }
+
+    synchronized void complete() {
+        complete = error == null;
+        notifyAll();
+    }
+
+    synchronized void fail(SqlException failure) {
+        if (error == null && !complete) {
+            error = failure;
+            notifyAll();
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package dev.tideline.dataflow.gateway;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+
+import dev.tideline.dataflow.protocol.Output;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Runs a pipeline, in one pass if its other inputs arrive promptly. A join never waits for the last of
+ * a piecemeal input: it starts with what is there, and later passes cover exactly the combinations of
+ * entries that earlier ones did not.
+ */
+public final class Stage {
+    /** A query that has stood still this long has idle nodes, so an extra pass delays nothing. */
+    private static final long STANDSTILL = 50 * MILLISECOND;
+
+    private static final long LONGEST_STANDSTILL = 400 * MILLISECOND;
+    private static final long FIRST_HEAD_START = 2 * SECOND;
+    private static final long WATCH_INTERVAL = 20 * MILLISECOND;
+
+    private final Query query;
+    private final Pipeline pipeline;
+    private final Output output;
+    private final Outlet outlet;
+    private final List<Pass> running = new ArrayList<>();
+
+    /** For each input, how many entries earlier passes have covered. */
+    private int[] covered;
+
+    private long headStart = FIRST_HEAD_START;
+    private boolean allLaunched;
+    private boolean rollCall;
+
+    public Stage(Query query, Pipeline pipeline, Output output, Outlet outlet) {
+        this.query = query;
+        this.pipeline = pipeline;
+        this.output = output;
+        this.outlet = outlet;
+        this.covered = new int[pipeline.inputs().size()];
+        pipeline.inputs().forEach(input -> input.side().whenComplete(this::launchIfComplete));
+        query.add(this);
+    }
+
+    /** No more of this stage's rows are needed. */
+    public void rollCall() {
+        rollCall = true;
+        List.copyOf(running).forEach(Pass::rollCall);
+    }
+
+    void start() {
+        launchIfComplete();
+        if (pipeline.inputs().stream().anyMatch(Pipeline.Input::piecemeal)) {
+            watch();
+        }
+    }
+
+    private void launchIfComplete() {
+        if (!allLaunched
+                && pipeline.inputs().stream().allMatch(input -> input.side().isComplete())) {
+            allLaunched = true;
+            launch();
+            finishIfDone();
+        }
+    }
+
+    private void watch() {
+        if (allLaunched || query.isOver()) {
+            return;
+        }
+        boolean possible = pipeline.inputs().stream()
+                .allMatch(input -> input.piecemeal() || input.side().isComplete());
+        boolean standstill =
+                query.nanosSinceProgress() > Math.min(STANDSTILL + query.ageNanos() / 4, LONGEST_STANDSTILL);
+        if (possible && !query.isCongested() && (standstill || query.ageNanos() > headStart)) {
+            headStart = Math.max(headStart, 4 * query.ageNanos());
+            launch();
+        }
+        query.host().controlAfter(WATCH_INTERVAL, () -> query.decide(this::watch));
+    }
+
+    /** With old entries A, B and new ones a, b, what is new is a with B, and then A and a with b. */
+    private void launch() {
+        List<Pipeline.Input> inputs = pipeline.inputs();
+        int[] present =
+                inputs.stream().mapToInt(input -> input.side().entries()).toArray();
+        int[] to = covered.clone();
+        for (int input = 0; input < inputs.size(); input++) {
+            to[input] = inputs.get(input).piecemeal() ? covered[input] : present[input];
+        }
+        boolean anyPiecemeal = false;
+        for (int input = 0; input < inputs.size(); input++) {
+            if (inputs.get(input).piecemeal()) {
+                anyPiecemeal = true;
+                int[] from = new int[inputs.size()];
+                from[input] = covered[input];
+                to[input] = present[input];
+                launchUnlessEmpty(from, to.clone());
+            }
+        }
+        if (!anyPiecemeal) {
+            launchUnlessEmpty(new int[inputs.size()], to);
+        }
+        covered = present;
+    }
+
+    private void launchUnlessEmpty(int[] from, int[] to) {
+        for (int input = 0; input < from.length; input++) {
+            if (pipeline.inputs().get(input).piecemeal() && from[input] == to[input]) {
+                return;
+            }
+        }
+        Pass pass = new Pass(query, pipeline, output, from, to);
+        running.add(pass);
+        query.progressed();
+        // Not at once: a pass with no units ends as it starts, which must not look like the end of all passes.
+        query.decide(() -> pass.start(outlet, rollCall, () -> {
+            running.remove(pass);
+            finishIfDone();
+        }));
+    }
+
+    private void finishIfDone() {
+        if (allLaunched && running.isEmpty()) {
+            outlet.finish();
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package dev.tideline.dataflow.host;
+
+import dev.tideline.columns.table.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The host of a real node: the network's thread for control, and one compute thread for each core. */
+public final class ThreadedHost implements Host, AutoCloseable {
+    /** The rest of the node. No method may block. */
+    public interface Cluster {
+        int self();
+
+        int nodeCount();
+
+        void send(int node, byte[] message);
+
+        Snapshot latestSnapshot();
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(ThreadedHost.class);
+
+    private final Cluster cluster;
+    private final ScheduledExecutorService controlLoop;
+    private final BlockingDeque<Runnable> waiting = new LinkedBlockingDeque<>();
+    private final List<Thread> threads = new ArrayList<>();
+
+    public ThreadedHost(Cluster cluster, ScheduledExecutorService controlLoop, int cores) {
+        this.cluster = cluster;
+        this.controlLoop = controlLoop;
+        for (int core = 0; core < cores; core++) {
+            threads.add(Thread.ofPlatform().daemon().name("compute-" + core).start(this::computeForever));
+        }
+    }
+
+    @Override
+    public int self() {
+        return cluster.self();
+    }
+
+    @Override
+    public int nodeCount() {
+        return cluster.nodeCount();
+    }
+
+    @Override
+    public int cores() {
+        return threads.size();
+    }
+
+    @Override
+    public long nanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long random() {
+        return ThreadLocalRandom.current().nextLong();
+    }
+
+    @Override
+    public void send(int node, byte[] message) {
+        cluster.send(node, message);
+    }
+
+    @Override
+    public void control(Runnable task) {
+        controlLoop.execute(() -> runLogged(task));
+    }
+
+    @Override
+    public void controlAfter(long delayNanos, Runnable task) {
+        controlLoop.schedule(() -> runLogged(task), delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void compute(Runnable task) {
+        waiting.addLast(task);
+    }
+
+    @Override
+    public void computeFirst(Runnable task) {
+        waiting.addFirst(task);
+    }
+
+    @Override
+    public Snapshot latestSnapshot() {
+        return cluster.latestSnapshot();
+    }
+
+    @Override
+    public void close() {
+        threads.forEach(Thread::interrupt);
+    }
+
+    private void computeForever() {
+        try {
+            while (true) {
+                runLogged(waiting.takeFirst());
+            }
+        } catch (InterruptedException closed) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private static void runLogged(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error failure) {
+            LOG.error("A dataflow task failed", failure);
+        }
+    }
+}

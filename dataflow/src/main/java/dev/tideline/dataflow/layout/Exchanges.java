@@ -1,0 +1,56 @@
+package dev.tideline.dataflow.layout;
+
+import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.gateway.Delivery;
+import dev.tideline.dataflow.gateway.Pipeline;
+import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.dataflow.gateway.Shuffle;
+import dev.tideline.dataflow.gateway.Stage;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.Output;
+import dev.tideline.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The two ways for rows to leave a pipeline: to the gateway, or through a shuffle. Each ends a stage. */
+record Exchanges(Query query) {
+    Feed gather(Placed placed, Output.Form form, boolean early) {
+        return gather(placed, form, early, _ -> {});
+    }
+
+    Feed gather(Placed placed, Output.Form form, boolean early, Consumer<Stage> onStage) {
+        List<Feed> feeds = new ArrayList<>(placed.feeds());
+        for (Pipeline pipeline : placed.pipelines()) {
+            Feed arriving = sink -> onStage.accept(send(pipeline, form, early, sink, _ -> {}));
+            feeds.add(query.options().allBarriers() ? arriving.behindBarrier(query.budget()) : arriving);
+        }
+        return feeds.size() == 1 ? feeds.getFirst() : Feed.union(feeds);
+    }
+
+    Stage send(Pipeline pipeline, Output.Form form, boolean early, Sink sink, Consumer<int[]> whenMerged) {
+        return new Stage(
+                query, pipeline, new Output(form, new Output.Route.Send(early)), new Delivery(query, sink, whenMerged));
+    }
+
+    Shuffle shuffle(List<Pipeline> pipelines, Output.Form form, List<Integer> keys) {
+        Shuffle shuffle = new Shuffle(pipelines.size());
+        pipelines.forEach(
+                pipeline -> new Stage(query, pipeline, new Output(form, new Output.Route.Hold(keys)), shuffle));
+        return shuffle;
+    }
+
+    /** A pipeline that starts from the shuffled result of a step. */
+    static Pipeline reduce(Shuffle shuffle, Plan step, boolean partials, boolean piecemeal) {
+        return new Pipeline(
+                new Job.Source.Shuffle(partials),
+                List.of(),
+                source(step),
+                List.of(new Pipeline.Input(Job.SOURCE, shuffle, piecemeal)));
+    }
+
+    /** Stands for a step in a plan that is sent to workers. */
+    static Plan source(Plan step) {
+        return new Plan.Received(Job.SOURCE, step.columns());
+    }
+}

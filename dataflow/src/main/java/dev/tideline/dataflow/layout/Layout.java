@@ -1,0 +1,128 @@
+package dev.tideline.dataflow.layout;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.dataflow.gateway.Stage;
+import dev.tideline.dataflow.protocol.Output;
+import dev.tideline.operators.Filter;
+import dev.tideline.operators.Limiter;
+import dev.tideline.operators.Projection;
+import dev.tideline.operators.join.Tallying;
+import dev.tideline.operators.sort.Sorter;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certify.Release;
+import dev.tideline.plan.estimate.Estimates;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Decides where each step of a certified plan runs, and wires it up. Steps stay with the data for as
+ * long as they can. Throughout, {@code early} says whether a step's rows could reach the client before
+ * it ends; if not, it is laid out only to end soon.
+ */
+public final class Layout {
+    final Query query;
+    final Snapshot snapshot;
+    final Estimates estimates;
+    final Exchanges exchanges;
+    final Recursions recursions = new Recursions(this);
+
+    public Layout(Query query, Snapshot snapshot) {
+        this.query = query;
+        this.snapshot = snapshot;
+        this.estimates = new Estimates(snapshot);
+        this.exchanges = new Exchanges(query);
+    }
+
+    public void connect(Certificate root) {
+        gather(root, !query.options().allBarriers()).into(query.client());
+    }
+
+    Feed gather(Certificate step, boolean early) {
+        return exchanges.gather(place(step, early), Output.Form.Rows.ALL, early);
+    }
+
+    Placed place(Certificate step, boolean early) {
+        if (recursions.isFixedInput(step.plan())) {
+            return recursions.placeFixedInput(step, early);
+        }
+        boolean waitsByNature = step.plan() instanceof Plan.Grouped || step.plan() instanceof Plan.Sort;
+        if (early && step.release() instanceof Release.AtEnd && !waitsByNature && !recursions.readsFound(step.plan())) {
+            return Placed.onGateway(gather(step, false).behindBarrier(query.budget()));
+        }
+        Optional<TableRead> read = TableRead.match(step.plan(), snapshot);
+        if (read.isPresent()) {
+            return Placed.spread(read.get().byMorsel());
+        }
+        return switch (step.plan()) {
+            case Plan.Rows rows -> Placed.onGateway(sink -> query.later(() -> emit(rows, sink)));
+            case Plan.Filter _, Plan.Project _ -> rowByRow(step.plan(), place(input(step), early));
+            case Plan.Union _ ->
+                step.inputs().stream()
+                        .map(input -> place(input, early))
+                        .reduce(Placed::plus)
+                        .orElseThrow();
+            case Plan.Grouped _ -> new Groupings(this).place(step, early);
+            case Plan.Join _ -> new Joins(this).place(step, early);
+            case Plan.Sort sort -> Placed.onGateway(sort(sort, place(input(step), false)));
+            case Plan.Limit limit -> Placed.onGateway(limit(limit, place(input(step), early)));
+            case Plan.Tally tally -> Placed.onGateway(tally(tally, step, early));
+            case Plan.Recursion _ -> Placed.onGateway(recursions.place(step, early));
+            case Plan.Found found -> Placed.onGateway(recursions.found(found));
+            case Plan.Scan _, Plan.Received _ ->
+                throw new IllegalArgumentException("Not a step to place: " + step.plan());
+        };
+    }
+
+    static Certificate input(Certificate step) {
+        return step.inputs().getFirst();
+    }
+
+    static Placed rowByRow(Plan step, Placed input) {
+        return input.then(fragment -> Plans.withInputs(step, List.of(fragment)), sink -> rowByRow(step, sink));
+    }
+
+    static Sink rowByRow(Plan step, Sink sink) {
+        return step instanceof Plan.Filter filter
+                ? new Filter(filter.condition(), sink)
+                : new Projection(((Plan.Project) step).expressions(), sink);
+    }
+
+    private static void emit(Plan.Rows rows, Sink sink) {
+        if (!rows.rows().isEmpty()) {
+            sink.accept(Batch.ofRows(rows.types(), rows.rows()));
+        }
+        sink.finish();
+    }
+
+    private Feed sort(Plan.Sort sort, Placed input) {
+        Output.Form form = sort.limit() == Plan.Sort.ALL
+                ? Output.Form.Rows.ALL
+                : new Output.Form.Top(new Plan.Sort(Exchanges.source(sort.input()), sort.keys(), sort.limit()));
+        return exchanges.gather(input, form, false).through(sink -> new Sorter(sort, query.budget(), sink));
+    }
+
+    private Feed limit(Plan.Limit limit, Placed input) {
+        long needed = limit.count() > Long.MAX_VALUE - limit.offset() ? Long.MAX_VALUE : limit.offset() + limit.count();
+        List<Stage> stages = new ArrayList<>();
+        Runnable rollCall = () -> query.decide(() -> stages.forEach(Stage::rollCall));
+        return exchanges
+                .gather(input, new Output.Form.Rows(needed), true, stages::add)
+                .through(sink -> new Limiter(limit, rollCall, sink));
+    }
+
+    private Feed tally(Plan.Tally tally, Certificate step, boolean early) {
+        Feed left = gather(step.inputs().getFirst(), early);
+        Feed right = gather(step.inputs().getLast(), early && step.release() instanceof Release.AtOnce);
+        return sink -> {
+            Tallying tallying = new Tallying(tally, query.budget(), sink);
+            left.into(tallying.left());
+            right.into(tallying.right());
+        };
+    }
+}

@@ -1,0 +1,110 @@
+package dev.tideline.dataflow.layout;
+
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.SqlException;
+import dev.tideline.operators.recursion.Fixpoint;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certify.Certificate;
+import java.util.function.Supplier;
+
+/**
+ * Closes a recursion on the gateway while its edges are still arriving. It is over when nothing is left
+ * to expand and the ledgers say that the seed and every other input are complete.
+ */
+final class Recursions {
+    private final class Loop {
+        final int id;
+        Fixpoint fixpoint;
+        int openInputs;
+        boolean scheduled;
+        boolean finished;
+
+        Loop(int id) {
+            this.id = id;
+        }
+
+        /** The same rows, each batch of which may give the loop more to do. */
+        Feed watch(Feed input) {
+            openInputs++;
+            return input.through(sink -> Sink.of(
+                    batch -> {
+                        sink.accept(batch);
+                        schedule();
+                    },
+                    () -> {
+                        sink.finish();
+                        openInputs--;
+                        schedule();
+                    }));
+        }
+
+        private void schedule() {
+            if (!scheduled) {
+                scheduled = true;
+                layout.query.later(this::advance);
+            }
+        }
+
+        private void advance() {
+            scheduled = false;
+            if (fixpoint.advance()) {
+                schedule();
+            } else if (openInputs == 0 && !finished) {
+                finished = true;
+                fixpoint.finish();
+            }
+        }
+    }
+
+    private final Layout layout;
+
+    /** The recursion whose step is being placed, if any. */
+    private Loop current;
+
+    Recursions(Layout layout) {
+        this.layout = layout;
+    }
+
+    Feed place(Certificate step, boolean early) {
+        Plan.Recursion recursion = (Plan.Recursion) step.plan();
+        Loop loop = new Loop(recursion.id());
+        Feed seed = loop.watch(layout.gather(step.inputs().getFirst(), early));
+        Feed derived = within(loop, () -> layout.gather(step.inputs().getLast(), early));
+        return sink -> {
+            loop.fixpoint = new Fixpoint(recursion, layout.query.budget(), sink);
+            seed.into(loop.fixpoint.seed());
+            derived.into(loop.fixpoint.derived());
+        };
+    }
+
+    Feed found(Plan.Found found) {
+        Loop loop = current;
+        if (loop == null || loop.id != found.id()) {
+            throw SqlException.notSupported("Mutual recursion");
+        }
+        return sink -> loop.fixpoint.feed(sink);
+    }
+
+    boolean readsFound(Plan plan) {
+        return current != null
+                && (plan instanceof Plan.Found found && found.id() == current.id
+                        || plan.inputs().stream().anyMatch(this::readsFound));
+    }
+
+    /** Whether this is a part of the step that does not depend on what the recursion finds. */
+    boolean isFixedInput(Plan plan) {
+        return current != null && !readsFound(plan);
+    }
+
+    Placed placeFixedInput(Certificate step, boolean early) {
+        return Placed.onGateway(current.watch(within(null, () -> layout.gather(step, early))));
+    }
+
+    private Feed within(Loop loop, Supplier<Feed> placing) {
+        Loop outer = current;
+        current = loop;
+        Feed feed = placing.get();
+        current = outer;
+        return feed;
+    }
+}

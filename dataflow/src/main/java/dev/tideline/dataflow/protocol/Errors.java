@@ -1,0 +1,29 @@
+package dev.tideline.dataflow.protocol;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Whatever goes wrong inside an operator ends that query, and nothing else. */
+public final class Errors {
+    private static final Logger LOG = LoggerFactory.getLogger(Errors.class);
+
+    private Errors() {}
+
+    public static SqlException forClient(Throwable failure) {
+        if (failure instanceof SqlException known) {
+            return known;
+        }
+        if (failure instanceof OutOfMemoryError) {
+            return new SqlException(SqlState.RESOURCE_LIMIT, "A node ran out of memory for this query.");
+        }
+        LOG.error("A query failed unexpectedly", failure);
+        return new SqlException(SqlState.INTERNAL, "Internal error: " + failure, failure);
+    }
+
+    public static Message.Failed report(JobId job, Throwable failure) {
+        SqlException error = forClient(failure);
+        return new Message.Failed(job, error.state(), error.getMessage());
+    }
+}

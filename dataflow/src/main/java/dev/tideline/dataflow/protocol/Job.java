@@ -1,0 +1,28 @@
+package dev.tideline.dataflow.protocol;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Plan;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What to do with each unit of work. Everything here is fixed, so a unit gives the same result on
+ * any node and at any attempt.
+ *
+ * @param fragment a chain of steps over input 0, the source; each join's right side is another input
+ * @param broadcasts the rows of those other inputs, except for the ones that are shuffled
+ */
+public record Job(Source source, Plan fragment, Map<Integer, List<Batch>> broadcasts, Output output, Policy policy) {
+    public static final int SOURCE = 0;
+
+    public sealed interface Source {
+        /** The given columns of the scanned rows that meet the condition. */
+        record Table(Plan.Scan scan, Expression condition, List<Integer> columns) implements Source {}
+
+        /** Shuffled rows, or shuffled partial states for the fragment's lowest grouping. */
+        record Shuffle(boolean partials) implements Source {}
+    }
+
+    public record Policy(boolean hedging, double failureRate, long deadlineNanos) {}
+}

@@ -1,0 +1,95 @@
+package dev.tideline.dataflow.protocol;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.SqlState;
+import java.util.List;
+import java.util.Map;
+
+/** All that nodes say to one another about queries. Any message may be lost, late or repeated. */
+public sealed interface Message {
+    sealed interface ToWorker extends Message {}
+
+    sealed interface ToRelay extends Message {
+        JobId job();
+    }
+
+    sealed interface ToCoordinator extends Message {
+        JobId job();
+    }
+
+    /**
+     * More units for a worker.
+     *
+     * @param definition the encoded {@link Job}, or empty if the worker should have it already
+     * @param apart the units may be done twice, so they must not share a piece with first attempts
+     * @param shuffled for each shuffled input, the pieces that make it up, as now located
+     * @param rollCall enough rows have been found: only confirm that each unit's data is there
+     */
+    record Assign(
+            JobId job,
+            int sequence,
+            byte[] definition,
+            int[] units,
+            List<Work> work,
+            boolean apart,
+            Map<Integer, List<Piece.Held>> shuffled,
+            boolean rollCall)
+            implements ToWorker {}
+
+    /** Asks a worker that has been quiet whether it is still at work. */
+    record Poll(JobId job, int sequence) implements ToWorker {}
+
+    record Withdraw(JobId job) implements ToWorker {}
+
+    record Fetch(QueryId query, long request, List<Long> pieces, int fromBucket, int toBucket) implements ToWorker {}
+
+    /** The asked buckets of each piece that the holder still has. */
+    record Fetched(QueryId query, long request, Map<Long, List<Batch>> slices, List<Long> missing)
+            implements ToWorker {}
+
+    /** A worker is running low, as of the assignment with this sequence number. */
+    record Progress(JobId job, int sequence, long remainingWeight) implements ToCoordinator {}
+
+    record Delivered(JobId job, Piece piece) implements ToCoordinator {}
+
+    record Returned(JobId job, int[] units, Reason reason) implements ToCoordinator {
+        public enum Reason {
+            FAILED,
+            NO_COPY,
+            NOT_STARTED
+        }
+    }
+
+    /** The answer to a poll: nothing more is coming. */
+    record Idle(JobId job, int sequence) implements ToCoordinator {}
+
+    /** A reducer lacks these pieces, whose holders are slow or, if {@code lost}, will never send them. */
+    record Stalled(JobId job, List<Long> pieces, boolean lost) implements ToCoordinator {}
+
+    /** An error that any attempt would meet, so the query fails. */
+    record Failed(JobId job, SqlState state, String message) implements ToCoordinator {}
+
+    /** Asks a relay to coordinate one cell's units, and to merge their pieces on the way up. */
+    record Delegate(JobId job, byte[] definition, List<Unit> units, boolean rollCall) implements ToRelay {}
+
+    /** The gateway has room for more rows. */
+    record Proceed(JobId job, boolean rollCall) implements ToRelay {}
+
+    record Dismiss(JobId job) implements ToRelay {}
+
+    /** What a relay has gathered since it last spoke, which may be nothing. */
+    record Relayed(JobId job, List<Piece> pieces, Counts counts, boolean paused, boolean done)
+            implements ToCoordinator {}
+
+    /** The query is over: forget it. */
+    record Close(QueryId query) implements Message {}
+
+    /** Asks the gateway whether the query still runs, in case its {@link Close} was lost. */
+    record Inquire(QueryId query) implements Message {}
+
+    record Running(QueryId query) implements Message {}
+
+    record Ping(long sentAt) implements Message {}
+
+    record Pong(long sentAt) implements Message {}
+}

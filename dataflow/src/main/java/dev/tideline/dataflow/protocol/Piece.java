@@ -1,0 +1,27 @@
+package dev.tideline.dataflow.protocol;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import java.util.List;
+
+/** The whole result of some units. An empty result is still a piece: it is how they get counted. */
+public record Piece(int[] units, Content content) {
+    public sealed interface Content {}
+
+    public record Sent(List<Batch> batches) implements Content {
+        public long bytes() {
+            return batches.stream().mapToLong(Batches::bytes).sum();
+        }
+    }
+
+    public record Held(int node, long id, long rows) implements Content {}
+
+    /** The same piece, where unit {@code i} goes by the number {@code numbers[i]}. */
+    public Piece renumbered(int[] numbers) {
+        int[] renumbered = new int[units.length];
+        for (int i = 0; i < units.length; i++) {
+            renumbered[i] = numbers[units[i]];
+        }
+        return new Piece(renumbered, content);
+    }
+}

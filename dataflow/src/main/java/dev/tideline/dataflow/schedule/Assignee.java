@@ -1,0 +1,72 @@
+package dev.tideline.dataflow.schedule;
+
+import java.util.BitSet;
+
+/** What a scheduler knows of one node's part in its job. Times are on the job's own clock. */
+final class Assignee {
+    final int node;
+
+    /** The units that it was given, and has neither delivered nor returned. */
+    final BitSet owed = new BitSet();
+
+    int sequence;
+    boolean knowsJob;
+
+    /** It is overdue, so what it owes is also given to others. */
+    boolean straggling;
+
+    long polledAt;
+
+    private long assignedWeight;
+    private long remainingWeight;
+    private long firstAssignedAt;
+    private long lastAssignedAt;
+    private long weightAtLastAssignment;
+    private double nanosPerWeight = Double.NaN;
+
+    Assignee(int node) {
+        this.node = node;
+    }
+
+    void assigned(long weight, long now) {
+        if (assignedWeight == 0) {
+            firstAssignedAt = now;
+        }
+        assignedWeight += weight;
+        remainingWeight += weight;
+        restartTimer(now);
+    }
+
+    void restartTimer(long now) {
+        lastAssignedAt = now;
+        polledAt = now;
+        weightAtLastAssignment = remainingWeight;
+    }
+
+    void reported(long remaining, long now) {
+        remainingWeight = remaining;
+        if (assignedWeight > remaining && !straggling) {
+            nanosPerWeight = (double) (now - firstAssignedAt) / (assignedWeight - remaining);
+        }
+    }
+
+    void forgetDebts() {
+        assignedWeight -= remainingWeight;
+        remainingWeight = 0;
+        owed.clear();
+    }
+
+    long remainingWeight() {
+        return remainingWeight;
+    }
+
+    /** Its pace so far, waiting included, or NaN before its first report. */
+    double nanosPerWeight() {
+        return nanosPerWeight;
+    }
+
+    /** When it would finish at the given pace. Reports do not move this, or a trickle would pass for speed. */
+    long dueAt(double nanosPerWeight) {
+        return lastAssignedAt + (long) (weightAtLastAssignment * nanosPerWeight);
+    }
+}

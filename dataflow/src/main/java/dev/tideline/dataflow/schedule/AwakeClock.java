@@ -1,0 +1,38 @@
+package dev.tideline.dataflow.schedule;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+
+import dev.tideline.dataflow.host.Host;
+
+/**
+ * A ticking clock that stands still while this node does. After a pause of its own, a coordinator
+ * would otherwise blame every peer whose answer it has simply not read yet.
+ */
+final class AwakeClock {
+    private static final long GRACE = 3 * MILLISECOND;
+
+    private final Host host;
+    private long origin;
+    private long tickDueAt;
+
+    AwakeClock(Host host) {
+        this.host = host;
+        this.origin = host.nanos();
+        this.tickDueAt = origin;
+    }
+
+    /** Nanoseconds awake since the clock was made. */
+    long now() {
+        return Math.min(host.nanos(), tickDueAt + GRACE) - origin;
+    }
+
+    /** Asks for the next tick. They come less often as the work ages, since less then depends on a millisecond. */
+    void scheduleTick(Runnable tick) {
+        long awake = now();
+        long real = host.nanos();
+        long delay = Math.clamp(awake / 16, 2 * MILLISECOND, 20 * MILLISECOND);
+        origin = real - awake;
+        tickDueAt = real + delay;
+        host.controlAfter(delay, tick);
+    }
+}

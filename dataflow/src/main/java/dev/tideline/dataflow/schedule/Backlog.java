@@ -1,0 +1,110 @@
+package dev.tideline.dataflow.schedule;
+
+import dev.tideline.dataflow.protocol.Unit;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * The units that nobody has started. Each is dealt to one replica's share. A node takes its share in
+ * shrinking portions, then takes over from whoever has most left, so all finish together.
+ */
+final class Backlog {
+    /** About a millisecond of work: less is not worth a message. */
+    private static final long LEAST_PORTION = 1 << 18;
+
+    private static final long MOST_PORTION_PER_CORE = 1 << 22;
+
+    private static final class Share {
+        final ArrayDeque<Integer> units = new ArrayDeque<>();
+        long weight;
+    }
+
+    private final List<Unit> units;
+    private final long[] weights;
+    private final long mostPortion;
+    private final Map<Integer, Share> shares = new TreeMap<>();
+    private int size;
+
+    Backlog(List<Unit> units, long[] weights, int cores) {
+        this.units = units;
+        this.weights = weights;
+        this.mostPortion = MOST_PORTION_PER_CORE * cores;
+    }
+
+    /** Adds a unit to the lightest share among its best-ranked replicas. False if none may have it. */
+    boolean deal(int unit, IntUnaryOperator rank) {
+        Share lightest = null;
+        int bestRank = Rank.UNUSABLE;
+        for (int node : units.get(unit).replicas()) {
+            int nodeRank = rank.applyAsInt(node);
+            if (nodeRank == Rank.UNUSABLE || nodeRank > bestRank) {
+                continue;
+            }
+            Share share = shares.computeIfAbsent(node, _ -> new Share());
+            if (nodeRank < bestRank || share.weight < lightest.weight) {
+                lightest = share;
+                bestRank = nodeRank;
+            }
+        }
+        if (lightest == null) {
+            return false;
+        }
+        lightest.units.add(unit);
+        lightest.weight += weights[unit];
+        size++;
+        return true;
+    }
+
+    boolean isEmpty() {
+        return size == 0;
+    }
+
+    List<Integer> takePortion(int node) {
+        Share share = shares.get(node);
+        return share == null ? List.of() : take(share, Math.clamp(share.weight / 2, LEAST_PORTION, mostPortion));
+    }
+
+    List<Integer> takeWholeShare(int node) {
+        Share share = shares.get(node);
+        return share == null ? List.of() : take(share, Long.MAX_VALUE);
+    }
+
+    /** Units that the node has copies of, from the far end of the heaviest shares. */
+    List<Integer> takeOver(int node) {
+        List<Share> heaviestFirst = new ArrayList<>(shares.values());
+        heaviestFirst.sort(Comparator.comparingLong(share -> -share.weight));
+        List<Integer> taken = new ArrayList<>();
+        long wanted = Math.clamp(heaviestFirst.getFirst().weight / 8, LEAST_PORTION, mostPortion);
+        for (Share share : heaviestFirst) {
+            for (Iterator<Integer> tail = share.units.descendingIterator(); wanted > 0 && tail.hasNext(); ) {
+                int unit = tail.next();
+                if (units.get(unit).replicas().contains(node)) {
+                    tail.remove();
+                    share.weight -= weights[unit];
+                    wanted -= weights[unit];
+                    taken.add(unit);
+                }
+            }
+        }
+        size -= taken.size();
+        return taken;
+    }
+
+    private List<Integer> take(Share share, long weight) {
+        List<Integer> taken = new ArrayList<>();
+        for (long wanted = weight; wanted > 0 && !share.units.isEmpty(); ) {
+            int unit = share.units.poll();
+            share.weight -= weights[unit];
+            wanted -= weights[unit];
+            taken.add(unit);
+        }
+        size -= taken.size();
+        return taken;
+    }
+}

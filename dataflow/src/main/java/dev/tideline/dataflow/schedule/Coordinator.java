@@ -1,0 +1,54 @@
+package dev.tideline.dataflow.schedule;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Piece;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Gets every unit of a job counted exactly once, or fails. Lives on the control thread. */
+public interface Coordinator {
+    /** Whoever wants the job done. */
+    interface Client {
+        /** The ledger has accepted a piece, which counts the given units for the first time. */
+        void accepted(Piece piece, int[] counted);
+
+        void completed();
+
+        void failed(SqlException error);
+
+        void attempted(Counts counts);
+
+        /** Whether to hand out no more work for now, since results are piling up. */
+        boolean congested();
+
+        /** Some unit has advanced, though nothing may have been delivered. */
+        default void progressed() {}
+
+        /** Nodes to use only as a last resort. */
+        default Set<Integer> shunned() {
+            return Set.of();
+        }
+
+        /** Where the pieces of each shuffled input are now. */
+        default Map<Integer, List<Piece.Held>> shuffled() {
+            return Map.of();
+        }
+
+        default void stalled(Message.Stalled stall) {}
+    }
+
+    void start();
+
+    void receive(int from, Message.ToCoordinator message);
+
+    /** Enough rows have been found: live replicas close the remaining units without a scan. */
+    void rollCall();
+
+    /** {@link Client#shuffled} has changed. */
+    void rerouted();
+
+    void stop();
+}

@@ -1,0 +1,230 @@
+package dev.tideline.dataflow.schedule;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Cells;
+import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.JobId;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Piece;
+import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.dataflow.protocol.Unit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The merge tree. Each cell's units go to a relay in that cell, which schedules them and merges their
+ * pieces, so the gateway talks to one node in each cell. A relay that falls silent is doubled by another.
+ */
+public final class RelayTree implements Coordinator {
+    /** A job this small touches too few nodes to repay the extra hop. */
+    private static final int MOST_DIRECT_UNITS = 32;
+
+    private static final long SLACK = 10 * MILLISECOND;
+
+    private static final class Branch {
+        final int cell;
+        final int relay;
+        final int attempt;
+        final int[] units;
+        final long startedAt;
+        long heardAt;
+        boolean replaced;
+
+        Branch(int cell, int relay, int attempt, int[] units, long now) {
+            this.cell = cell;
+            this.relay = relay;
+            this.attempt = attempt;
+            this.units = units;
+            this.startedAt = now;
+            this.heardAt = now;
+        }
+    }
+
+    private final Switchboard switchboard;
+    private final QueryId query;
+    private final Job job;
+    private final byte[] definition;
+    private final List<Unit> units;
+    private final Client client;
+    private final Ledger ledger;
+    private final AwakeClock clock;
+    private final int nodeCount;
+    private final Map<JobId, Branch> branches = new LinkedHashMap<>();
+    private boolean rollCall;
+    private boolean stopped;
+
+    RelayTree(Switchboard switchboard, QueryId query, Job job, byte[] definition, List<Unit> units, Client client) {
+        this.switchboard = switchboard;
+        this.query = query;
+        this.job = job;
+        this.definition = definition;
+        this.units = units;
+        this.client = client;
+        this.ledger = new Ledger(units.size(), job.output().idempotent());
+        this.clock = new AwakeClock(switchboard.host());
+        this.nodeCount = switchboard.host().nodeCount();
+    }
+
+    static boolean suits(Job job, List<Unit> units, int nodeCount) {
+        return Cells.count(nodeCount) > 1
+                && job.source() instanceof Job.Source.Table
+                && units.size() > MOST_DIRECT_UNITS;
+    }
+
+    /** How often a relay of this age speaks, if only to show that it is awake. */
+    public static long reportInterval(long ageNanos) {
+        return Math.clamp(ageNanos / 8, 8 * MILLISECOND, 200 * MILLISECOND);
+    }
+
+    @Override
+    public void start() {
+        Map<Integer, List<Integer>> byCell = new TreeMap<>();
+        for (int unit = 0; unit < units.size(); unit++) {
+            List<Integer> replicas = units.get(unit).replicas();
+            int cell = replicas.isEmpty() ? 0 : Cells.of(replicas.getFirst(), nodeCount);
+            byCell.computeIfAbsent(cell, _ -> new ArrayList<>()).add(unit);
+        }
+        byCell.forEach((cell, numbers) ->
+                delegate(cell, 0, numbers.stream().mapToInt(Integer::intValue).toArray()));
+        clock.scheduleTick(this::tick);
+    }
+
+    @Override
+    public void receive(int from, Message.ToCoordinator message) {
+        switch (message) {
+            case Message.Relayed relayed -> receive(branches.get(message.job()), relayed);
+            case Message.Failed failed
+            when failed.state() == SqlState.UNREACHABLE && branches.get(failed.job()).replaced ->
+                // It may be the relay that is cut off, and its rival has yet to say.
+                remove(failed.job());
+            case Message.Failed failed -> {
+                stop();
+                client.failed(new SqlException(failed.state(), failed.message()));
+            }
+            default -> throw new IllegalStateException("Not a relay's message: " + message.getClass());
+        }
+    }
+
+    @Override
+    public void rollCall() {
+        rollCall = true;
+        branches.forEach((id, branch) -> switchboard.post().send(branch.relay, new Message.Proceed(id, true)));
+    }
+
+    @Override
+    public void rerouted() {
+        // Only scans go through relays, and they read no shuffle.
+    }
+
+    @Override
+    public void stop() {
+        stopped = true;
+        List.copyOf(branches.keySet())
+                .forEach(id -> switchboard.post().send(remove(id).relay, new Message.Dismiss(id)));
+    }
+
+    private void receive(Branch branch, Message.Relayed relayed) {
+        branch.heardAt = clock.now();
+        client.attempted(relayed.counts());
+        if (relayed.counts().tasks() > 0) {
+            client.progressed();
+        }
+        for (Piece local : relayed.pieces()) {
+            Piece piece = local.renumbered(branch.units);
+            int[] counted = ledger.offer(piece.units());
+            if (counted.length > 0) {
+                client.accepted(piece, counted);
+            } else {
+                client.attempted(new Counts(0, 0, 0, piece.units().length));
+            }
+        }
+        if (relayed.done() || ledger.isComplete()) {
+            finish(relayed.job(), branch);
+        } else if (relayed.paused() && !client.congested()) {
+            switchboard.post().send(branch.relay, new Message.Proceed(relayed.job(), rollCall));
+        }
+    }
+
+    private void finish(JobId id, Branch branch) {
+        remove(id);
+        for (Branch rival : branches.values()) {
+            if (rival.cell == branch.cell && rival.replaced && rival.attempt < branch.attempt) {
+                switchboard.suspicion().overtaken(rival.relay);
+            }
+        }
+        if (ledger.isComplete()) {
+            stop();
+            client.completed();
+        } else if (!branch.replaced) {
+            // Some of its pieces may have been lost, or refused for overlapping a rival's.
+            replace(branch);
+        }
+    }
+
+    private void tick() {
+        if (stopped) {
+            return;
+        }
+        long now = clock.now();
+        for (Branch branch : List.copyOf(branches.values())) {
+            long patience = job.policy().hedging()
+                    ? (2 * reportInterval(now - branch.startedAt) + SLACK) << Math.min(branch.attempt, 5)
+                    : SECOND;
+            boolean gone =
+                    now - branch.heardAt > patience || switchboard.suspicion().isDown(branch.relay);
+            if (gone && !branch.replaced) {
+                replace(branch);
+            }
+        }
+        clock.scheduleTick(this::tick);
+    }
+
+    private void replace(Branch branch) {
+        branch.replaced = true;
+        int[] missing = Arrays.stream(branch.units)
+                .filter(unit -> !ledger.isCounted(unit))
+                .toArray();
+        if (missing.length > 0) {
+            boolean hedge = job.policy().hedging() && branches.containsValue(branch);
+            client.attempted(new Counts(0, hedge ? 0 : 1, hedge ? 1 : 0, 0));
+            delegate(branch.cell, branch.attempt + 1, missing);
+        }
+    }
+
+    private void delegate(int cell, int attempt, int[] numbers) {
+        int relay = chooseRelay(cell, attempt);
+        JobId id = switchboard.register(query, this);
+        branches.put(id, new Branch(cell, relay, attempt, numbers, clock.now()));
+        List<Unit> delegated = Arrays.stream(numbers).mapToObj(units::get).toList();
+        switchboard.involve(relay, query, new Message.Delegate(id, definition, delegated, rollCall));
+    }
+
+    /** A gateway keeps to the same relays, whose connections are warm. If three fail it, it does the job itself. */
+    private int chooseRelay(int cell, int attempt) {
+        Suspicion suspicion = switchboard.suspicion();
+        int self = switchboard.host().self();
+        for (int offset = 0; attempt < 3 && offset < Cells.NODES_PER_CELL; offset++) {
+            int node = cell * Cells.NODES_PER_CELL + (self + 1 + 5 * attempt + offset) % Cells.NODES_PER_CELL;
+            if (!suspicion.isDown(node)
+                    && !suspicion.isSlow(node)
+                    && !client.shunned().contains(node)) {
+                return node;
+            }
+        }
+        return self;
+    }
+
+    private Branch remove(JobId id) {
+        switchboard.unregister(id);
+        return branches.remove(id);
+    }
+}

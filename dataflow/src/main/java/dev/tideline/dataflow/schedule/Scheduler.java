@@ -1,0 +1,377 @@
+package dev.tideline.dataflow.schedule;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.JobId;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Piece;
+import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.dataflow.protocol.Unit;
+import dev.tideline.dataflow.protocol.Work;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Hands a job's units straight to their replicas. First attempts come from the {@link Backlog}.
+ * Whatever fails, is refused by the {@link Ledger} or is owed by a slow node becomes "uncovered",
+ * and is spread over the other replicas, so that each has little to redo.
+ */
+public final class Scheduler implements Coordinator {
+    private static final long POLL_INTERVAL = 250 * MILLISECOND;
+    private static final int MOST_FAILURES = 500;
+    private static final byte[] ALREADY_SENT = new byte[0];
+
+    private final Switchboard switchboard;
+    private final Suspicion suspicion;
+    private final JobId id;
+    private final Job job;
+    private final byte[] definition;
+    private final List<Unit> units;
+    private final long[] weights;
+    private final int[] failures;
+    private final Client client;
+    private final Ledger ledger;
+    private final Backlog backlog;
+    private final Reachability reachability;
+    private final AwakeClock clock;
+    private final TreeMap<Integer, Assignee> assignees = new TreeMap<>();
+    private final BitSet uncovered = new BitSet();
+    private long checkedAt;
+    private boolean rollCall;
+    private boolean stopped;
+
+    public Scheduler(
+            Switchboard switchboard, QueryId query, Job job, byte[] definition, List<Unit> units, Client client) {
+        this.switchboard = switchboard;
+        this.suspicion = switchboard.suspicion();
+        this.id = switchboard.register(query, this);
+        this.job = job;
+        this.definition = definition;
+        this.units = new ArrayList<>(units);
+        this.weights = units.stream()
+                .mapToLong(unit -> Math.max(1, unit.work().weight()))
+                .toArray();
+        this.failures = new int[units.size()];
+        this.client = client;
+        this.ledger = new Ledger(units.size(), job.output().idempotent());
+        this.backlog = new Backlog(this.units, weights, switchboard.host().cores());
+        this.reachability = new Reachability(switchboard, job);
+        this.clock = new AwakeClock(switchboard.host());
+    }
+
+    @Override
+    public void start() {
+        units.forEach(this::enlistReplicas);
+        int[] ranks = new int[assignees.isEmpty() ? 0 : assignees.lastKey() + 1];
+        assignees.forEach((node, assignee) -> ranks[node] = rank(assignee));
+        for (int unit = 0; unit < units.size(); unit++) {
+            uncovered.set(unit, !backlog.deal(unit, node -> ranks[node]));
+        }
+        // Everyone gets a first portion before anyone may take over another's.
+        assignees.values().forEach(assignee -> feed(assignee, false));
+        clock.scheduleTick(this::tick);
+        completeIfCounted();
+    }
+
+    @Override
+    public void receive(int from, Message.ToCoordinator message) {
+        Assignee assignee = assignees.get(from);
+        switch (message) {
+            case Message.Progress progress -> {
+                client.progressed();
+                if (progress.sequence() == assignee.sequence) {
+                    assignee.reported(progress.remainingWeight(), clock.now());
+                    feed(assignee, true);
+                }
+            }
+            case Message.Delivered delivered -> deliver(assignee, delivered.piece());
+            case Message.Returned returned -> takeBack(assignee, returned);
+            case Message.Idle idle -> {
+                if (idle.sequence() == assignee.sequence) {
+                    writeOff(assignee);
+                }
+            }
+            case Message.Stalled stalled -> {
+                assignee.restartTimer(clock.now());
+                client.stalled(stalled);
+            }
+            case Message.Failed failed -> fail(new SqlException(failed.state(), failed.message()));
+            case Message.Relayed _ -> throw new IllegalStateException("This job has no relays");
+        }
+        cover(assignee);
+    }
+
+    @Override
+    public void rollCall() {
+        rollCall = true;
+        rerouted();
+    }
+
+    @Override
+    public void rerouted() {
+        for (Assignee assignee : assignees.values()) {
+            if (!stopped && !assignee.owed.isEmpty()) {
+                assign(assignee, List.of(), false);
+            }
+        }
+    }
+
+    @Override
+    public void stop() {
+        if (stopped) {
+            return;
+        }
+        stopped = true;
+        switchboard.unregister(id);
+        for (Assignee assignee : assignees.values()) {
+            if (!assignee.owed.isEmpty()) {
+                switchboard.post().send(assignee.node, new Message.Withdraw(id));
+            }
+        }
+    }
+
+    private void deliver(Assignee sender, Piece piece) {
+        int[] counted = ledger.offer(piece.units());
+        client.attempted(new Counts(0, 0, 0, counted.length == 0 ? piece.units().length : 0));
+        for (int unit : piece.units()) {
+            sender.owed.clear(unit);
+            uncovered.set(unit, !ledger.isCounted(unit));
+        }
+        if (counted.length > 0) {
+            noteOvertaken(counted[0]);
+            client.accepted(piece, counted);
+        }
+        if (sender.owed.isEmpty() && !sender.straggling) {
+            suspicion.keptPace(sender.node);
+        }
+        completeIfCounted();
+        feedIfSettled(sender);
+    }
+
+    private void noteOvertaken(int unit) {
+        for (int node : units.get(unit).replicas()) {
+            if (assignees.get(node).straggling && assignees.get(node).owed.get(unit)) {
+                suspicion.overtaken(node);
+            }
+        }
+    }
+
+    private void takeBack(Assignee sender, Message.Returned returned) {
+        for (int unit : returned.units()) {
+            if (!sender.owed.get(unit)) {
+                continue;
+            }
+            sender.owed.clear(unit);
+            switch (returned.reason()) {
+                case NOT_STARTED -> deal(unit);
+                case NO_COPY -> {
+                    reachability.refused(unit, sender.node, clock.now());
+                    uncovered.set(unit);
+                }
+                case FAILED -> {
+                    uncovered.set(unit);
+                    if (++failures[unit] > MOST_FAILURES) {
+                        fail(reachability.error(List.of(units.get(unit))));
+                    }
+                }
+            }
+        }
+        feedIfSettled(sender);
+    }
+
+    /** Stops waiting for what a node owes. Should it deliver after all, the ledger decides. */
+    private void writeOff(Assignee assignee) {
+        uncovered.or(assignee.owed);
+        assignee.forgetDebts();
+        assignee.knowsJob = false;
+        assignee.straggling = false;
+    }
+
+    private void feedIfSettled(Assignee assignee) {
+        if (assignee.owed.isEmpty()) {
+            assignee.reported(0, clock.now());
+            assignee.straggling = false;
+            feed(assignee, true);
+        }
+    }
+
+    private void feed(Assignee assignee, boolean mayTakeOver) {
+        if (stopped || backlog.isEmpty() || client.congested() || rank(assignee) == Rank.UNUSABLE) {
+            return;
+        }
+        List<Integer> portion = new ArrayList<>(backlog.takePortion(assignee.node));
+        if (portion.isEmpty() && mayTakeOver && rank(assignee) == Rank.GOOD) {
+            portion = backlog.takeOver(assignee.node);
+        }
+        // A returned unit may meanwhile have been hedged, or even counted.
+        portion.removeIf(unit -> ledger.isCounted(unit) || assignee.owed.get(unit));
+        if (!portion.isEmpty()) {
+            assign(assignee, portion, false);
+        }
+    }
+
+    /** Gives each uncovered unit to the least busy replica that can take it, and if possible not to this one. */
+    private void cover(Assignee justFailed) {
+        if (stopped || uncovered.isEmpty() || client.congested()) {
+            return;
+        }
+        Map<Integer, List<Integer>> plan = new TreeMap<>();
+        Map<Integer, Long> planned = new TreeMap<>();
+        long now = clock.now();
+        int hedges = 0;
+        int retries = 0;
+        for (int unit = uncovered.nextSetBit(0); unit >= 0; unit = uncovered.nextSetBit(unit + 1)) {
+            Assignee best = null;
+            long bestCost = Long.MAX_VALUE;
+            boolean covered = ledger.isCounted(unit);
+            boolean owed = false;
+            for (int node : units.get(unit).replicas()) {
+                Assignee replica = assignees.get(node);
+                int rank = rank(replica);
+                if (replica.owed.get(unit)) {
+                    owed = true;
+                    covered |= !replica.straggling;
+                } else if (rank != Rank.UNUSABLE && !reachability.refusedLately(unit, node, now)) {
+                    long reluctance = 2L * rank + (replica == justFailed ? 1 : 0);
+                    long cost = (reluctance << 50) + replica.remainingWeight() + planned.getOrDefault(node, 0L);
+                    if (cost < bestCost) {
+                        best = replica;
+                        bestCost = cost;
+                    }
+                }
+            }
+            if (!covered && best != null) {
+                plan.computeIfAbsent(best.node, _ -> new ArrayList<>()).add(unit);
+                planned.merge(best.node, weights[unit], Long::sum);
+                hedges += owed ? 1 : 0;
+                retries += owed ? 0 : 1;
+            }
+            uncovered.set(unit, !covered && best == null);
+        }
+        client.attempted(new Counts(0, retries, hedges, 0));
+        plan.forEach((node, portion) -> assign(assignees.get(node), portion, true));
+    }
+
+    private void assign(Assignee assignee, List<Integer> portion, boolean apart) {
+        int[] numbers = new int[portion.size()];
+        List<Work> work = new ArrayList<>(portion.size());
+        long weight = 0;
+        for (int unit : portion) {
+            numbers[work.size()] = unit;
+            work.add(units.get(unit).work());
+            weight += weights[unit];
+            assignee.owed.set(unit);
+        }
+        assignee.assigned(weight, clock.now());
+        client.attempted(new Counts(portion.size(), 0, 0, 0));
+        switchboard.involve(
+                assignee.node,
+                id.query(),
+                new Message.Assign(
+                        id,
+                        ++assignee.sequence,
+                        assignee.knowsJob ? ALREADY_SENT : definition,
+                        numbers,
+                        work,
+                        apart,
+                        client.shuffled(),
+                        rollCall));
+        assignee.knowsJob = true;
+    }
+
+    private void tick() {
+        if (stopped) {
+            return;
+        }
+        long now = clock.now();
+        Pace pace = Pace.of(assignees.values(), now);
+        for (Assignee assignee : assignees.values()) {
+            if (suspicion.isDown(assignee.node)) {
+                writeOff(assignee);
+                backlog.takeWholeShare(assignee.node).forEach(this::deal);
+            } else if (job.policy().hedging()
+                    && backlog.isEmpty()
+                    && !assignee.straggling
+                    && pace.isOverdue(assignee)) {
+                // While first attempts remain, nobody is free to redo anything, and it may yet recover.
+                assignee.straggling = true;
+                uncovered.or(assignee.owed);
+            } else if (assignee.owed.isEmpty()) {
+                feed(assignee, true);
+            } else if (now - assignee.polledAt > POLL_INTERVAL) {
+                assignee.polledAt = now;
+                switchboard.post().send(assignee.node, new Message.Poll(id, assignee.sequence));
+            }
+            if (assignee.straggling) {
+                backlog.takeWholeShare(assignee.node).forEach(this::deal);
+            }
+        }
+        cover(null);
+        if (now - checkedAt > reachability.checkInterval()) {
+            checkedAt = now;
+            checkDeadline(now);
+        }
+        clock.scheduleTick(this::tick);
+    }
+
+    private void checkDeadline(long now) {
+        assignees.keySet().forEach(node -> reachability.check(node, now));
+        if (uncovered.isEmpty() || client.congested()) {
+            return;
+        }
+        MovedCopies moved = new MovedCopies(job, switchboard.host().latestSnapshot());
+        List<Unit> unreachable = new ArrayList<>();
+        boolean pastDeadline = false;
+        for (int number : uncovered.stream().toArray()) {
+            Unit unit = moved.widen(units.get(number));
+            units.set(number, unit);
+            enlistReplicas(unit);
+            pastDeadline |= unit.replicas().stream().allMatch(node -> reachability.isPastDeadline(number, node, now));
+            if (unit.replicas().stream()
+                    .allMatch(node -> suspicion.isDown(node) || reachability.refusedLately(number, node, now))) {
+                unreachable.add(unit);
+            }
+        }
+        if (pastDeadline) {
+            fail(reachability.error(unreachable));
+        }
+    }
+
+    private void deal(int unit) {
+        if (!backlog.deal(unit, node -> rank(assignees.get(node)))) {
+            uncovered.set(unit);
+        }
+    }
+
+    private int rank(Assignee assignee) {
+        if (assignee.straggling || suspicion.isDown(assignee.node)) {
+            return Rank.UNUSABLE;
+        }
+        boolean slow = job.policy().hedging() && suspicion.isSlow(assignee.node);
+        return slow || client.shunned().contains(assignee.node) ? Rank.LAST_RESORT : Rank.GOOD;
+    }
+
+    private void enlistReplicas(Unit unit) {
+        unit.replicas().forEach(node -> assignees.computeIfAbsent(node, Assignee::new));
+    }
+
+    private void completeIfCounted() {
+        if (!stopped && ledger.isComplete()) {
+            stop();
+            client.completed();
+        }
+    }
+
+    private void fail(SqlException error) {
+        if (!stopped) {
+            stop();
+            client.failed(error);
+        }
+    }
+}

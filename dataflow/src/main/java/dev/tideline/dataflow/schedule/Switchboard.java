@@ -1,0 +1,88 @@
+package dev.tideline.dataflow.schedule;
+
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.JobId;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Post;
+import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.dataflow.protocol.Unit;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The jobs that this node coordinates, and the nodes that it has involved in each query. */
+public final class Switchboard {
+    private final Post post;
+    private final Suspicion suspicion;
+    private final Map<JobId, Coordinator> coordinators = new HashMap<>();
+    private final Map<QueryId, BitSet> involved = new HashMap<>();
+    private int nextNumber;
+
+    public Switchboard(Post post, Suspicion suspicion) {
+        this.post = post;
+        this.suspicion = suspicion;
+        // A restarted node must not take answers meant for its former self.
+        this.nextNumber = (int) post.host().random();
+    }
+
+    public Post post() {
+        return post;
+    }
+
+    public Host host() {
+        return post.host();
+    }
+
+    public Suspicion suspicion() {
+        return suspicion;
+    }
+
+    /** A coordinator, not yet started, that goes through relays if the units span several cells. */
+    public Coordinator coordinate(QueryId query, Job job, List<Unit> units, Coordinator.Client client) {
+        byte[] definition = Post.JOBS.encode(job);
+        return RelayTree.suits(job, units, host().nodeCount())
+                ? new RelayTree(this, query, job, definition, units, client)
+                : new Scheduler(this, query, job, definition, units, client);
+    }
+
+    public void receive(int from, Message.ToCoordinator message) {
+        Coordinator coordinator = coordinators.get(message.job());
+        if (coordinator != null) {
+            coordinator.receive(from, message);
+        } else if (message instanceof Message.Relayed relayed && !relayed.done()) {
+            post.send(from, new Message.Dismiss(message.job()));
+        }
+    }
+
+    public void open(QueryId query) {
+        involved.putIfAbsent(query, new BitSet());
+    }
+
+    /** Tells every node that this one involved to forget the query. Relays pass it on. */
+    public void close(QueryId query) {
+        BitSet nodes = involved.remove(query);
+        if (nodes != null) {
+            nodes.stream().forEach(node -> post.send(node, new Message.Close(query)));
+        }
+    }
+
+    JobId register(QueryId query, Coordinator coordinator) {
+        JobId job = new JobId(query, host().self(), nextNumber++);
+        coordinators.put(job, coordinator);
+        return job;
+    }
+
+    void unregister(JobId job) {
+        coordinators.remove(job);
+    }
+
+    void involve(int node, QueryId query, Message request) {
+        BitSet nodes = involved.get(query);
+        if (nodes != null) {
+            nodes.set(node);
+            post.send(node, request);
+        }
+    }
+}

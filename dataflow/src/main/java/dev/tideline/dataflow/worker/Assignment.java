@@ -1,0 +1,207 @@
+package dev.tideline.dataflow.worker;
+
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.Errors;
+import dev.tideline.dataflow.protocol.JobId;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Message.Returned.Reason;
+import dev.tideline.dataflow.protocol.Piece;
+import dev.tideline.dataflow.protocol.Post;
+import dev.tideline.dataflow.protocol.Work;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** This node's queue of tasks for one job. The control thread adds to it, and lanes take from it. */
+final class Assignment {
+    /** Sending more than this unasked could flood a gateway whose client is slow. */
+    private static final long MOST_BYTES_UNASKED = 4 << 20;
+
+    private final Post post;
+    private final Host host;
+    private final JobId id;
+    private final byte[] definition;
+    private final SegmentSource segments;
+    private final MemoryBudget budget;
+    private final Shelf shelf;
+    private final Map<Long, Fetcher> fetchers = new LinkedHashMap<>();
+    private final Object building = new Object();
+    private volatile Fragment fragment;
+    private volatile boolean rollCall;
+    private volatile boolean stopped;
+
+    // Guarded by this.
+    private final ArrayDeque<Task> queue = new ArrayDeque<>();
+    private final ArrayDeque<Lane> idleLanes = new ArrayDeque<>();
+    private int sequence;
+    private long queuedWeight;
+    private long reportBelowWeight;
+    private long bytesSinceAsked;
+
+    Assignment(Post post, JobId id, byte[] definition, SegmentSource segments, MemoryBudget budget, Shelf shelf) {
+        this.post = post;
+        this.host = post.host();
+        this.id = id;
+        this.definition = definition;
+        this.segments = segments;
+        this.budget = budget;
+        this.shelf = shelf;
+        for (int core = 0; core < host.cores(); core++) {
+            idleLanes.add(new Lane(this, host));
+        }
+    }
+
+    synchronized void add(Message.Assign assign) {
+        rollCall |= assign.rollCall();
+        if (assign.sequence() > sequence) {
+            sequence = assign.sequence();
+            List.copyOf(fetchers.values()).forEach(fetcher -> fetcher.need(assign.shuffled()));
+        }
+        for (int i = 0; i < assign.units().length; i++) {
+            int unit = assign.units()[i];
+            switch (assign.work().get(i)) {
+                case Work.Scan scan -> enqueue(new Task(unit, scan, assign.apart(), Map.of()));
+                case Work.Buckets buckets -> fetch(unit, buckets, assign);
+            }
+        }
+        // Asking early keeps the queue from running dry while the answer travels.
+        reportBelowWeight = queuedWeight / 3;
+        bytesSinceAsked = 0;
+    }
+
+    void receive(Message.Fetched fetched) {
+        Fetcher fetcher = fetchers.get(fetched.request());
+        if (fetcher != null) {
+            fetcher.receive(fetched);
+        }
+    }
+
+    synchronized boolean isIdle() {
+        return fetchers.isEmpty() && idleLanes.size() == host.cores();
+    }
+
+    /** If the report of its error was lost, the job is started afresh and meets it again. */
+    boolean hasFailed() {
+        return stopped;
+    }
+
+    void stop() {
+        stopped = true;
+        fetchers.values().forEach(Fetcher::stop);
+        budget.close();
+    }
+
+    /** Built by the first lane to need it, off the control thread. */
+    Fragment fragment() {
+        if (fragment == null) {
+            synchronized (building) {
+                if (fragment == null) {
+                    fragment = new Fragment(Post.JOBS.decode(definition), budget);
+                }
+            }
+        }
+        return fragment;
+    }
+
+    SegmentSource segments() {
+        return segments;
+    }
+
+    MemoryBudget budget() {
+        return budget;
+    }
+
+    boolean isRollCall() {
+        return rollCall;
+    }
+
+    void giveBack(Task task, Reason reason) {
+        post.reply(new Message.Returned(id, new int[] {task.unit()}, reason));
+    }
+
+    void deliver(Draft draft) {
+        Piece piece = draft.finish(shelf);
+        post.reply(new Message.Delivered(id, piece));
+        if (piece.content() instanceof Piece.Sent sent) {
+            countSent(sent.bytes());
+        }
+    }
+
+    private synchronized void countSent(long bytes) {
+        bytesSinceAsked += bytes;
+        if (bytesSinceAsked > MOST_BYTES_UNASKED && !queue.isEmpty()) {
+            post.reply(
+                    new Message.Returned(id, queue.stream().mapToInt(Task::unit).toArray(), Reason.NOT_STARTED));
+            queue.clear();
+            queuedWeight = 0;
+        }
+    }
+
+    private void fetch(int unit, Work.Buckets buckets, Message.Assign assign) {
+        long request = host.random();
+        Fetcher fetcher = new Fetcher(post, id, request, buckets, inputs -> {
+            fetchers.remove(request);
+            enqueue(new Task(unit, buckets, assign.apart(), inputs));
+        });
+        fetchers.put(request, fetcher);
+        fetcher.need(assign.shuffled());
+    }
+
+    private synchronized void enqueue(Task task) {
+        // Second attempts are already late.
+        if (task.apart()) {
+            queue.addFirst(task);
+        } else {
+            queue.addLast(task);
+        }
+        queuedWeight += task.work().weight();
+        Lane lane = idleLanes.poll();
+        if (lane != null) {
+            host.computeFirst(() -> step(lane));
+        }
+    }
+
+    /** Runs one task and then yields the core, so that concurrent queries take turns. */
+    private void step(Lane lane) {
+        if (stopped) {
+            return;
+        }
+        try {
+            Task task = take();
+            if (task != null) {
+                lane.run(task);
+            }
+            Task next = peek();
+            lane.deliverDue(next);
+            if (next != null || !retire(lane)) {
+                host.compute(() -> step(lane));
+            }
+        } catch (RuntimeException | Error failure) {
+            stopped = true;
+            post.reply(Errors.report(id, failure));
+        }
+    }
+
+    private synchronized Task take() {
+        Task task = queue.poll();
+        if (task != null) {
+            if (queuedWeight <= reportBelowWeight) {
+                reportBelowWeight = 0;
+                post.reply(new Message.Progress(id, sequence, queuedWeight));
+            }
+            queuedWeight -= task.work().weight();
+        }
+        return task;
+    }
+
+    private synchronized Task peek() {
+        return queue.peek();
+    }
+
+    private synchronized boolean retire(Lane lane) {
+        return queue.isEmpty() && idleLanes.add(lane);
+    }
+}

@@ -1,0 +1,124 @@
+package dev.tideline.dataflow.worker;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.protocol.Output;
+import dev.tideline.operators.group.PartialGrouping;
+import dev.tideline.operators.sort.Sorter;
+import dev.tideline.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Combines what several units produced into the content of one piece. Used once. */
+sealed interface Collector {
+    /** Adds a unit's rows. */
+    void add(Batch rows);
+
+    /** Adds what another collector of the same form gave. */
+    default void merge(Batch drained) {
+        add(drained);
+    }
+
+    long rows();
+
+    List<Batch> drain();
+
+    static Collector of(Output.Form form, MemoryBudget budget) {
+        return switch (form) {
+            case Output.Form.Rows(long limit) -> new Rows(limit);
+            case Output.Form.Partials(var grouping) -> new Partials(new PartialGrouping(grouping, budget));
+            case Output.Form.Top(var sort) -> new Top(sort, budget);
+        };
+    }
+
+    final class Rows implements Collector, Sink {
+        private final List<Batch> batches = new ArrayList<>();
+        private final long limit;
+        private long rows;
+
+        Rows(long limit) {
+            this.limit = limit;
+        }
+
+        @Override
+        public void add(Batch batch) {
+            int wanted = (int) Math.min(batch.size(), limit - rows);
+            if (wanted > 0) {
+                batches.add(wanted == batch.size() ? batch : Batches.slice(batch, 0, wanted));
+                rows += wanted;
+            }
+        }
+
+        @Override
+        public long rows() {
+            return rows;
+        }
+
+        @Override
+        public List<Batch> drain() {
+            boolean fragmented = batches.size() > 1 && rows / batches.size() < Batch.USUAL_ROWS / 4;
+            return fragmented ? List.of(Batches.concatenate(batches)) : batches;
+        }
+
+        @Override
+        public void accept(Batch batch) {
+            add(batch);
+        }
+
+        @Override
+        public void finish() {}
+    }
+
+    record Partials(PartialGrouping groups) implements Collector {
+        @Override
+        public void add(Batch rows) {
+            groups.addRows(rows);
+        }
+
+        @Override
+        public void merge(Batch drained) {
+            groups.addPartials(drained);
+        }
+
+        @Override
+        public long rows() {
+            return groups.size();
+        }
+
+        @Override
+        public List<Batch> drain() {
+            return groups.drain();
+        }
+    }
+
+    final class Top implements Collector {
+        private final Rows best = new Rows(Long.MAX_VALUE);
+        private final Sorter sorter;
+        private final long limit;
+        private long seen;
+
+        Top(Plan.Sort sort, MemoryBudget budget) {
+            this.sorter = new Sorter(sort, budget, best);
+            this.limit = sort.limit();
+        }
+
+        @Override
+        public void add(Batch rows) {
+            seen += rows.size();
+            sorter.accept(rows);
+        }
+
+        @Override
+        public long rows() {
+            return Math.min(seen, limit);
+        }
+
+        @Override
+        public List<Batch> drain() {
+            sorter.finish();
+            return best.drain();
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package dev.tideline.dataflow.worker;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.dataflow.protocol.Output;
+import dev.tideline.dataflow.protocol.Piece;
+import java.util.BitSet;
+import java.util.List;
+
+/** A piece in the making. A unit enters it whole or not at all. */
+final class Draft {
+    private final Output output;
+    private final Collector collector;
+    private final BitSet units = new BitSet();
+    private final long startedAt;
+
+    Draft(Output output, MemoryBudget budget, long now) {
+        this.output = output;
+        this.collector = Collector.of(output.form(), budget);
+        this.startedAt = now;
+    }
+
+    /** A repeated assignment can bring the same unit twice, which the ledger could not see inside one piece. */
+    void add(int unit, List<Batch> result) {
+        if (!units.get(unit)) {
+            units.set(unit);
+            result.forEach(collector::add);
+        }
+    }
+
+    long rows() {
+        return collector.rows();
+    }
+
+    long startedAt() {
+        return startedAt;
+    }
+
+    Piece finish(Shelf shelf) {
+        List<Batch> batches = collector.drain();
+        Piece.Content content = switch (output.route()) {
+            case Output.Route.Send _ -> new Piece.Sent(batches);
+            case Output.Route.Hold(var keys) -> shelf.hold(batches, keys);
+        };
+        return new Piece(units.stream().toArray(), content);
+    }
+}

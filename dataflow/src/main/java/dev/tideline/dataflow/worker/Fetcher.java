@@ -1,0 +1,128 @@
+package dev.tideline.dataflow.worker;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.dataflow.protocol.JobId;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Piece;
+import dev.tideline.dataflow.protocol.Post;
+import dev.tideline.dataflow.protocol.Work;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Gathers one reduce unit's buckets from the nodes that hold them. If one is slow, the gateway has its
+ * pieces made again elsewhere and sends a new list; what has already arrived is kept.
+ */
+final class Fetcher {
+    private static final long FIRST_PATIENCE = 12 * MILLISECOND;
+    private static final long ASK_AGAIN = 250 * MILLISECOND;
+
+    private final Post post;
+    private final JobId job;
+    private final long request;
+    private final Work.Buckets buckets;
+    private final Consumer<Map<Integer, List<Batch>>> whenComplete;
+    private final Map<Long, List<Batch>> arrived = new HashMap<>();
+    private final Set<Long> asked = new HashSet<>();
+    private Map<Integer, List<Piece.Held>> needed;
+    private long waited;
+    private boolean over;
+
+    Fetcher(
+            Post post,
+            JobId job,
+            long request,
+            Work.Buckets buckets,
+            Consumer<Map<Integer, List<Batch>>> whenComplete) {
+        this.post = post;
+        this.job = job;
+        this.request = request;
+        this.buckets = buckets;
+        this.whenComplete = whenComplete;
+    }
+
+    /** Starts, or carries on with a new list of the pieces that make up each input. */
+    void need(Map<Integer, List<Piece.Held>> pieces) {
+        if (needed == null) {
+            checkAfter(FIRST_PATIENCE);
+        }
+        needed = pieces;
+        ask();
+        completeIfArrived();
+    }
+
+    void receive(Message.Fetched fetched) {
+        arrived.putAll(fetched.slices());
+        if (!fetched.missing().isEmpty()) {
+            post.reply(new Message.Stalled(job, fetched.missing(), true));
+        }
+        completeIfArrived();
+    }
+
+    void stop() {
+        over = true;
+    }
+
+    private void ask() {
+        Map<Integer, List<Long>> byHolder = new TreeMap<>();
+        for (Piece.Held piece : outstanding()) {
+            if (asked.add(piece.id())) {
+                byHolder.computeIfAbsent(piece.node(), _ -> new ArrayList<>()).add(piece.id());
+            }
+        }
+        byHolder.forEach((node, ids) ->
+                post.send(node, new Message.Fetch(job.query(), request, ids, buckets.from(), buckets.to())));
+    }
+
+    private void checkAfter(long delay) {
+        post.host().controlAfter(delay, () -> check(delay));
+    }
+
+    private void check(long delay) {
+        if (over) {
+            return;
+        }
+        waited += delay;
+        List<Piece.Held> outstanding = outstanding();
+        // If most holders are late, it is more likely this node that is slow.
+        if (arrived.size() >= outstanding.size() || waited > 4 * FIRST_PATIENCE) {
+            post.reply(new Message.Stalled(
+                    job, outstanding.stream().map(Piece.Held::id).toList(), waited > SECOND));
+        }
+        if (delay >= ASK_AGAIN) {
+            asked.clear();
+            ask();
+        }
+        checkAfter(Math.min(waited, ASK_AGAIN));
+    }
+
+    private List<Piece.Held> outstanding() {
+        return needed.values().stream()
+                .flatMap(List::stream)
+                .filter(piece -> !arrived.containsKey(piece.id()))
+                .toList();
+    }
+
+    private void completeIfArrived() {
+        if (over || !outstanding().isEmpty()) {
+            return;
+        }
+        over = true;
+        Map<Integer, List<Batch>> inputs = new HashMap<>();
+        needed.forEach((input, pieces) -> inputs.put(
+                input,
+                pieces.stream()
+                        .flatMap(piece -> arrived.get(piece.id()).stream())
+                        .toList()));
+        whenComplete.accept(inputs);
+    }
+}

@@ -1,0 +1,111 @@
+package dev.tideline.dataflow.worker;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.Type;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.operators.Filter;
+import dev.tideline.operators.Projection;
+import dev.tideline.operators.group.Grouping;
+import dev.tideline.operators.join.JoinTable;
+import dev.tideline.operators.scan.KeyFilter;
+import dev.tideline.operators.scan.Scanner;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+
+/** A job's chain of operators, with its broadcast sides built once and shared by all units. */
+final class Fragment {
+    private final Job job;
+    private final Map<Integer, JoinTable> broadcastTables = new HashMap<>();
+    private final List<KeyFilter> keyFilters = new ArrayList<>();
+
+    Fragment(Job job, MemoryBudget budget) {
+        this.job = job;
+        for (Plan step = job.fragment();
+                !step.inputs().isEmpty();
+                step = step.inputs().getFirst()) {
+            if (step instanceof Plan.Join join && job.broadcasts().containsKey(sideOf(join))) {
+                JoinTable table = new JoinTable(join, job.broadcasts().get(sideOf(join)), budget);
+                broadcastTables.put(sideOf(join), table);
+                addKeyFilters(join, table);
+            }
+        }
+    }
+
+    Job job() {
+        return job;
+    }
+
+    Scanner newScanner() {
+        Job.Source.Table table = (Job.Source.Table) job.source();
+        return new Scanner(table.scan(), table.condition(), table.columns(), keyFilters);
+    }
+
+    /** Fresh operators for one unit. Returns where its source's rows go in. */
+    Sink open(Map<Integer, List<Batch>> shuffled, MemoryBudget budget, Sink out) {
+        Sink sink = out;
+        for (Plan step = job.fragment();
+                !step.inputs().isEmpty();
+                step = step.inputs().getFirst()) {
+            sink = switch (step) {
+                case Plan.Filter filter -> new Filter(filter.condition(), sink);
+                case Plan.Project project -> new Projection(project.expressions(), sink);
+                case Plan.Join join
+                when broadcastTables.containsKey(sideOf(join)) ->
+                    broadcastTables.get(sideOf(join)).probe(sink);
+                case Plan.Join join -> new JoinTable(join, shuffled.get(sideOf(join)), budget).probe(sink);
+                case Plan.Grouped grouped -> inlet(grouped, new Grouping(grouped, false, budget, sink));
+                default ->
+                    throw new IllegalArgumentException(
+                            "A worker cannot run " + step.getClass().getSimpleName());
+            };
+        }
+        return sink;
+    }
+
+    private Sink inlet(Plan.Grouped step, Grouping grouping) {
+        boolean partials = step.input() instanceof Plan.Received && job.source().equals(new Job.Source.Shuffle(true));
+        return Sink.of(partials ? grouping::addPartials : grouping::addRows, grouping::finish);
+    }
+
+    /** Lets the scan drop rows that the join would, before it decodes their other columns. */
+    private void addKeyFilters(Plan.Join join, JoinTable table) {
+        if (!(job.source() instanceof Job.Source.Table source)
+                || join.kind() != JoinKind.INNER && join.kind() != JoinKind.SEMI) {
+            return;
+        }
+        for (int index = 0; index < join.keys().size(); index++) {
+            Plan.Join.Key key = join.keys().get(index);
+            OptionalInt column = sourceColumn(join.left(), key.left());
+            if (column.isPresent()
+                    && !key.nullsMatch()
+                    && join.left().types().get(key.left()).layout() == Type.Layout.LONG) {
+                long[] keys = table.keys(index);
+                keyFilters.add(KeyFilter.of(source.columns().get(column.getAsInt()), keys, keys.length));
+            }
+        }
+    }
+
+    private static OptionalInt sourceColumn(Plan step, int column) {
+        return switch (step) {
+            case Plan.Received _ -> OptionalInt.of(column);
+            case Plan.Filter filter -> sourceColumn(filter.input(), column);
+            case Plan.Project project
+            when project.expressions().get(column) instanceof Expression.Reference reference ->
+                sourceColumn(project.input(), reference.column());
+            case Plan.Join join when column < join.left().columns().size() -> sourceColumn(join.left(), column);
+            default -> OptionalInt.empty();
+        };
+    }
+
+    private static int sideOf(Plan.Join join) {
+        return ((Plan.Received) join.right()).id();
+    }
+}

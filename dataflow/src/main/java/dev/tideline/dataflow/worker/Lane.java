@@ -1,0 +1,133 @@
+package dev.tideline.dataflow.worker;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.Message.Returned.Reason;
+import dev.tideline.dataflow.protocol.Output;
+import dev.tideline.dataflow.protocol.Work;
+import dev.tideline.operators.scan.Scanner;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One core's part in a job. It runs a task to the end before adding its rows to the draft, so a
+ * failure costs that one unit and never those that went before it.
+ */
+final class Lane {
+    /** A piece is all or nothing, so this bounds the work that a lost one wastes. */
+    private static final long OLDEST_DRAFT = 500 * MILLISECOND;
+
+    private static final long MOST_SENT_ROWS = 1 << 18;
+    private static final long MOST_HELD_ROWS = 1 << 21;
+    private static final long MOST_EARLY_INTERVAL = 64 * MILLISECOND;
+
+    private final Assignment assignment;
+    private final Host host;
+    private Scanner scanner;
+    private Draft first;
+    private Draft apart;
+
+    /** First rows leave at once. Later pieces wait ever longer, since larger ones merge more before they travel. */
+    private long earlyInterval;
+
+    Lane(Assignment assignment, Host host) {
+        this.assignment = assignment;
+        this.host = host;
+    }
+
+    void run(Task task) {
+        Job job = assignment.fragment().job();
+        Drill drill = Drill.draw(host, job.policy().failureRate());
+        try (MemoryBudget scratch = assignment.budget().child()) {
+            List<Batch> result = attempt(task, drill, scratch);
+            if (drill == Drill.AFTER_DELIVERY) {
+                assignment.giveBack(task, Reason.FAILED);
+                Draft alone = newDraft();
+                alone.add(task.unit(), result);
+                assignment.deliver(alone);
+            } else if (task.apart()) {
+                apart = apart == null ? newDraft() : apart;
+                apart.add(task.unit(), result);
+            } else {
+                first = first == null ? newDraft() : first;
+                first.add(task.unit(), result);
+            }
+        } catch (Drill.Failure _) {
+            assignment.giveBack(task, Reason.FAILED);
+        } catch (SegmentUnavailableException _) {
+            assignment.giveBack(task, Reason.NO_COPY);
+        }
+    }
+
+    /** Delivers the drafts that are due, given the task that comes next, if any. */
+    void deliverDue(Task next) {
+        if (apart != null && (next == null || !next.apart() || isDue(apart))) {
+            assignment.deliver(apart);
+            apart = null;
+        }
+        if (first != null && (next == null || isDue(first))) {
+            assignment.deliver(first);
+            first = null;
+            earlyInterval = Math.clamp(3 * earlyInterval, 4 * MILLISECOND, MOST_EARLY_INTERVAL);
+        }
+    }
+
+    private boolean isDue(Draft draft) {
+        long age = host.nanos() - draft.startedAt();
+        return age > OLDEST_DRAFT
+                || switch (assignment.fragment().job().output().route()) {
+                    case Output.Route.Send(boolean early) ->
+                        draft.rows() >= MOST_SENT_ROWS || early && draft.rows() > 0 && age >= earlyInterval;
+                    case Output.Route.Hold _ -> draft.rows() >= MOST_HELD_ROWS;
+                };
+    }
+
+    private List<Batch> attempt(Task task, Drill drill, MemoryBudget scratch) {
+        drill.failAt(Drill.BEFORE_READING);
+        List<Batch> result = new ArrayList<>();
+        Sink out = Sink.of(
+                batch -> {
+                    scratch.reserve(Batches.bytes(batch));
+                    result.add(batch);
+                    drill.failAt(Drill.MIDWAY);
+                },
+                () -> {});
+        Sink in = assignment.fragment().open(task.shuffled(), scratch, out);
+        switch (task.work()) {
+            case Work.Scan scan -> scan.morsels().forEach(morsel -> scan(morsel, in));
+            case Work.Buckets _ -> task.shuffled().get(Job.SOURCE).forEach(in::accept);
+        }
+        drill.failAt(Drill.MIDWAY);
+        // A roll call that began midway has left the unit's groups incomplete.
+        if (assignment.isRollCall()) {
+            return List.of();
+        }
+        in.finish();
+        drill.failAt(Drill.BEFORE_DELIVERY);
+        return result;
+    }
+
+    private void scan(Work.Morsel morsel, Sink in) {
+        SegmentReader reader = assignment.segments().open(morsel.segment(), morsel.checksum());
+        if (assignment.isRollCall()) {
+            return;
+        }
+        Scanner inUse = scanner == null ? assignment.fragment().newScanner() : scanner;
+        // A scan that fails may leave rows behind in its scanner, which must not reach the next unit.
+        scanner = null;
+        inUse.scan(reader, morsel.fromRow(), morsel.toRow(), in);
+        scanner = inUse;
+    }
+
+    private Draft newDraft() {
+        return new Draft(assignment.fragment().job().output(), assignment.budget(), host.nanos());
+    }
+}

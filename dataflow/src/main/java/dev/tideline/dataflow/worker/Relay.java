@@ -1,0 +1,161 @@
+package dev.tideline.dataflow.worker;
+
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SqlException;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.dataflow.protocol.Errors;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.JobId;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Output;
+import dev.tideline.dataflow.protocol.Piece;
+import dev.tideline.dataflow.protocol.Post;
+import dev.tideline.dataflow.schedule.Coordinator;
+import dev.tideline.dataflow.schedule.RelayTree;
+import dev.tideline.dataflow.schedule.Scheduler;
+import dev.tideline.dataflow.schedule.Switchboard;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The middle of the merge tree: schedules one cell's units under a ledger of its own, and passes them up merged. */
+final class Relay implements Coordinator.Client {
+    private static final long MOST_BYTES_UNASKED = 4 << 20;
+
+    private final Post post;
+    private final Host host;
+    private final JobId id;
+    private final Job job;
+    private final MemoryBudget budget;
+    private final Scheduler scheduler;
+    private final long startedAt;
+    private List<Piece> gathered = new ArrayList<>();
+    private Counts counts = Counts.NONE;
+    private long bytesSinceAsked;
+    private boolean sentRows;
+    private boolean merging;
+    private boolean complete;
+    private boolean stopped;
+
+    Relay(Switchboard switchboard, Message.Delegate delegate, MemoryBudget budget) {
+        this.post = switchboard.post();
+        this.host = post.host();
+        this.id = delegate.job();
+        this.job = Post.JOBS.decode(delegate.definition());
+        this.budget = budget;
+        this.scheduler = new Scheduler(switchboard, id.query(), job, delegate.definition(), delegate.units(), this);
+        this.startedAt = host.nanos();
+    }
+
+    void start(boolean rollCall) {
+        proceed(rollCall);
+        scheduler.start();
+        host.controlAfter(RelayTree.reportInterval(0), this::tick);
+    }
+
+    void proceed(boolean rollCall) {
+        bytesSinceAsked = 0;
+        if (rollCall) {
+            scheduler.rollCall();
+        }
+    }
+
+    void stop() {
+        stopped = true;
+        scheduler.stop();
+    }
+
+    @Override
+    public void accepted(Piece piece, int[] counted) {
+        gathered.add(piece);
+        if (piece.content() instanceof Piece.Sent sent && !sent.batches().isEmpty()) {
+            bytesSinceAsked += sent.bytes();
+            if (!sentRows && job.output().route().equals(new Output.Route.Send(true))) {
+                sentRows = true;
+                passUp();
+            }
+        }
+    }
+
+    @Override
+    public void completed() {
+        complete = true;
+        passUp();
+    }
+
+    @Override
+    public void failed(SqlException error) {
+        stopped = true;
+        post.reply(Errors.report(id, error));
+    }
+
+    @Override
+    public void attempted(Counts more) {
+        counts = counts.plus(more);
+    }
+
+    @Override
+    public boolean congested() {
+        return bytesSinceAsked > MOST_BYTES_UNASKED;
+    }
+
+    private void tick() {
+        if (stopped) {
+            return;
+        }
+        if (merging) {
+            report(List.of(), false);
+        }
+        passUp();
+        host.controlAfter(RelayTree.reportInterval(host.nanos() - startedAt), this::tick);
+    }
+
+    private void passUp() {
+        if (merging || stopped) {
+            return;
+        }
+        List<Piece> pieces = gathered;
+        boolean last = complete;
+        gathered = new ArrayList<>();
+        if (pieces.size() < 2 || job.output().route() instanceof Output.Route.Hold) {
+            report(pieces, last);
+            return;
+        }
+        merging = true;
+        host.computeFirst(() -> {
+            List<Piece> merged = mergeOrBypass(pieces);
+            host.control(() -> {
+                merging = false;
+                report(merged, last);
+                if (complete) {
+                    passUp();
+                }
+            });
+        });
+    }
+
+    /** Merging here only saves the gateway work, so if it fails the pieces go up as they are. */
+    private List<Piece> mergeOrBypass(List<Piece> pieces) {
+        if (Drill.draw(host, job.policy().failureRate()) != Drill.NOWHERE) {
+            return pieces;
+        }
+        try (MemoryBudget scratch = budget.child()) {
+            Collector collector = Collector.of(job.output().form(), scratch);
+            pieces.forEach(piece -> ((Piece.Sent) piece.content()).batches().forEach(collector::merge));
+            int[] units = pieces.stream()
+                    .flatMapToInt(piece -> Arrays.stream(piece.units()))
+                    .distinct()
+                    .toArray();
+            return List.of(new Piece(units, new Piece.Sent(collector.drain())));
+        } catch (RuntimeException | OutOfMemoryError _) {
+            return pieces;
+        }
+    }
+
+    private void report(List<Piece> pieces, boolean last) {
+        post.reply(new Message.Relayed(id, pieces, counts, congested(), last));
+        counts = Counts.NONE;
+        stopped |= last;
+    }
+}

@@ -1,0 +1,163 @@
+package dev.tideline.dataflow.worker;
+
+import static dev.tideline.dataflow.host.Durations.SECOND;
+
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.dataflow.protocol.JobId;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Post;
+import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.dataflow.schedule.Switchboard;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The work that this node does for other nodes' queries. All of it can be redone, so any of it may be forgotten. */
+public final class Worker {
+    private static final long INQUIRY_INTERVAL = SECOND;
+    private static final int MOST_UNANSWERED = 5;
+
+    private final class Visit {
+        final MemoryBudget budget = nodeBudget.child();
+        final Shelf shelf = new Shelf(post.host(), budget);
+        final Map<JobId, Assignment> assignments = new LinkedHashMap<>();
+        final Map<JobId, Relay> relays = new LinkedHashMap<>();
+        int unanswered;
+    }
+
+    private final Post post;
+    private final Switchboard switchboard;
+    private final SegmentSource segments;
+    private final MemoryBudget nodeBudget;
+    private final Consumer<QueryId> whenAbandoned;
+    private final Map<QueryId, Visit> visits = new HashMap<>();
+
+    public Worker(
+            Switchboard switchboard, SegmentSource segments, MemoryBudget nodeBudget, Consumer<QueryId> whenAbandoned) {
+        this.post = switchboard.post();
+        this.switchboard = switchboard;
+        this.segments = segments;
+        this.nodeBudget = nodeBudget;
+        this.whenAbandoned = whenAbandoned;
+    }
+
+    public void receive(int from, Message.ToWorker message) {
+        switch (message) {
+            case Message.Assign assign -> assign(assign);
+            case Message.Poll poll -> {
+                Assignment assignment = assignment(poll.job());
+                if (assignment == null || assignment.isIdle()) {
+                    post.reply(new Message.Idle(poll.job(), poll.sequence()));
+                }
+            }
+            case Message.Withdraw withdraw -> withdraw(withdraw.job());
+            case Message.Fetch fetch -> {
+                Visit visit = visits.get(fetch.query());
+                post.send(
+                        from,
+                        visit == null
+                                ? new Message.Fetched(fetch.query(), fetch.request(), Map.of(), fetch.pieces())
+                                : visit.shelf.serve(fetch));
+            }
+            case Message.Fetched fetched -> {
+                Visit visit = visits.get(fetched.query());
+                if (visit != null) {
+                    visit.assignments.values().forEach(assignment -> assignment.receive(fetched));
+                }
+            }
+        }
+    }
+
+    public void receive(Message.ToRelay message) {
+        Visit visit = visits.get(message.job().query());
+        Relay relay = visit == null ? null : visit.relays.get(message.job());
+        switch (message) {
+            case Message.Delegate delegate when relay == null -> startRelay(delegate);
+            case Message.Proceed proceed when relay != null -> relay.proceed(proceed.rollCall());
+            case Message.Dismiss _ when relay != null -> relay.stop();
+            default -> {
+                // A repeat, or news for a relay that is gone.
+            }
+        }
+    }
+
+    public void stillRunning(QueryId query) {
+        Visit visit = visits.get(query);
+        if (visit != null) {
+            visit.unanswered = 0;
+        }
+    }
+
+    public void close(QueryId query) {
+        Visit visit = visits.remove(query);
+        if (visit != null) {
+            visit.assignments.values().forEach(Assignment::stop);
+            visit.relays.values().forEach(Relay::stop);
+            visit.budget.close();
+        }
+    }
+
+    private void assign(Message.Assign assign) {
+        Assignment assignment = assignment(assign.job());
+        if (assignment == null && assign.definition().length > 0) {
+            Visit visit = visit(assign.job());
+            assignment = new Assignment(
+                    post, assign.job(), assign.definition(), segments, visit.budget.child(), visit.shelf);
+            visit.assignments.put(assign.job(), assignment);
+        }
+        // Without the definition it stays undone, until a poll finds this node idle.
+        if (assignment != null) {
+            assignment.add(assign);
+        }
+    }
+
+    private void startRelay(Message.Delegate delegate) {
+        Visit visit = visit(delegate.job());
+        switchboard.open(delegate.job().query());
+        Relay relay = new Relay(switchboard, delegate, visit.budget);
+        visit.relays.put(delegate.job(), relay);
+        relay.start(delegate.rollCall());
+    }
+
+    private Assignment assignment(JobId job) {
+        Visit visit = visits.get(job.query());
+        Assignment assignment = visit == null ? null : visit.assignments.get(job);
+        if (assignment != null && assignment.hasFailed()) {
+            withdraw(job);
+            return null;
+        }
+        return assignment;
+    }
+
+    private void withdraw(JobId job) {
+        Visit visit = visits.get(job.query());
+        Assignment assignment = visit == null ? null : visit.assignments.remove(job);
+        if (assignment != null) {
+            assignment.stop();
+        }
+    }
+
+    private Visit visit(JobId job) {
+        return visits.computeIfAbsent(job.query(), query -> {
+            inquireLater(query);
+            return new Visit();
+        });
+    }
+
+    private void inquireLater(QueryId query) {
+        post.host().controlAfter(INQUIRY_INTERVAL, () -> {
+            Visit visit = visits.get(query);
+            if (visit == null) {
+                return;
+            }
+            if (++visit.unanswered > MOST_UNANSWERED) {
+                whenAbandoned.accept(query);
+                return;
+            }
+            post.send(query.gateway(), new Message.Inquire(query));
+            inquireLater(query);
+        });
+    }
+}
