@@ -1,0 +1,83 @@
+package dev.tideline.storage;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Outcome;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.IntConsumer;
+
+/** The real catalog's rules without its consensus, so that tests can lose and delay commands at will. */
+final class SharedCatalog {
+    final Set<Integer> up = ConcurrentHashMap.newKeySet();
+
+    /** Nodes whose local copy stands still unless they read or submit. */
+    final Set<Integer> lagging = ConcurrentHashMap.newKeySet();
+
+    /** Given a node and its command, an outcome to report in place of applying it, or null. */
+    volatile BiFunction<Integer, Command, Outcome> interceptor = (_, _) -> null;
+
+    private volatile CatalogState state = CatalogState.EMPTY;
+
+    CatalogState state() {
+        return state;
+    }
+
+    synchronized Outcome apply(Command command) {
+        CatalogState.Step step = state.apply(command, 0);
+        state = step.state();
+        return step.outcome();
+    }
+
+    Catalog door(int node) {
+        return new Catalog() {
+            private CatalogState seen = CatalogState.EMPTY;
+
+            @Override
+            public int self() {
+                return node;
+            }
+
+            @Override
+            public synchronized CatalogState read() {
+                seen = state;
+                return seen;
+            }
+
+            @Override
+            public synchronized CatalogState local() {
+                return lagging.contains(node) ? seen : read();
+            }
+
+            @Override
+            public Outcome submit(Command command) {
+                Outcome intercepted = interceptor.apply(node, command);
+                if (intercepted != null) {
+                    return intercepted;
+                }
+                Outcome outcome = apply(command);
+                read();
+                return outcome;
+            }
+
+            @Override
+            public boolean isUp(int other) {
+                return up.contains(other);
+            }
+
+            @Override
+            public OptionalInt leader() {
+                return up.stream().mapToInt(Integer::intValue).min();
+            }
+
+            @Override
+            public void onChange(Runnable listener) {}
+
+            @Override
+            public void onRestart(IntConsumer listener) {}
+        };
+    }
+}

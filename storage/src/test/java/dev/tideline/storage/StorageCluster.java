@@ -1,0 +1,233 @@
+package dev.tideline.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Member;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.transport.Address;
+import dev.tideline.transport.Transport;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Storage nodes in one process, with real sockets and disks and a fast beat. */
+final class StorageCluster implements AutoCloseable {
+    static final Duration BEAT = Duration.ofMillis(20);
+    static final List<Column> COLUMNS =
+            List.of(new Column("id", Type.BIGINT, false), new Column("note", Type.TEXT, true));
+
+    final SharedCatalog catalog = new SharedCatalog();
+    private final Path directory;
+    private final StorageOptions options;
+    private final Address[] addresses;
+    private final Transport[] transports;
+    private final Storage[] nodes;
+
+    StorageCluster(Path directory, int size) {
+        this(directory, size, new StorageOptions(64 << 20, 64 << 20, BEAT));
+    }
+
+    StorageCluster(Path directory, int size, StorageOptions options) {
+        this.directory = directory;
+        this.options = options;
+        addresses = new Address[size];
+        transports = new Transport[size];
+        nodes = new Storage[size];
+        catalog.apply(new Command.Found(IntStream.range(0, size)
+                .mapToObj(node -> new Member(node, "127.0.0.1", node, node < 5))
+                .toList()));
+        IntStream.range(0, size).forEach(this::start);
+    }
+
+    Storage node(int node) {
+        return nodes[node];
+    }
+
+    void start(int node) {
+        while (transports[node] == null) {
+            addresses[node] = new Address("127.0.0.1", ThreadLocalRandom.current().nextInt(10_000, 32_768));
+            try {
+                transports[node] = new Transport(directory.toString(), node, addresses[node]);
+            } catch (IOException _) {
+                // The port is taken, so draw another.
+            }
+        }
+        for (int other = 0; other < nodes.length; other++) {
+            if (transports[other] != null) {
+                transports[other].addPeer(node, addresses[node]);
+                transports[node].addPeer(other, addresses[other]);
+            }
+        }
+        nodes[node] = new Storage(folder(node), transports[node], catalog.door(node), new ChunkCache(1 << 20), options);
+        catalog.up.add(node);
+    }
+
+    void stop(int node) {
+        catalog.up.remove(node);
+        if (nodes[node] != null) {
+            nodes[node].close();
+            transports[node].close();
+            nodes[node] = null;
+            transports[node] = null;
+        }
+    }
+
+    /** A deaf node still looks up, as one that has just been paused does. */
+    void setDeaf(int node, boolean deaf) {
+        transports[node].ignore(_ -> deaf);
+    }
+
+    Path folder(int node) {
+        return directory.resolve("node-" + node);
+    }
+
+    void wipe(int node) {
+        try (Stream<Path> files = Files.walk(folder(node))) {
+            files.sorted(Comparator.reverseOrder()).map(Path::toFile).forEach(File::delete);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    List<Path> files(int node) {
+        File[] files = folder(node).resolve("segments").toFile().listFiles();
+        return files == null ? List.of() : Arrays.stream(files).map(File::toPath).toList();
+    }
+
+    int fileCount() {
+        return IntStream.range(0, nodes.length).map(node -> files(node).size()).sum();
+    }
+
+    Table create(String name, int partitions) {
+        catalog.apply(new Command.CreateTable(name, COLUMNS, List.of(0), partitions))
+                .orThrow();
+        return content(name).table();
+    }
+
+    TableSnapshot content(String table) {
+        return catalog.state().table(table).orElseThrow();
+    }
+
+    static Batch rows(long fromId, long toId) {
+        return Batch.ofRows(
+                COLUMNS.stream().map(Column::type).toList(),
+                LongStream.range(fromId, toId)
+                        .mapToObj(id -> Arrays.<Object>asList(id, note(id)))
+                        .toList());
+    }
+
+    static List<Long> ids(long fromId, long toId) {
+        return LongStream.range(fromId, toId).boxed().toList();
+    }
+
+    void insert(int gateway, Table table, long fromId, long toId) {
+        try (Write write = node(gateway).beginWrite(table, Optional.empty())) {
+            write.add(rows(fromId, toId));
+            assertThat(write.commit()).isEqualTo(toId - fromId);
+        }
+    }
+
+    /** A segment's ids in stored order, as one node reads them. */
+    List<Long> read(int node, Segment segment) {
+        SegmentReader reader = node(node).open(segment.id(), segment.checksum());
+        List<Long> ids = new ArrayList<>();
+        for (Batch batch : reader.readAll()) {
+            for (int row = 0; row < batch.size(); row++) {
+                long id = (Long) batch.column(0).get(row);
+                assertThat(batch.column(1).get(row)).isEqualTo(note(id));
+                ids.add(id);
+            }
+        }
+        return ids;
+    }
+
+    /** All of a table's ids, sorted. Every listed copy on a running node must be on its disk and agree. */
+    List<Long> read(TableSnapshot table) {
+        List<Long> ids = new ArrayList<>();
+        for (Segment segment : table.segments()) {
+            List<List<Long>> versions = segment.replicas().stream()
+                    .filter(node -> nodes[node] != null)
+                    .map(node -> read(node, segment))
+                    .distinct()
+                    .toList();
+            assertThat(versions).hasSize(1);
+            ids.addAll(versions.getFirst());
+        }
+        return ids.stream().sorted().toList();
+    }
+
+    List<Long> read(String table) {
+        try (PinnedSnapshot pinned = anyNode().pinSnapshot()) {
+            return read(pinned.snapshot().tables().get(table));
+        }
+    }
+
+    void awaitSettled() {
+        await("storage has settled", () -> anyNode().health().stream().allMatch(TableHealth::isSettled));
+    }
+
+    /** Waits until the running nodes' disks hold exactly the copies that the catalog lists. */
+    void awaitSwept() {
+        await("disks match the catalog", () -> catalog.up.stream()
+                .allMatch(node -> files(node).size()
+                        == catalog.state().snapshot().tables().values().stream()
+                                .flatMap(table -> table.segments().stream())
+                                .filter(segment -> segment.replicas().contains(node))
+                                .count()));
+    }
+
+    /** Gives background work the chance to do something that it must not. */
+    static void letBeatsPass(int beats) {
+        try {
+            Thread.sleep(BEAT.multipliedBy(beats));
+        } catch (InterruptedException interrupted) {
+            throw new IllegalStateException(interrupted);
+        }
+    }
+
+    static void await(String what, BooleanSupplier condition) {
+        long deadline = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() > deadline) {
+                fail("Gave up waiting until " + what);
+            }
+            LockSupport.parkNanos(BEAT.toNanos());
+        }
+    }
+
+    @Override
+    public void close() {
+        IntStream.range(0, nodes.length).forEach(this::stop);
+    }
+
+    private Storage anyNode() {
+        return node(catalog.up.iterator().next());
+    }
+
+    private static String note(long id) {
+        return id % 7 == 0 ? null : "note " + id % 100;
+    }
+}
