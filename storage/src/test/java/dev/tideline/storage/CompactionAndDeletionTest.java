@@ -21,12 +21,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CompactionAndDeletionTest {
-    @TempDir Path directory;
+    @TempDir
+    Path directory;
 
     private StorageCluster cluster;
 
     @AfterEach
-    void stop() { cluster.close(); }
+    void stop() {
+        cluster.close();
+    }
 
     @Test
     void manySlicesSettleIntoFewSegmentsInArrivalOrder() {
@@ -41,9 +44,14 @@ class CompactionAndDeletionTest {
         assertThat(cluster.read("t")).isEqualTo(ids(0, 8000));
         for (int partition = 0; partition < 8; partition++) {
             int wanted = partition;
-            List<Segment> segments = cluster.content("t").segments().stream().filter(segment -> segment.partition() == wanted).toList();
+            List<Segment> segments = cluster.content("t").segments().stream()
+                    .filter(segment -> segment.partition() == wanted)
+                    .toList();
             assertThat(segments).hasSizeBetween(1, 3);
-            assertThat(segments.stream().flatMap(segment -> cluster.read(segment.replicas().getFirst(), segment).stream()).toList()).isSorted();
+            assertThat(segments.stream()
+                            .flatMap(segment -> cluster.read(segment.replicas().getFirst(), segment).stream())
+                            .toList())
+                    .isSorted();
         }
     }
 

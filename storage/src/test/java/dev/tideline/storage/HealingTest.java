@@ -22,12 +22,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HealingTest {
-    @TempDir Path directory;
+    @TempDir
+    Path directory;
 
     private StorageCluster cluster;
 
     @AfterEach
-    void stop() { cluster.close(); }
+    void stop() {
+        cluster.close();
+    }
 
     @Test
     void aWipedNodeIsStruckOffBeforeItServesAndThenRefilled() {
@@ -106,8 +109,9 @@ class HealingTest {
         cluster.start(2);
 
         assertHealed();
-        assertThat(segments()).allSatisfy(segment -> assertThat(segment.replicas())
-                .containsExactlyInAnyOrderElementsOf(Placement.of(20, 6).home(segment.partition(), 0)));
+        assertThat(segments())
+                .allSatisfy(segment -> assertThat(segment.replicas())
+                        .containsExactlyInAnyOrderElementsOf(Placement.of(20, 6).home(segment.partition(), 0)));
     }
 
     @Test
@@ -127,7 +131,10 @@ class HealingTest {
         holders.forEach(node -> cluster.node(node).reconcile());
         assertThat(segments().getFirst().replicas()).hasSize(1);
 
-        int struckOff = holders.stream().filter(node -> !segments().getFirst().replicas().contains(node)).findFirst().orElseThrow();
+        int struckOff = holders.stream()
+                .filter(node -> !segments().getFirst().replicas().contains(node))
+                .findFirst()
+                .orElseThrow();
         cluster.stop(struckOff);
         Files.move(directory.resolve("unmounted-" + struckOff), cluster.folder(struckOff));
         cluster.start(struckOff);
@@ -143,11 +150,15 @@ class HealingTest {
     private void assertHealed() {
         await("disks are whole and the table has settled", () -> {
             cluster.awaitSettled();
-            return cluster.catalog.up.stream().allMatch(node -> cluster.files(node).size()
-                    == segments().stream().filter(segment -> segment.replicas().contains(node)).count());
+            return cluster.catalog.up.stream()
+                    .allMatch(node -> cluster.files(node).size()
+                            == segments().stream()
+                                    .filter(segment -> segment.replicas().contains(node))
+                                    .count());
         });
         assertThat(cluster.read("t")).isEqualTo(ids(0, 2000));
-        assertThat(segments()).allSatisfy(segment -> assertThat(segment.replicas()).hasSize(3).isSubsetOf(cluster.catalog.up));
+        assertThat(segments())
+                .allSatisfy(segment -> assertThat(segment.replicas()).hasSize(3).isSubsetOf(cluster.catalog.up));
     }
 
     private List<Segment> segments() {

@@ -15,8 +15,16 @@ import org.junit.jupiter.api.Test;
 
 class RowChecksTest {
     private static final BigInteger LARGEST_WIDE = BigInteger.TEN.pow(20).subtract(BigInteger.ONE);
-    private static final List<Type> TYPES = List.of(Type.SMALLINT, Type.INTEGER, Type.decimal(4, 2), Type.decimal(20, 0));
-    private static final Table TABLE = new Table(1, "t", TYPES.stream().map(type -> new Column(type.toString(), type, type != Type.INTEGER)).toList(), List.of(), 1);
+    private static final List<Type> TYPES =
+            List.of(Type.SMALLINT, Type.INTEGER, Type.decimal(4, 2), Type.decimal(20, 0));
+    private static final Table TABLE = new Table(
+            1,
+            "t",
+            TYPES.stream()
+                    .map(type -> new Column(type.toString(), type, type != Type.INTEGER))
+                    .toList(),
+            List.of(),
+            1);
     private static final List<Object> GREATEST = List.of(32767L, 2147483647L, 9999L, LARGEST_WIDE);
     private static final List<Object> LEAST = List.of(-32768L, -2147483648L, -9999L, LARGEST_WIDE.negate());
 
@@ -31,12 +39,20 @@ class RowChecksTest {
 
     @Test
     void theEarliestBadRowIsNamed() {
-        assertBad(SqlState.NOT_NULL_VIOLATION, 1, 1, List.of(LEAST, Arrays.asList(null, null, null, null), step(GREATEST, 0, 1)));
+        assertBad(
+                SqlState.NOT_NULL_VIOLATION,
+                1,
+                1,
+                List.of(LEAST, Arrays.asList(null, null, null, null), step(GREATEST, 0, 1)));
     }
 
     private static List<Object> step(List<Object> row, int column, long by) {
         List<Object> changed = new ArrayList<>(row);
-        changed.set(column, row.get(column) instanceof BigInteger wide ? wide.add(BigInteger.valueOf(by)) : (Object) ((Long) row.get(column) + by));
+        changed.set(
+                column,
+                row.get(column) instanceof BigInteger wide
+                        ? wide.add(BigInteger.valueOf(by))
+                        : (Object) ((Long) row.get(column) + by));
         return changed;
     }
 

@@ -68,7 +68,8 @@ final class StorageCluster implements AutoCloseable {
 
     void start(int node) {
         while (transports[node] == null) {
-            addresses[node] = new Address("127.0.0.1", ThreadLocalRandom.current().nextInt(10_000, 32_768));
+            addresses[node] =
+                    new Address("127.0.0.1", ThreadLocalRandom.current().nextInt(10_000, 32_768));
             try {
                 transports[node] = new Transport(directory.toString(), node, addresses[node]);
             } catch (IOException _) {
@@ -114,7 +115,9 @@ final class StorageCluster implements AutoCloseable {
 
     List<Path> files(int node) {
         File[] files = folder(node).resolve("segments").toFile().listFiles();
-        return files == null ? List.of() : Arrays.stream(files).map(File::toPath).toList();
+        return files == null
+                ? List.of()
+                : Arrays.stream(files).map(File::toPath).toList();
     }
 
     int fileCount() {
@@ -191,12 +194,14 @@ final class StorageCluster implements AutoCloseable {
 
     /** Waits until the running nodes' disks hold exactly the copies that the catalog lists. */
     void awaitSwept() {
-        await("disks match the catalog", () -> catalog.up.stream()
-                .allMatch(node -> files(node).size()
-                        == catalog.state().snapshot().tables().values().stream()
-                                .flatMap(table -> table.segments().stream())
-                                .filter(segment -> segment.replicas().contains(node))
-                                .count()));
+        await(
+                "disks match the catalog",
+                () -> catalog.up.stream()
+                        .allMatch(node -> files(node).size()
+                                == catalog.state().snapshot().tables().values().stream()
+                                        .flatMap(table -> table.segments().stream())
+                                        .filter(segment -> segment.replicas().contains(node))
+                                        .count()));
     }
 
     /** Gives background work the chance to do something that it must not. */

@@ -26,12 +26,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class WriteTest {
-    @TempDir Path directory;
+    @TempDir
+    Path directory;
 
     private StorageCluster cluster;
 
     @AfterEach
-    void stop() { cluster.close(); }
+    void stop() {
+        cluster.close();
+    }
 
     @Test
     void everySegmentIsOnItsThreeHomeNodesWhenTheWriteReturns() {
@@ -39,10 +42,13 @@ class WriteTest {
         cluster.insert(0, cluster.create("t", 40), 0, 5000);
 
         assertThat(cluster.read("t")).isEqualTo(ids(0, 5000));
-        assertThat(cluster.content("t").segments()).hasSize(40).allSatisfy(segment -> assertThat(segment.replicas()).hasSize(3));
+        assertThat(cluster.content("t").segments())
+                .hasSize(40)
+                .allSatisfy(segment -> assertThat(segment.replicas()).hasSize(3));
         cluster.awaitSettled();
-        assertThat(cluster.content("t").segments()).allSatisfy(segment -> assertThat(segment.replicas())
-                .containsExactlyInAnyOrderElementsOf(Placement.of(40, 6).home(segment.partition(), 0)));
+        assertThat(cluster.content("t").segments())
+                .allSatisfy(segment -> assertThat(segment.replicas())
+                        .containsExactlyInAnyOrderElementsOf(Placement.of(40, 6).home(segment.partition(), 0)));
     }
 
     @Test
@@ -53,7 +59,8 @@ class WriteTest {
         cluster.setDeaf(4, true);
         cluster.insert(0, table, 0, 1000);
 
-        assertThat(cluster.content("t").segments()).allSatisfy(segment -> assertThat(segment.replicas()).containsExactlyInAnyOrder(0, 1, 2));
+        assertThat(cluster.content("t").segments())
+                .allSatisfy(segment -> assertThat(segment.replicas()).containsExactlyInAnyOrder(0, 1, 2));
         assertThat(cluster.read("t")).isEqualTo(ids(0, 1000));
     }
 
@@ -75,7 +82,8 @@ class WriteTest {
         Files.writeString(cluster.folder(1), "a file where the folder should be");
         cluster.insert(1, cluster.create("t", 20), 0, 1000);
 
-        assertThat(cluster.content("t").segments()).allSatisfy(segment -> assertThat(segment.replicas()).hasSize(3).doesNotContain(1));
+        assertThat(cluster.content("t").segments())
+                .allSatisfy(segment -> assertThat(segment.replicas()).hasSize(3).doesNotContain(1));
         assertThat(cluster.read("t")).isEqualTo(ids(0, 1000));
     }
 
@@ -105,8 +113,12 @@ class WriteTest {
             write.commit();
         }
         for (Segment segment : cluster.content("wide").segments()) {
-            assertThat(segment.replicas()).hasSize(3).allSatisfy(node -> assertThat(
-                    cluster.node(node).open(segment.id(), segment.checksum()).rows()).isEqualTo(segment.rows()));
+            assertThat(segment.replicas())
+                    .hasSize(3)
+                    .allSatisfy(node -> assertThat(cluster.node(node)
+                                    .open(segment.id(), segment.checksum())
+                                    .rows())
+                            .isEqualTo(segment.rows()));
         }
     }
 
@@ -130,7 +142,9 @@ class WriteTest {
             write.commit();
         }
         assertThat(cluster.read("t")).isEqualTo(ids(0, 1000));
-        assertThat(cluster.content("t").segments()).as("a small write without a key is not shattered").hasSize(1);
+        assertThat(cluster.content("t").segments())
+                .as("a small write without a key is not shattered")
+                .hasSize(1);
     }
 
     /** Adds rows that do not compress until the first of them have left the gateway. */
@@ -139,14 +153,18 @@ class WriteTest {
         Write write = cluster.node(0).beginWrite(cluster.content("wide").table(), Optional.empty());
         Random random = new Random(1);
         while (cluster.fileCount() == 0) {
-            String noise = random.ints(1 << 20, '0', 'z').collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append).toString();
+            String noise = random.ints(1 << 20, '0', 'z')
+                    .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                    .toString();
             write.add(Batch.ofRows(List.of(Type.BIGINT, Type.TEXT), List.of(List.of(1L, noise))));
         }
         return write;
     }
 
     private List<Integer> holders() {
-        return cluster.catalog.up.stream().filter(node -> !cluster.files(node).isEmpty()).toList();
+        return cluster.catalog.up.stream()
+                .filter(node -> !cluster.files(node).isEmpty())
+                .toList();
     }
 
     private long load(int gateway, Table table, String loadId) {

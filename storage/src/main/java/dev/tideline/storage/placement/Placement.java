@@ -1,5 +1,6 @@
 package dev.tideline.storage.placement;
 
+import dev.tideline.columns.RowHash;
 import dev.tideline.columns.table.Cells;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Where partitions belong. A pure function of the number of partitions and of nodes, so every node
@@ -27,7 +28,6 @@ public final class Placement {
     private static final int REMEMBERED_SHAPES = 64;
     private static final Map<Shape, Placement> REMEMBERED = new ConcurrentHashMap<>();
 
-    private final int partitions;
     private final int nodes;
     private final int[][] homes;
     private final Map<Slot, int[]> preferences = new ConcurrentHashMap<>();
@@ -40,18 +40,8 @@ public final class Placement {
     }
 
     private Placement(int partitions, int nodes) {
-        this.partitions = partitions;
         this.nodes = nodes;
-        this.homes = new int[partitions][];
-        List<List<Integer>> cellOfPartition = chooseCells();
-        for (int cell = 0; cell < Cells.count(nodes); cell++) {
-            int wanted = cell;
-            chooseNodes(
-                    IntStream.range(0, partitions)
-                            .filter(partition -> cellOfPartition.get(partition).getFirst() == wanted)
-                            .toArray(),
-                    nodesOf(cell));
-        }
+        this.homes = Layout.homes(partitions, nodes);
     }
 
     /** The three nodes that hold a shard while all is well. An ordinary partition has only shard 0. */
@@ -85,48 +75,15 @@ public final class Placement {
         int cells = Cells.count(nodes);
         int[] home = homes[slot.partition()];
         int cell = (Cells.of(home[0], nodes) + slot.shard()) % cells;
-        List<Integer> ranked =
-                new ArrayList<>(Arrays.stream(nodesOf(cell)).boxed().toList());
-        ranked.sort(Comparator.<Integer, Boolean>comparing(
-                        node -> Arrays.stream(home).noneMatch(member -> member == node))
-                .thenComparingLong(node -> CappedRendezvous.score(identity(slot.partition()), node)));
+        Comparator<Integer> homeFirst =
+                Comparator.comparing(node -> Arrays.stream(home).noneMatch(node::equals));
+        List<Integer> ranked = IntStream.range(0, nodes)
+                .filter(node -> Cells.of(node, nodes) == cell)
+                .boxed()
+                .sorted(homeFirst.thenComparingLong(
+                        node -> RowHash.mix((long) slot.partition() << Integer.SIZE | node)))
+                .collect(Collectors.toCollection(ArrayList::new));
         Collections.rotate(ranked, -COPIES * (slot.shard() / cells));
         return ranked.stream().mapToInt(Integer::intValue).toArray();
-    }
-
-    private List<List<Integer>> chooseCells() {
-        int cells = Cells.count(nodes);
-        double[] shares = new double[cells];
-        Arrays.setAll(shares, cell -> (double) partitions * nodesOf(cell).length / nodes);
-        return CappedRendezvous.assign(
-                IntStream.range(0, partitions).mapToLong(this::identity).toArray(),
-                LongStream.range(0, cells).map(cell -> ~cell).toArray(),
-                shares,
-                1);
-    }
-
-    private void chooseNodes(int[] cellPartitions, int[] cellNodes) {
-        double[] shares = new double[cellNodes.length];
-        Arrays.fill(shares, (double) cellPartitions.length * COPIES / cellNodes.length);
-        List<List<Integer>> chosen = CappedRendezvous.assign(
-                Arrays.stream(cellPartitions).mapToLong(this::identity).toArray(),
-                Arrays.stream(cellNodes).asLongStream().toArray(),
-                shares,
-                COPIES);
-        for (int i = 0; i < cellPartitions.length; i++) {
-            homes[cellPartitions[i]] =
-                    chosen.get(i).stream().mapToInt(bin -> cellNodes[bin]).toArray();
-        }
-    }
-
-    /** Includes the partition count, so that small tables of different shapes do not all share nodes. */
-    private long identity(int partition) {
-        return (long) partitions << Integer.SIZE | partition;
-    }
-
-    private int[] nodesOf(int cell) {
-        return IntStream.range(0, nodes)
-                .filter(node -> Cells.of(node, nodes) == cell)
-                .toArray();
     }
 }

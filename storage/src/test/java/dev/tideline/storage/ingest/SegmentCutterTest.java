@@ -26,7 +26,8 @@ class SegmentCutterTest {
 
     private record Cut(int partition, long[] ids) {}
 
-    @TempDir Path scratch;
+    @TempDir
+    Path scratch;
 
     @Test
     void aLoadFarLargerThanMemoryStillMakesOneSegmentForEachPartition() {
@@ -83,8 +84,13 @@ class SegmentCutterTest {
         long[] hashes = RowHash.of(batch(LongStream.range(0, ROWS).toArray()).columns(), ROWS);
         for (int partition = 0; partition < KEYED.partitions(); partition++) {
             int wanted = partition;
-            assertThat(cuts.stream().filter(cut -> cut.partition() == wanted).flatMapToLong(cut -> Arrays.stream(cut.ids())).toArray())
-                    .isEqualTo(LongStream.range(0, ROWS).filter(id -> RowHash.partition(hashes[(int) id], KEYED.partitions()) == wanted).toArray());
+            assertThat(cuts.stream()
+                            .filter(cut -> cut.partition() == wanted)
+                            .flatMapToLong(cut -> Arrays.stream(cut.ids()))
+                            .toArray())
+                    .isEqualTo(LongStream.range(0, ROWS)
+                            .filter(id -> RowHash.partition(hashes[(int) id], KEYED.partitions()) == wanted)
+                            .toArray());
         }
     }
 

@@ -22,7 +22,8 @@ class PlacementTest {
         int[] loads = new int[nodes];
         for (List<Integer> home : homes(nodes)) {
             assertThat(home).hasSize(3).doesNotHaveDuplicates();
-            assertThat(home.stream().map(node -> Cells.of(node, nodes)).distinct()).hasSize(1);
+            assertThat(home.stream().map(node -> Cells.of(node, nodes)).distinct())
+                    .hasSize(1);
             home.forEach(node -> loads[node]++);
         }
         IntSummaryStatistics load = Arrays.stream(loads).summaryStatistics();
@@ -33,7 +34,11 @@ class PlacementTest {
     void everyNodeSharesPartitionsWithAllOfItsCell() {
         for (int node = 0; node < 16; node++) {
             int self = node;
-            assertThat(homes(16).stream().filter(home -> home.contains(self)).flatMap(List::stream).distinct()).hasSize(16);
+            assertThat(homes(16).stream()
+                            .filter(home -> home.contains(self))
+                            .flatMap(List::stream)
+                            .distinct())
+                    .hasSize(16);
         }
     }
 
@@ -43,7 +48,9 @@ class PlacementTest {
         List<List<Integer>> before = homes(nodes);
         List<List<Integer>> after = homes(nodes + 1);
         long moved = IntStream.range(0, PARTITIONS)
-                .mapToLong(partition -> after.get(partition).stream().filter(node -> !before.get(partition).contains(node)).count())
+                .mapToLong(partition -> after.get(partition).stream()
+                        .filter(node -> !before.get(partition).contains(node))
+                        .count())
                 .sum();
         double newMembersShare = 3.0 * PARTITIONS / (nodes + 1);
         assertThat((double) moved).isLessThan(1.5 * newMembersShare + 0.05 * 3 * PARTITIONS);
@@ -56,15 +63,19 @@ class PlacementTest {
         int cell = Cells.of(home.getFirst(), 64);
 
         assertThat(placement.choose(7, 0, 3, node -> node != home.getFirst()))
-                .hasSize(3).containsAll(home.subList(1, 3)).allMatch(node -> Cells.of(node, 64) == cell);
-        assertThat(placement.choose(7, 0, 3, node -> Cells.of(node, 64) != cell)).hasSize(3);
+                .hasSize(3)
+                .containsAll(home.subList(1, 3))
+                .allMatch(node -> Cells.of(node, 64) == cell);
+        assertThat(placement.choose(7, 0, 3, node -> Cells.of(node, 64) != cell))
+                .hasSize(3);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {16, 200})
     void shardsOfOnePartitionShareNoNode(int nodes) {
         Set<Integer> used = new HashSet<>();
-        IntStream.range(0, 5).forEach(shard -> used.addAll(Placement.of(PARTITIONS, nodes).home(3, shard)));
+        IntStream.range(0, 5)
+                .forEach(shard -> used.addAll(Placement.of(PARTITIONS, nodes).home(3, shard)));
         assertThat(used).hasSize(15);
     }
 
@@ -74,10 +85,14 @@ class PlacementTest {
         assertThat(Shards.count(2_000_000, 100_000_000, 200)).isEqualTo(2);
         assertThat(Shards.count(20_000_000, 1_000_000_000, 1000)).isEqualTo(16);
         assertThat(Shards.count(500_000, 500_000, 200)).as("a small table").isOne();
-        assertThat(Shards.count(100_000_000, 100_000_000, 16)).as("no more than the nodes can hold apart").isEqualTo(6);
+        assertThat(Shards.count(100_000_000, 100_000_000, 16))
+                .as("no more than the nodes can hold apart")
+                .isEqualTo(6);
     }
 
     private static List<List<Integer>> homes(int nodes) {
-        return IntStream.range(0, PARTITIONS).mapToObj(partition -> Placement.of(PARTITIONS, nodes).home(partition, 0)).toList();
+        return IntStream.range(0, PARTITIONS)
+                .mapToObj(partition -> Placement.of(PARTITIONS, nodes).home(partition, 0))
+                .toList();
     }
 }

@@ -53,8 +53,11 @@ class CompactionPolicyTest {
     @Test
     void aRunNeedsANodeThatIsUpAndHoldsAllOfIt() {
         List<Segment> segments = List.of(segment(10, 0, 1, 2), segment(10, 2, 3, 4));
-        assertThat(CompactionPolicy.AT_REST.runs(segments, 1 << 30, _ -> true)).singleElement().returns(List.of(2), CompactionPolicy.Run::holders);
-        assertThat(CompactionPolicy.AT_REST.runs(segments, 1 << 30, node -> node != 2)).isEmpty();
+        assertThat(CompactionPolicy.AT_REST.runs(segments, 1 << 30, _ -> true))
+                .singleElement()
+                .returns(List.of(2), CompactionPolicy.Run::holders);
+        assertThat(CompactionPolicy.AT_REST.runs(segments, 1 << 30, node -> node != 2))
+                .isEmpty();
     }
 
     private void settle(CompactionPolicy policy) {
