@@ -25,7 +25,7 @@ public final class JoinTable implements AutoCloseable {
             throw new IllegalArgumentException("A full join must see all its left rows in one place");
         }
         shape = JoinShape.of(join);
-        table = KeyTable.of(shape.keyTypes());
+        table = KeyTable.forManyLookups(shape.keyTypes());
         rows = new KeptRows(shape, shape.right());
         sightings = new Sightings(shape.right());
         memory = new Reservation(budget);

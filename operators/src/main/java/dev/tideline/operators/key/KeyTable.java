@@ -13,14 +13,24 @@ import java.util.List;
 public sealed interface KeyTable permits NoKeys, TextKeys, WordKeys {
     int ABSENT = -1;
 
+    /** A table that is cheap to start, for a few rows or for many. */
     static KeyTable of(List<Type> types) {
+        return of(types, 0);
+    }
+
+    /** A table that may spend a few megabytes on a sparse array, since many more rows will probe it than fill it. */
+    static KeyTable forManyLookups(List<Type> types) {
+        return of(types, 1 << 20);
+    }
+
+    private static KeyTable of(List<Type> types, int freeDirect) {
         if (types.isEmpty()) {
             return new NoKeys();
         }
         if (types.size() == 1 && types.getFirst().layout() == Type.Layout.TEXT) {
             return new TextKeys();
         }
-        return new WordKeys(types);
+        return new WordKeys(types, freeDirect);
     }
 
     int size();

@@ -19,17 +19,14 @@ final class TagIndex {
     }
 
     /**
-     * For each tag, the group in its first slot if the tag there is the same, or else ABSENT. No
-     * branch depends on what is loaded, so the cache misses of many rows overlap.
+     * For each of the scratch's tags, the first group that has it, or ABSENT. All rows take one step
+     * at a time together, and no branch depends on what is loaded. So their cache misses overlap, and
+     * the chance length of a probe is never mispredicted.
      */
-    void firstCandidates(int[] tags, int count, int[] groups) {
-        long[] slots = this.slots;
-        int shift = this.shift;
-        for (int i = 0; i < count; i++) {
-            int tag = tags[i];
-            long entry = slots[tag >>> shift];
-            long difference = (entry >>> 32) ^ Integer.toUnsignedLong(tag);
-            groups[i] = ((int) entry - 1) | (int) (-difference >> 63);
+    void firstCandidates(int count, int[] groups, Scratch scratch) {
+        int active = firstStep(scratch.tags, count, groups, scratch.rows);
+        for (int distance = 1; active > 0; distance++) {
+            active = laterStep(scratch.tags, active, groups, scratch.rows, distance);
         }
     }
 
@@ -62,6 +59,43 @@ final class TagIndex {
 
     long retainedBytes() {
         return 8L * slots.length;
+    }
+
+    private int firstStep(int[] tags, int count, int[] groups, int[] rows) {
+        long[] slots = this.slots;
+        int shift = this.shift;
+        for (int row = 0; row < count; row++) {
+            int tag = tags[row];
+            groups[row] = outcome(slots[tag >>> shift], tag);
+        }
+        int active = 0;
+        for (int row = 0; row < count; row++) {
+            rows[active] = row;
+            active += (groups[row] + 1) >>> 31;
+        }
+        return active;
+    }
+
+    private int laterStep(int[] tags, int count, int[] groups, int[] rows, int distance) {
+        long[] slots = this.slots;
+        int shift = this.shift;
+        int active = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            int tag = tags[row];
+            int outcome = outcome(slots[((tag >>> shift) + distance) & (slots.length - 1)], tag);
+            groups[row] = outcome;
+            rows[active] = row;
+            active += (outcome + 1) >>> 31;
+        }
+        return active;
+    }
+
+    /** The group if the tag is the same, ABSENT if the slot is empty, and otherwise less than ABSENT. */
+    private static int outcome(long entry, int tag) {
+        int difference = (int) (entry >>> 32) ^ tag;
+        int differs = (difference | -difference) >> 31;
+        return (((int) entry ^ differs) - differs) - 1;
     }
 
     private int seek(int slot, int tag) {

@@ -12,6 +12,7 @@ public final class TextKeys implements KeyTable {
     /** Clearing a translation must not cost much more than the rows that will use it. */
     private static final int ENTRIES_PER_ROW = 32;
 
+    private static final int CACHED_STRINGS = 4096;
     private static final int UNKNOWN = -2;
 
     private final TagIndex index = new TagIndex(0);
@@ -84,14 +85,27 @@ public final class TextKeys implements KeyTable {
         return nulls;
     }
 
-    private int lookUp(Dictionary dictionary, int code, boolean inserting) {
-        byte[] source = dictionary.bytes();
-        int from = dictionary.offsets()[code];
-        int to = dictionary.offsets()[code + 1];
-        int tag = Tags.of(source, from, to);
+    private boolean matches(int group, Dictionary dictionary, int code) {
+        int[] starts = dictionary.offsets();
+        return Arrays.equals(
+                bytes, offsets[group], offsets[group + 1], dictionary.bytes(), starts[code], starts[code + 1]);
+    }
+
+    /** Reads both ends of each candidate in a loop so short that the cache misses overlap. */
+    private int prefetch(int[] candidates, int count) {
+        int touched = 0;
+        int last = bytes.length - 1;
+        for (int i = 0; last >= 0 && i < count; i++) {
+            int group = Math.max(0, candidates[i]);
+            touched += bytes[Math.min(offsets[group], last)] + bytes[Math.min(offsets[group + 1], last)];
+        }
+        return touched;
+    }
+
+    private int search(Dictionary dictionary, int code, int tag, boolean inserting) {
         int slot = index.first(tag);
         for (int group; (group = index.group(slot)) != ABSENT; slot = index.next(slot, tag)) {
-            if (Arrays.equals(bytes, offsets[group], offsets[group + 1], source, from, to)) {
+            if (matches(group, dictionary, code)) {
                 return group;
             }
         }
@@ -99,7 +113,7 @@ public final class TextKeys implements KeyTable {
             return ABSENT;
         }
         index.put(slot, tag, size);
-        return append(source, from, to - from);
+        return append(dictionary.bytes(), dictionary.offsets()[code], dictionary.length(code));
     }
 
     private int append(byte[] source, int from, int length) {
@@ -114,11 +128,17 @@ public final class TextKeys implements KeyTable {
     /** Remembers the group of each code of the latest dictionary. */
     private final class Translator implements Finder {
         private final boolean inserting;
+        private final Scratch scratch = new Scratch();
         private Dictionary dictionary;
         private long rowsOfDictionary;
         private int sizeWhenStarted;
         private boolean remembering;
         private int[] groupOfCode = Room.NO_INTS;
+        private int[] unknownRows = Room.NO_INTS;
+        private int[] candidates = Room.NO_INTS;
+
+        /** Never read: storing it stops the compiler from dropping the loads. */
+        private int prefetched;
 
         Translator(boolean inserting) {
             this.inserting = inserting;
@@ -128,15 +148,12 @@ public final class TextKeys implements KeyTable {
         public void find(List<Vector> keys, int count, int[] groups) {
             TextVector text = (TextVector) keys.getFirst();
             follow(text.dictionary(), count);
-            if (remembering && text.nulls() == null) {
-                if (!translate(text.codes(), count, groups)) {
-                    resolveUnknown(text.codes(), count, groups);
-                }
+            if (!remembering) {
+                Arrays.fill(groups, 0, count, UNKNOWN);
+            } else if (translate(text.codes(), count, groups) && text.nulls() == null) {
                 return;
             }
-            for (int row = 0; row < count; row++) {
-                groups[row] = text.isNull(row) ? groupOfNull() : groupOf(text.codes()[row]);
-            }
+            resolve(text, listUnknown(text, count, groups), groups);
         }
 
         private void follow(Dictionary latest, int count) {
@@ -167,22 +184,63 @@ public final class TextKeys implements KeyTable {
             return signs >= 0;
         }
 
-        private void resolveUnknown(int[] codes, int count, int[] groups) {
-            for (int row = 0; row < count; row++) {
-                if (groups[row] == UNKNOWN) {
-                    groups[row] = groupOf(codes[row]);
+        /** Gives NULLs their group if it exists, and lists the rows that still have none. */
+        private int listUnknown(TextVector text, int count, int[] groups) {
+            boolean[] nulls = text.nulls();
+            if (nulls != null) {
+                int ofNull = nullGroup == ABSENT && inserting ? UNKNOWN : nullGroup;
+                for (int row = 0; row < count; row++) {
+                    groups[row] = nulls[row] ? ofNull : groups[row];
                 }
+            }
+            int[] rows = unknownRows = Room.ensure(unknownRows, count);
+            int listed = 0;
+            for (int row = 0; row < count; row++) {
+                rows[listed] = row;
+                listed += (groups[row] + 1) >>> 31;
+            }
+            return listed;
+        }
+
+        private void resolve(TextVector text, int unknown, int[] groups) {
+            // A dictionary as large as the batch has few repeats, and means a table that may not be in cache.
+            boolean probed = dictionary.size() >= unknown && size > CACHED_STRINGS;
+            if (probed) {
+                probe(text.codes(), unknown);
+            }
+            for (int i = 0; i < unknown; i++) {
+                int row = unknownRows[i];
+                int code = text.codes()[row];
+                if (text.isNull(row)) {
+                    groups[row] = groupOfNull();
+                    continue;
+                }
+                int group = remembering ? groupOfCode[code] : UNKNOWN;
+                if (group == UNKNOWN) {
+                    group = probed && candidates[i] != ABSENT && matches(candidates[i], dictionary, code)
+                            ? candidates[i]
+                            : search(dictionary, code, probed ? scratch.tags[i] : tag(code), inserting);
+                    if (remembering) {
+                        groupOfCode[code] = group;
+                    }
+                }
+                groups[row] = group;
             }
         }
 
-        private int groupOf(int code) {
-            if (!remembering) {
-                return lookUp(dictionary, code, inserting);
+        private void probe(int[] codes, int unknown) {
+            scratch.ensure(unknown);
+            candidates = Room.ensure(candidates, unknown);
+            for (int i = 0; i < unknown; i++) {
+                scratch.tags[i] = tag(codes[unknownRows[i]]);
             }
-            if (groupOfCode[code] == UNKNOWN) {
-                groupOfCode[code] = lookUp(dictionary, code, inserting);
-            }
-            return groupOfCode[code];
+            index.firstCandidates(unknown, candidates, scratch);
+            prefetched = prefetch(candidates, unknown);
+        }
+
+        private int tag(int code) {
+            return Tags.of(
+                    dictionary.bytes(), dictionary.offsets()[code], dictionary.offsets()[code + 1]);
         }
 
         private int groupOfNull() {

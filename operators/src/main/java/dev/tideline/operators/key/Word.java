@@ -32,14 +32,28 @@ final class Word {
         return values[group] == source.values()[row] && !source.isNull(row);
     }
 
-    /** Replaces with ABSENT each candidate group whose word is not its row's. */
-    void verify(LongVector source, int count, int[] groups) {
+    /** Replaces with {@code rejection} each candidate group whose word is not its row's. */
+    void verify(LongVector source, int count, int[] groups, int rejection) {
+        if (nulls == null && source.nulls() == null && allEqual(source.values(), count, groups)) {
+            return;
+        }
         for (int row = 0; row < count; row++) {
             int group = groups[row];
             if (group >= 0 && !matches(group, source, row)) {
-                groups[row] = KeyTable.ABSENT;
+                groups[row] = rejection;
             }
         }
+    }
+
+    /** Without branches, so that the cache misses overlap. */
+    private boolean allEqual(long[] sought, int count, int[] groups) {
+        long[] values = this.values;
+        long differences = 0;
+        for (int row = 0; row < count; row++) {
+            int isCandidate = ~groups[row] >> 31;
+            differences |= (values[groups[row] & isCandidate] ^ sought[row]) & isCandidate;
+        }
+        return differences == 0;
     }
 
     /** The first {@code size} groups' words, not copied. */

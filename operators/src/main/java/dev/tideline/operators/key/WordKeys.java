@@ -23,7 +23,7 @@ final class WordKeys implements KeyTable {
     private final WordTable table;
     private final Encoder inserter;
 
-    WordKeys(List<Type> types) {
+    WordKeys(List<Type> types, int freeDirect) {
         layouts = new Type.Layout[types.size()];
         firstWords = new int[types.size()];
         texts = new TextKeys[types.size()];
@@ -39,7 +39,7 @@ final class WordKeys implements KeyTable {
             }
         }
         wordCount = words;
-        table = new WordTable(words);
+        table = new WordTable(words, freeDirect);
         inserter = new Encoder(textInserters);
     }
 
@@ -60,7 +60,7 @@ final class WordKeys implements KeyTable {
             textFinders[column] = texts[column] == null ? null : texts[column].finder();
         }
         Encoder encoder = new Encoder(textFinders);
-        WordTable.Scratch scratch = new WordTable.Scratch();
+        Scratch scratch = new Scratch();
         return (keys, count, groups) -> table.find(encoder.encode(keys, count, groups), count, groups, scratch);
     }
 

@@ -1,7 +1,6 @@
 package dev.tideline.operators.key;
 
 import dev.tideline.columns.LongVector;
-import dev.tideline.operators.state.Room;
 import java.util.Arrays;
 
 /**
@@ -17,12 +16,16 @@ import java.util.Arrays;
 final class WordTable {
     private static final int ABSENT = KeyTable.ABSENT;
 
+    /** Marks a row whose first candidate had the same tag but another key. */
+    private static final int COLLIDED = -2;
+
     /** An array may have this many positions for each key in it. */
     private static final int DIRECT_SPARSENESS = 16;
 
     private static final int MAX_DIRECT = 1 << 28;
 
     private final Word[] words;
+    private final int freeDirect;
     private final Scratch scratch = new Scratch();
     private int size;
 
@@ -35,13 +38,9 @@ final class WordTable {
     private TagIndex index;
     private int sizeWhenChosen;
 
-    /** Working space for one thread. */
-    static final class Scratch {
-        private int[] tags = Room.NO_INTS;
-        private int[] missedRows = Room.NO_INTS;
-    }
-
-    WordTable(int wordCount) {
+    /** @param freeDirect how long an array may be, however few keys it holds */
+    WordTable(int wordCount, int freeDirect) {
+        this.freeDirect = freeDirect;
         words = new Word[wordCount];
         for (int word = 0; word < wordCount; word++) {
             words[word] = new Word();
@@ -60,23 +59,28 @@ final class WordTable {
         if (count == 0) {
             return;
         }
-        int[] tags = scratch.tags = Room.ensure(scratch.tags, count);
-        boolean mayHaveBecomeDense = index != null && packing != null && size > 2 * sizeWhenChosen;
-        if (size == 0 || !tag(keys, count, tags)) {
-            chooseIndex(keys, count, false);
-            tag(keys, count, tags);
-        } else if (mayHaveBecomeDense) {
-            chooseIndex(keys, count, true);
-            tag(keys, count, tags);
+        scratch.ensure(count);
+        if (isOneDenseWord(keys) && insertDense(keys, count, groups)) {
+            return;
         }
-        if (direct != null) {
-            if (!lookUpDirect(tags, count, groups)) {
-                insertDirect(keys, listMissed(groups, count, scratch), groups);
-            }
-        } else {
-            int missed = probe(keys, count, groups, scratch);
-            makeRoom(keys, missed);
-            resolve(keys, missed, groups, scratch, true);
+        boolean allFit = size > 0 && tag(keys, count, scratch.tags);
+        boolean mayHaveBecomeDense = index != null && packing != null && size > 2 * sizeWhenChosen;
+        if (!allFit || mayHaveBecomeDense) {
+            chooseIndex(keys, count, allFit);
+            tag(keys, count, scratch.tags);
+        }
+        if (direct != null && lookUpDirect(scratch.tags, count, groups)) {
+            return;
+        }
+        if (direct == null) {
+            probe(keys, count, groups, scratch);
+        }
+        int unsettled = scratch.listUnsettled(groups, count);
+        makeRoom(keys, unsettled);
+        for (int i = 0; i < unsettled; i++) {
+            int row = scratch.rows[i];
+            int tag = scratch.tags[row];
+            groups[row] = direct != null ? insertDirect(keys, row, tag) : search(keys, row, tag, true);
         }
     }
 
@@ -85,12 +89,21 @@ final class WordTable {
             Arrays.fill(groups, 0, count, ABSENT);
             return;
         }
-        int[] tags = scratch.tags = Room.ensure(scratch.tags, count);
-        boolean allFit = tag(keys, count, tags);
+        if (isOneDenseWord(keys)) {
+            lookUpDense(keys[0].values(), count, groups);
+            return;
+        }
+        scratch.ensure(count);
+        boolean allFit = tag(keys, count, scratch.tags);
         if (direct != null) {
-            lookUpDirect(tags, count, groups);
+            lookUpDirect(scratch.tags, count, groups);
         } else {
-            resolve(keys, probe(keys, count, groups, scratch), groups, scratch, false);
+            probe(keys, count, groups, scratch);
+        }
+        for (int row = 0; packing == null && row < count; row++) {
+            if (groups[row] == COLLIDED) {
+                groups[row] = search(keys, row, scratch.tags[row], false);
+            }
         }
         if (!allFit) {
             packing.rejectMisfits(keys, count, groups);
@@ -135,55 +148,74 @@ final class WordTable {
         return signs >= 0;
     }
 
-    private void insertDirect(LongVector[] keys, int missed, int[] groups) {
-        makeRoom(keys, missed);
-        for (int i = 0; i < missed; i++) {
-            int row = scratch.missedRows[i];
-            int code = scratch.tags[row];
-            if (direct[code] == 0) {
-                direct[code] = append(keys, row) + 1;
-            }
-            groups[row] = direct[code] - 1;
-        }
+    /** The commonest key of all needs no pass to pack it. */
+    private boolean isOneDenseWord(LongVector[] keys) {
+        return direct != null && keys.length == 1 && keys[0].nulls() == null;
     }
 
-    /** Settles the rows whose key is in its first slot, and returns how many others it listed. */
-    private int probe(LongVector[] keys, int count, int[] groups, Scratch scratch) {
-        index.firstCandidates(scratch.tags, count, groups);
-        if (packing == null) {
-            for (int word = 0; word < words.length; word++) {
-                words[word].verify(keys[word], count, groups);
-            }
-        }
-        return listMissed(groups, count, scratch);
-    }
-
-    private static int listMissed(int[] groups, int count, Scratch scratch) {
-        int[] rows = scratch.missedRows = Room.ensure(scratch.missedRows, count);
-        int missed = 0;
+    /** Returns whether every key was there. */
+    private boolean lookUpDense(long[] values, int count, int[] groups) {
+        int[] direct = this.direct;
+        long start = packing.ranges()[0].start();
+        long last = packing.ranges()[0].span() - 1;
+        int signs = 0;
         for (int row = 0; row < count; row++) {
-            rows[missed] = row;
-            missed += groups[row] >>> 31;
+            long code = values[row] - start;
+            int outside = (int) ((code | (last - code)) >> 63);
+            int group = (direct[(int) code & ~outside] - 1) | outside;
+            groups[row] = group;
+            signs |= group;
         }
-        return missed;
+        return signs >= 0;
     }
 
-    private void resolve(LongVector[] keys, int missed, int[] groups, Scratch scratch, boolean inserting) {
-        for (int i = 0; i < missed; i++) {
-            int row = scratch.missedRows[i];
-            int tag = scratch.tags[row];
-            int slot = index.first(tag);
-            int group = index.group(slot);
-            while (packing == null && group != ABSENT && !matches(group, keys, row)) {
-                slot = index.next(slot, tag);
-                group = index.group(slot);
-            }
-            if (group == ABSENT && inserting) {
-                group = append(keys, row);
-                index.put(slot, tag, group);
-            }
-            groups[row] = group;
+    /** Returns false on meeting a key outside the array. */
+    private boolean insertDense(LongVector[] keys, int count, int[] groups) {
+        long[] values = keys[0].values();
+        if (lookUpDense(values, count, groups)) {
+            return true;
         }
+        Packing.Range range = packing.ranges()[0];
+        int unsettled = scratch.listUnsettled(groups, count);
+        makeRoom(keys, unsettled);
+        for (int i = 0; i < unsettled; i++) {
+            int row = scratch.rows[i];
+            long code = values[row] - range.start();
+            if (code < 0 || code >= range.span()) {
+                return false;
+            }
+            groups[row] = insertDirect(keys, row, (int) code);
+        }
+        return true;
+    }
+
+    private int insertDirect(LongVector[] keys, int row, int code) {
+        if (direct[code] == 0) {
+            direct[code] = append(keys, row) + 1;
+        }
+        return direct[code] - 1;
+    }
+
+    /** Gives each row its group, or ABSENT, or very rarely COLLIDED. */
+    private void probe(LongVector[] keys, int count, int[] groups, Scratch scratch) {
+        index.firstCandidates(count, groups, scratch);
+        for (int word = 0; packing == null && size > 0 && word < words.length; word++) {
+            words[word].verify(keys[word], count, groups, COLLIDED);
+        }
+    }
+
+    private int search(LongVector[] keys, int row, int tag, boolean inserting) {
+        int slot = index.first(tag);
+        int group = index.group(slot);
+        while (packing == null && group != ABSENT && !matches(group, keys, row)) {
+            slot = index.next(slot, tag);
+            group = index.group(slot);
+        }
+        if (group == ABSENT && inserting) {
+            group = append(keys, row);
+            index.put(slot, tag, group);
+        }
+        return group;
     }
 
     private boolean matches(int group, LongVector[] keys, int row) {
@@ -219,7 +251,7 @@ final class WordTable {
         sizeWhenChosen = size;
         Packing exact = new Packing(ranges);
         Packing tight = exact.withSlack(2);
-        if (tight.codes() <= Math.min(MAX_DIRECT, DIRECT_SPARSENESS * ((long) size + count))) {
+        if (tight.codes() <= Math.clamp(DIRECT_SPARSENESS * ((long) size + count), freeDirect, MAX_DIRECT)) {
             packing = tight;
             direct = new int[(int) tight.codes()];
             index = null;
