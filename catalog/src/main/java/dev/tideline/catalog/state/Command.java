@@ -13,7 +13,11 @@ public sealed interface Command {
     record CreateTable(String name, List<Column> columns, List<Integer> partitionKey, int partitions)
             implements Command {}
 
-    record DropTable(String name) implements Command {}
+    record DropTable(List<String> names, boolean ifExists) implements Command {
+        public DropTable(String name) {
+            this(List.of(name), false);
+        }
+    }
 
     /** Saved with the id of a new {@link Upload}. */
     record BeginUpload(int owner) implements Command {}

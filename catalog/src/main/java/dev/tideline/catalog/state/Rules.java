@@ -69,7 +69,7 @@ final class Rules {
         return switch (command) {
             case Nothing _ -> saved(0);
             case CreateTable create -> saved(create(create));
-            case DropTable(String name) -> drop(name);
+            case DropTable(List<String> names, boolean ifExists) -> drop(names, ifExists);
             case BeginUpload(int owner) -> begin(owner);
             case AbortUpload(long upload) -> abort(upload);
             case CommitLoad load when isKnown(load.loadId()) -> repeat(load.upload());
@@ -93,13 +93,16 @@ final class Rules {
         return version;
     }
 
-    private Outcome drop(String name) {
-        Long table = tables.ids().get(name);
-        if (table == null) {
-            throw new SqlException(SqlState.UNDEFINED_TABLE, "table \"" + name + "\" does not exist");
+    private Outcome drop(List<String> names, boolean ifExists) {
+        for (String name : names.stream().distinct().toList()) {
+            Long table = tables.ids().get(name);
+            if (table != null) {
+                tables = tables.drop(table);
+            } else if (!ifExists) {
+                throw new SqlException(SqlState.UNDEFINED_TABLE, "table \"" + name + "\" does not exist");
+            }
         }
-        tables = tables.drop(table);
-        return saved(table);
+        return saved(0);
     }
 
     private Outcome begin(int owner) {
