@@ -28,9 +28,13 @@ final class KeptRows {
     private int size;
     private boolean hasRepeatedKey;
 
+    /** True while row n is the one row of group n, as with a primary key. It saves a cache miss a probe. */
+    private boolean rowsAreGroups;
+
     KeptRows(JoinShape shape, JoinShape.Input input) {
         this.input = input;
         keepsOnlyKeys = !input.isLeft() && shape.keysSuffice();
+        rowsAreGroups = !shape.keysSuffice();
         tracksMatches = input.emitsUnmatched() || input.isLeft() && shape.kind() == JoinKind.SEMI;
         columns = new StoredColumn[input.types().size()];
         for (int column = 0; column < columns.length; column++) {
@@ -92,6 +96,9 @@ final class KeptRows {
 
     /** The first row of a group's chain, or END. The group may be ABSENT. */
     int first(int group) {
+        if (rowsAreGroups) {
+            return group | (size - 1 - group) >> 31;
+        }
         return latest[group + 1] - 1;
     }
 
@@ -158,14 +165,17 @@ final class KeptRows {
         int[] latest = this.latest;
         int at = size;
         int repeats = 0;
+        int displaced = 0;
         for (int row = 0; row < count; row++) {
             int slot = groups[row] + 1;
             int previous = latest[slot];
             repeats |= previous;
+            displaced |= groups[row] ^ (at + row);
             earlier[at + row] = previous - 1;
             latest[slot] = at + row + 1;
         }
         hasRepeatedKey |= repeats != 0;
+        rowsAreGroups &= displaced == 0;
         size += count;
     }
 }

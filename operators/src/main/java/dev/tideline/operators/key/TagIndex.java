@@ -10,12 +10,19 @@ import dev.tideline.operators.state.Room;
 final class TagIndex {
     private static final int MAX_SLOTS = 1 << 30;
 
+    /** Up to this size, an index is kept very sparse. */
+    private static final int CACHED_SLOTS = 1 << 15;
+
+    /** Up to this size, moving entries costs more than empty slots do, so an index grows fourfold. */
+    private static final int CHEAP_SLOTS = 1 << 20;
+
     private long[] slots;
+    private int sizeLimit;
     private int shift;
     private int size;
 
     TagIndex(int expectedSize) {
-        allocate(Math.max(16, 4L * Integer.highestOneBit(expectedSize)));
+        allocate(Math.max(64, 4L * Integer.highestOneBit(expectedSize)));
     }
 
     /**
@@ -28,6 +35,51 @@ final class TagIndex {
         for (int distance = 1; active > 0; distance++) {
             active = laterStep(scratch.tags, active, groups, scratch.rows, distance);
         }
+    }
+
+    /**
+     * For tags that are whole keys: gives each row its group, numbering new tags from the index's size
+     * on. Lists the first row of each new group in the scratch, and returns how many there are.
+     */
+    int insertExact(int count, int[] groups, Scratch scratch) {
+        int[] tags = scratch.tags;
+        int[] rows = scratch.rows;
+        int unsettled;
+        if (slots.length <= CACHED_SLOTS) {
+            unsettled = settleAtHome(tags, count, groups, rows);
+        } else {
+            firstCandidates(count, groups, scratch);
+            unsettled = scratch.listUnsettled(groups, count);
+        }
+        int added = 0;
+        for (int i = 0; i < unsettled; i++) {
+            int row = rows[i];
+            int slot = first(tags[row]);
+            int group = group(slot);
+            if (group == KeyTable.ABSENT) {
+                group = size;
+                put(slot, tags[row], group);
+                rows[added++] = row;
+            }
+            groups[row] = group;
+        }
+        return added;
+    }
+
+    /** In a small, sparse index nearly every key is in its first slot, so a branch costs least. Lists the rest. */
+    private int settleAtHome(int[] tags, int count, int[] groups, int[] rows) {
+        long[] slots = this.slots;
+        int shift = this.shift;
+        int unsettled = 0;
+        for (int row = 0; row < count; row++) {
+            int tag = tags[row];
+            long entry = slots[tag >>> shift];
+            groups[row] = (int) entry - 1;
+            if ((int) (entry >>> 32) != tag || entry == 0) {
+                rows[unsettled++] = row;
+            }
+        }
+        return unsettled;
     }
 
     /** The first slot for this tag that is empty or holds a candidate. */
@@ -47,7 +99,7 @@ final class TagIndex {
     /** Fills the empty slot at which a search for this tag ended. */
     void put(int slot, int tag, int group) {
         slots[slot] = (long) tag << 32 | (group + 1);
-        if (++size > slots.length >> 1) {
+        if (++size > sizeLimit) {
             grow();
         }
     }
@@ -117,7 +169,7 @@ final class TagIndex {
     /** Slots are in the order of their tags' top bits, so this reads and writes almost sequentially. */
     private void grow() {
         long[] old = slots;
-        allocate(2L * old.length);
+        allocate(old.length * (old.length < CHEAP_SLOTS ? 4L : 2L));
         for (long entry : old) {
             if (entry != 0) {
                 slots[emptySlot((int) (entry >>> 32))] = entry;
@@ -130,6 +182,7 @@ final class TagIndex {
             throw Room.exhausted();
         }
         slots = new long[(int) length];
+        sizeLimit = slots.length / (slots.length <= CACHED_SLOTS ? 8 : 2);
         shift = Integer.numberOfLeadingZeros(slots.length) + 1;
     }
 }

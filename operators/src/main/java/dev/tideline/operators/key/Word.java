@@ -25,6 +25,14 @@ final class Word {
         }
     }
 
+    /** Stores the listed rows as the groups from {@code at} on. */
+    void append(int at, LongVector source, int[] rows, int count) {
+        ensure(at + count, source);
+        for (int i = 0; i < count; i++) {
+            set(at + i, source, rows[i]);
+        }
+    }
+
     boolean matches(int group, LongVector source, int row) {
         if (nulls != null && nulls[group]) {
             return source.isNull(row);

@@ -69,18 +69,18 @@ final class WordTable {
             chooseIndex(keys, count, allFit);
             tag(keys, count, scratch.tags);
         }
-        if (direct != null && lookUpDirect(scratch.tags, count, groups)) {
-            return;
-        }
-        if (direct == null) {
+        if (direct != null) {
+            insertDirect(keys, count, groups);
+        } else if (packing != null) {
+            appendListed(keys, index.insertExact(count, groups, scratch));
+        } else {
             probe(keys, count, groups, scratch);
-        }
-        int unsettled = scratch.listUnsettled(groups, count);
-        makeRoom(keys, unsettled);
-        for (int i = 0; i < unsettled; i++) {
-            int row = scratch.rows[i];
-            int tag = scratch.tags[row];
-            groups[row] = direct != null ? insertDirect(keys, row, tag) : search(keys, row, tag, true);
+            int unsettled = scratch.listUnsettled(groups, count);
+            makeRoom(keys, unsettled);
+            for (int i = 0; i < unsettled; i++) {
+                int row = scratch.rows[i];
+                groups[row] = search(keys, row, scratch.tags[row], true);
+            }
         }
     }
 
@@ -134,18 +134,13 @@ final class WordTable {
         return allFit;
     }
 
-    /** Returns whether every key was there. */
-    private boolean lookUpDirect(int[] codes, int count, int[] groups) {
+    private void lookUpDirect(int[] codes, int count, int[] groups) {
         int[] direct = this.direct;
         int last = direct.length - 1;
-        int signs = 0;
         for (int row = 0; row < count; row++) {
             // The code of a key that does not fit is arbitrary, and its answer is discarded.
-            int group = direct[Math.min(codes[row] & Integer.MAX_VALUE, last)] - 1;
-            groups[row] = group;
-            signs |= group;
+            groups[row] = direct[Math.min(codes[row] & Integer.MAX_VALUE, last)] - 1;
         }
-        return signs >= 0;
     }
 
     /** The commonest key of all needs no pass to pack it. */
@@ -153,47 +148,65 @@ final class WordTable {
         return direct != null && keys.length == 1 && keys[0].nulls() == null;
     }
 
-    /** Returns whether every key was there. */
-    private boolean lookUpDense(long[] values, int count, int[] groups) {
+    private void lookUpDense(long[] values, int count, int[] groups) {
         int[] direct = this.direct;
         long start = packing.ranges()[0].start();
         long last = packing.ranges()[0].span() - 1;
-        int signs = 0;
         for (int row = 0; row < count; row++) {
             long code = values[row] - start;
             int outside = (int) ((code | (last - code)) >> 63);
-            int group = (direct[(int) code & ~outside] - 1) | outside;
-            groups[row] = group;
-            signs |= group;
+            groups[row] = (direct[(int) code & ~outside] - 1) | outside;
         }
-        return signs >= 0;
     }
 
     /** Returns false on meeting a key outside the array. */
     private boolean insertDense(LongVector[] keys, int count, int[] groups) {
         long[] values = keys[0].values();
-        if (lookUpDense(values, count, groups)) {
-            return true;
-        }
-        Packing.Range range = packing.ranges()[0];
-        int unsettled = scratch.listUnsettled(groups, count);
-        makeRoom(keys, unsettled);
-        for (int i = 0; i < unsettled; i++) {
-            int row = scratch.rows[i];
-            long code = values[row] - range.start();
-            if (code < 0 || code >= range.span()) {
-                return false;
+        int[] direct = this.direct;
+        long start = packing.ranges()[0].start();
+        long span = packing.ranges()[0].span();
+        int[] newRows = scratch.rows;
+        int before = size;
+        int next = before;
+        int row = 0;
+        for (; row < count; row++) {
+            long code = values[row] - start;
+            if (Long.compareUnsigned(code, span) >= 0) {
+                break;
             }
-            groups[row] = insertDirect(keys, row, (int) code);
+            int entry = direct[(int) code];
+            if (entry == 0) {
+                newRows[next - before] = row;
+                entry = direct[(int) code] = ++next;
+            }
+            groups[row] = entry - 1;
         }
-        return true;
+        appendListed(keys, next - before);
+        return row == count;
     }
 
-    private int insertDirect(LongVector[] keys, int row, int code) {
-        if (direct[code] == 0) {
-            direct[code] = append(keys, row) + 1;
+    private void insertDirect(LongVector[] keys, int count, int[] groups) {
+        int[] codes = scratch.tags;
+        int[] direct = this.direct;
+        int[] newRows = scratch.rows;
+        int before = size;
+        int next = before;
+        for (int row = 0; row < count; row++) {
+            int entry = direct[codes[row]];
+            if (entry == 0) {
+                newRows[next - before] = row;
+                entry = direct[codes[row]] = ++next;
+            }
+            groups[row] = entry - 1;
         }
-        return direct[code] - 1;
+        appendListed(keys, next - before);
+    }
+
+    private void appendListed(LongVector[] keys, int count) {
+        for (int word = 0; count > 0 && word < words.length; word++) {
+            words[word].append(size, keys[word], scratch.rows, count);
+        }
+        size += count;
     }
 
     /** Gives each row its group, or ABSENT, or very rarely COLLIDED. */
@@ -207,7 +220,7 @@ final class WordTable {
     private int search(LongVector[] keys, int row, int tag, boolean inserting) {
         int slot = index.first(tag);
         int group = index.group(slot);
-        while (packing == null && group != ABSENT && !matches(group, keys, row)) {
+        while (group != ABSENT && !matches(group, keys, row)) {
             slot = index.next(slot, tag);
             group = index.group(slot);
         }
