@@ -10,6 +10,7 @@
   <modules>
     <module>columns</module>
     <module>algebra</module>
+    <module>solver</module>
     <module>plan</module>
     <module>sql</module>
     <module>operators</module>

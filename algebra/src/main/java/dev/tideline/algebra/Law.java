@@ -1,5 +1,7 @@
 package dev.tideline.algebra;
 
+import java.util.Set;
+
 /** What can be proved of a merge. */
 public enum Law {
     ASSOCIATIVE,
@@ -12,5 +14,8 @@ public enum Law {
     RISES,
     FALLS,
     /** Rises if no argument is negative, and falls if none is positive. */
-    FOLLOWS_SIGN
+    FOLLOWS_SIGN;
+
+    /** What it takes to split the work between machines and merge the parts in any order. */
+    public static final Set<Law> MERGEABLE = Set.of(ASSOCIATIVE, COMMUTATIVE, IDENTITY, SPECIFIED);
 }

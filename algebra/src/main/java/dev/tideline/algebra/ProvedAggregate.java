@@ -10,10 +10,7 @@ record ProvedAggregate(Type resultType, List<Type> stateTypes, Set<Law> laws, Su
         implements Aggregate {
     @Override
     public boolean mergeable() {
-        return laws.contains(Law.ASSOCIATIVE)
-                && laws.contains(Law.COMMUTATIVE)
-                && laws.contains(Law.IDENTITY)
-                && laws.contains(Law.SPECIFIED);
+        return laws.containsAll(Law.MERGEABLE);
     }
 
     @Override

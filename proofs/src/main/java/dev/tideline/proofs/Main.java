@@ -1,0 +1,18 @@
+package dev.tideline.proofs;
+
+import dev.tideline.proofs.merge.MergeProofs;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** {@code ./tideline prove [--record]}: checks every proof, or with the option records what was proved. */
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) throws IOException {
+        Path repository = Path.of(System.getProperty("tideline.root", "."));
+        boolean rewriteRecords = List.of(arguments).contains("--record");
+        boolean proved = MergeProofs.check(repository, rewriteRecords);
+        System.exit(proved ? 0 : 1);
+    }
+}
