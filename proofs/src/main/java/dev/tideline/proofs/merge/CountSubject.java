@@ -22,7 +22,10 @@ final class CountSubject extends FoldSubject {
         BoolExpr possible = all(z3.mkBVULT(a, word(1L << 60)), z3.mkBVULT(b, word(1L << 60)));
         return Map.of(
                 Law.SPECIFIED,
-                List.of(is(identity().getFirst(), 0), is(lift(row("x")).getFirst(), 1), z3.mkEq(merged, z3.mkBVAdd(a, b))),
+                List.of(
+                        is(identity().getFirst(), 0),
+                        is(lift(row("x")).getFirst(), 1),
+                        z3.mkEq(merged, z3.mkBVAdd(a, b))),
                 Law.RISES,
                 List.of(z3.mkImplies(possible, z3.mkBVSGE(merged, a))),
                 Law.FALLS,

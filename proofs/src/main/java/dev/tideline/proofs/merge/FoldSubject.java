@@ -41,7 +41,9 @@ abstract class FoldSubject extends Subject<BitVecExpr> {
 
     @Override
     final List<BitVecExpr> merge(List<BitVecExpr> left, List<BitVecExpr> right) {
-        return fold.merge().stream().map(new Translation(z3, left, right, null)::of).toList();
+        return fold.merge().stream()
+                .map(new Translation(z3, left, right, null)::of)
+                .toList();
     }
 
     /** Any row at all. */
@@ -50,7 +52,9 @@ abstract class FoldSubject extends Subject<BitVecExpr> {
     }
 
     final List<BitVecExpr> lift(List<BitVecExpr> row) {
-        return fold.lift().stream().map(new Translation(z3, null, null, row)::of).toList();
+        return fold.lift().stream()
+                .map(new Translation(z3, null, null, row)::of)
+                .toList();
     }
 
     final BoolExpr escapes(List<BitVecExpr> row) {
@@ -70,6 +74,8 @@ abstract class FoldSubject extends Subject<BitVecExpr> {
     }
 
     private List<BitVecExpr> words(String name, int count) {
-        return IntStream.range(0, count).mapToObj(word -> z3.mkBVConst(name + word, 64)).toList();
+        return IntStream.range(0, count)
+                .mapToObj(word -> z3.mkBVConst(name + word, 64))
+                .toList();
     }
 }

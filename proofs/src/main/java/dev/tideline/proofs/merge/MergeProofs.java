@@ -58,24 +58,29 @@ public final class MergeProofs {
     static Finding prove(Subject<?> subject, Duration limit) {
         long start = System.nanoTime();
         Map<Law, Boolean> laws = new EnumMap<>(Law.class);
-        subject.claims().forEach((law, claims) -> laws.put(
-                law, claims.stream().allMatch(claim -> holds(subject, law, claim, limit))));
+        subject.claims()
+                .forEach((law, claims) ->
+                        laws.put(law, claims.stream().allMatch(claim -> holds(subject, law, claim, limit))));
         return new Finding(subject.name(), subject.hash(), laws, (System.nanoTime() - start) / 1_000_000);
     }
 
     private static boolean holds(Subject<?> subject, Law law, BoolExpr claim, Duration limit) {
         return switch (Verdict.on(subject.z3, claim, limit)) {
             case Verdict.Proved _ -> true;
-            case Verdict.Refuted refuted when Law.MERGEABLE.contains(law) ->
-                throw new IllegalStateException("%s breaks %s:%n%s".formatted(subject.name(), law, refuted.counterexample()));
+            case Verdict.Refuted refuted
+            when Law.MERGEABLE.contains(law) ->
+                throw new IllegalStateException(
+                        "%s breaks %s:%n%s".formatted(subject.name(), law, refuted.counterexample()));
             case Verdict.Refuted _ -> false;
             case Verdict.Undecided undecided ->
-                throw new IllegalStateException("%s of %s is undecided: %s".formatted(law, subject.name(), undecided.reason()));
+                throw new IllegalStateException(
+                        "%s of %s is undecided: %s".formatted(law, subject.name(), undecided.reason()));
         };
     }
 
     static String record(List<Finding> findings) {
-        StringBuilder text = new StringBuilder("# Written by ./tideline prove --record. The build fails if Z3 disagrees.\n");
+        StringBuilder text =
+                new StringBuilder("# Written by ./tideline prove --record. The build fails if Z3 disagrees.\n");
         for (Finding finding : findings) {
             String laws = finding.proved().stream().map(Law::name).collect(Collectors.joining(" "));
             text.append(String.join("\t", finding.name(), finding.hash(), laws)).append('\n');
@@ -98,6 +103,7 @@ public final class MergeProofs {
             }
             table.append("%6d\n".formatted(finding.milliseconds()));
         }
-        return table.append("yes: proved by Z3    no: refuted    -: not claimed\n").toString();
+        return table.append("yes: proved by Z3    no: refuted    -: not claimed\n")
+                .toString();
     }
 }

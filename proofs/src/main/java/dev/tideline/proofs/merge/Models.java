@@ -41,7 +41,9 @@ final class Models {
 
         @Override
         List<IntExpr> state(String name) {
-            return IntStream.range(0, parts).mapToObj(part -> natural(name + part)).toList();
+            return IntStream.range(0, parts)
+                    .mapToObj(part -> natural(name + part))
+                    .toList();
         }
 
         @Override
@@ -159,7 +161,9 @@ final class Models {
         @Override
         List<IntExpr> state(String name) {
             BoolExpr empty = z3.mkBoolConst(name + "empty");
-            return row(name).stream().map(rank -> choose(empty, number(0), rank)).toList();
+            return row(name).stream()
+                    .map(rank -> choose(empty, number(0), rank))
+                    .toList();
         }
 
         @Override

@@ -36,7 +36,8 @@ abstract class Subject<E extends Expr<?>> {
     final Map<Law, List<BoolExpr>> claims() {
         List<E> a = state("a");
         List<E> b = state("b");
-        Map<Law, List<BoolExpr>> claims = new EnumMap<>(meaning());
+        Map<Law, List<BoolExpr>> claims = new EnumMap<>(Law.class);
+        claims.putAll(meaning());
         claims.put(Law.ASSOCIATIVE, associativity(a, b, state("c")));
         claims.put(Law.COMMUTATIVE, List.of(same(merge(a, b), merge(b, a))));
         claims.put(Law.IDENTITY, List.of(same(merge(identity(), a), a), same(merge(a, identity()), a)));

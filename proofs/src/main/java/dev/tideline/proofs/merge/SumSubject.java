@@ -64,7 +64,14 @@ final class SumSubject extends FoldSubject {
                 z3.mkImplies(hasSign(total(b), true), rises),
                 z3.mkImplies(hasSign(total(b), false), falls));
         return Map.of(
-                Law.SPECIFIED, specified, Law.RISES, List.of(rises), Law.FALLS, List.of(falls), Law.FOLLOWS_SIGN, followsSign);
+                Law.SPECIFIED,
+                specified,
+                Law.RISES,
+                List.of(rises),
+                Law.FALLS,
+                List.of(falls),
+                Law.FOLLOWS_SIGN,
+                followsSign);
     }
 
     /**

@@ -15,8 +15,9 @@ record Translation(Context z3, List<BitVecExpr> left, List<BitVecExpr> right, Li
             case Term.Right word -> right.get(word.word());
             case Term.Input word -> inputs.get(word.word());
             case Term.Apply apply -> apply(apply.operator(), of(apply.left()), of(apply.right()));
-            case Term.IfLess choice -> (BitVecExpr)
-                    z3.mkITE(z3.mkBVSLT(of(choice.left()), of(choice.right())), of(choice.then()), of(choice.otherwise()));
+            case Term.IfLess choice ->
+                (BitVecExpr) z3.mkITE(
+                        z3.mkBVSLT(of(choice.left()), of(choice.right())), of(choice.then()), of(choice.otherwise()));
         };
     }
 

@@ -56,7 +56,8 @@ class ClassicMistakesTest {
         FoldSubject counts = subject(A.plus(B));
         BitVecExpr left = z3.mkBVConst("left", 8);
         BitVecExpr right = z3.mkBVConst("right", 8);
-        refute(z3.mkEq(counts.merge(List.of(size(left)), List.of(size(right))).getFirst(), size(z3.mkBVOR(left, right))));
+        refute(z3.mkEq(
+                counts.merge(List.of(size(left)), List.of(size(right))).getFirst(), size(z3.mkBVOR(left, right))));
 
         BitSet union = BitSet.valueOf(new long[] {value(left)});
         BitSet other = BitSet.valueOf(new long[] {value(right)});
@@ -67,8 +68,10 @@ class ClassicMistakesTest {
 
     @Test
     void floatingPointAdditionIsNotAssociative() {
-        List<BitVecExpr> bits = Stream.of("a", "b", "c").map(name -> z3.mkBVConst(name, 64)).toList();
-        List<FPExpr> numbers = bits.stream().map(word -> z3.mkFPToFP(word, z3.mkFPSort64())).toList();
+        List<BitVecExpr> bits =
+                Stream.of("a", "b", "c").map(name -> z3.mkBVConst(name, 64)).toList();
+        List<FPExpr> numbers =
+                bits.stream().map(word -> z3.mkFPToFP(word, z3.mkFPSort64())).toList();
         BoolExpr betweenOneAndTwo = z3.mkAnd(bits.stream()
                 .map(word -> z3.mkEq(z3.mkExtract(63, 52, word), z3.mkBV(0x3ff, 12)))
                 .toArray(BoolExpr[]::new));
@@ -78,14 +81,19 @@ class ClassicMistakesTest {
                         add(add(numbers.get(0), numbers.get(1)), numbers.get(2)),
                         add(numbers.get(0), add(numbers.get(1), numbers.get(2))))));
 
-        double[] x = bits.stream().mapToLong(this::value).mapToDouble(Double::longBitsToDouble).toArray();
+        double[] x = bits.stream()
+                .mapToLong(this::value)
+                .mapToDouble(Double::longBitsToDouble)
+                .toArray();
         assertThat((x[0] + x[1]) + x[2]).isNotEqualTo(x[0] + (x[1] + x[2]));
     }
 
     @Test
     void checkedAdditionFailsInOneOrderAndNotInAnother() {
         Term sum = A.plus(B);
-        Term failed = new Term.Left(1).or(new Term.Right(1)).or(A.xor(sum).and(B.xor(sum)).sign());
+        Term failed = new Term.Left(1)
+                .or(new Term.Right(1))
+                .or(A.xor(sum).and(B.xor(sum)).sign());
         FoldSubject checked = subject(sum, failed);
         BoolExpr noneHasFailed = z3.mkAnd(Stream.of("a", "b", "c")
                 .map(name -> checked.is(checked.state(name).getLast(), 0))
@@ -175,7 +183,8 @@ class ClassicMistakesTest {
 
     private static long[] run(Fold fold, long[] left, long[] right) {
         long[] state = left.clone();
-        Object[] columns = LongStream.of(right).mapToObj(word -> new long[] {word}).toArray();
+        Object[] columns =
+                LongStream.of(right).mapToObj(word -> new long[] {word}).toArray();
         Kernel.compile(fold.ofStates()).run(state, new int[1], 1, columns, null);
         return state;
     }

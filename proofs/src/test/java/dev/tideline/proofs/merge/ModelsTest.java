@@ -67,7 +67,9 @@ class ModelsTest {
             List<List<Object>> expected = new ArrayList<>();
             for (Object key : row(0L, 1L, null)) {
                 List<Long> entry = evaluate(
-                        model, rows, row -> row(key).contains(row.getFirst()) ? List.of(1L, (Long) row.getLast()) : List.of(0L, 0L));
+                        model,
+                        rows,
+                        row -> row(key).contains(row.getFirst()) ? List.of(1L, (Long) row.getLast()) : List.of(0L, 0L));
                 if (entry.getFirst() == 1) {
                     expected.add(row(key, entry.getLast()));
                 }
@@ -106,15 +108,20 @@ class ModelsTest {
         TEXTS.subList(0, 2).forEach(value -> TEXTS.subList(1, 3).forEach(by -> pairs.add(row(value, by))));
         assertBestRow(aggregate(BuiltIn.MAX, List.of(), Type.TEXT), new Models.BestRow(z3, true, 1), texts);
         assertBestRow(aggregate(BuiltIn.MIN, List.of(), Type.TEXT), new Models.BestRow(z3, false, 1), texts);
-        assertBestRow(aggregate(BuiltIn.ARG_MAX, List.of(), Type.TEXT, Type.TEXT), new Models.BestRow(z3, true, 2), pairs);
-        assertBestRow(aggregate(BuiltIn.ARG_MIN, List.of(), Type.TEXT, Type.TEXT), new Models.BestRow(z3, false, 2), pairs);
+        assertBestRow(
+                aggregate(BuiltIn.ARG_MAX, List.of(), Type.TEXT, Type.TEXT), new Models.BestRow(z3, true, 2), pairs);
+        assertBestRow(
+                aggregate(BuiltIn.ARG_MIN, List.of(), Type.TEXT, Type.TEXT), new Models.BestRow(z3, false, 2), pairs);
     }
 
     private void assertBestRow(Plan.Grouped plan, Subject<IntExpr> model, List<List<Object>> domain) {
         forEveryInput(domain, (rows, cut) -> {
-            List<Long> best = evaluate(model, rows, row -> row.stream()
-                    .map(text -> row.contains(null) ? 0L : TEXTS.indexOf(text) + 1L)
-                    .toList());
+            List<Long> best = evaluate(
+                    model,
+                    rows,
+                    row -> row.stream()
+                            .map(text -> row.contains(null) ? 0L : TEXTS.indexOf(text) + 1L)
+                            .toList());
             int rank = best.getFirst().intValue();
             assertThat(grouped(plan, rows, cut)).containsExactly(row(rank == 0 ? null : TEXTS.get(rank - 1)));
         });
@@ -140,7 +147,8 @@ class ModelsTest {
         }
     }
 
-    private List<Long> evaluate(Subject<IntExpr> model, List<List<Object>> rows, Function<List<Object>, List<Long>> lift) {
+    private List<Long> evaluate(
+            Subject<IntExpr> model, List<List<Object>> rows, Function<List<Object>, List<Long>> lift) {
         List<Long> state = numbers(model.identity());
         for (List<Object> row : rows) {
             List<Long> left = state;
@@ -195,14 +203,19 @@ class ModelsTest {
 
     /** Calls the function on every column that is not a key. */
     private static Plan.Grouped aggregate(BuiltIn function, List<Integer> keys, Type... types) {
-        Type result = Aggregates.bind(function, List.of(types).subList(keys.size(), types.length)).resultType();
-        List<Integer> arguments = IntStream.range(keys.size(), types.length).boxed().toList();
+        Type result = Aggregates.bind(function, List.of(types).subList(keys.size(), types.length))
+                .resultType();
+        List<Integer> arguments =
+                IntStream.range(keys.size(), types.length).boxed().toList();
         return new Plan.Aggregate(
-                input(types), keys, List.of(new AggregateCall(function, arguments, new Column("result", result, true))));
+                input(types),
+                keys,
+                List.of(new AggregateCall(function, arguments, new Column("result", result, true))));
     }
 
     private static Plan input(Type... types) {
-        return new Plan.Received(0, Stream.of(types).map(type -> new Column("value", type, true)).toList());
+        return new Plan.Received(
+                0, Stream.of(types).map(type -> new Column("value", type, true)).toList());
     }
 
     private static List<Object> row(Object... values) {

@@ -26,20 +26,26 @@ class TranslationTest {
         List<Term> inputs = List.of(new Term.Input(0, false), new Term.Input(1, true));
         List<Term> states = List.of(new Term.Left(0), new Term.Left(1), new Term.Right(0), new Term.Right(1));
         List<Term> lifted = terms(inputs, random);
-        Fold fold = new Fold("random", List.of(0L, 0L), terms(states, random).subList(0, 2), lifted.subList(0, 2), lifted.get(2));
+        Fold fold = new Fold(
+                "random", List.of(0L, 0L), terms(states, random).subList(0, 2), lifted.subList(0, 2), lifted.get(2));
 
         long[] state = {word(random), word(random)};
         double number = random.nextBoolean() ? random.nextGaussian() : -0.0;
         long[] row = {word(random), Double.doubleToRawLongBits(number)};
         try (Context z3 = new Context()) {
             Translation ofRow = new Translation(z3, null, null, words(z3, row));
-            Translation ofStates = new Translation(z3, words(z3, state), fold.lift().stream().map(ofRow::of).toList(), null);
-            long[] merged = fold.merge().stream().map(ofStates::of).mapToLong(TranslationTest::value).toArray();
+            Translation ofStates = new Translation(
+                    z3, words(z3, state), fold.lift().stream().map(ofRow::of).toList(), null);
+            long[] merged = fold.merge().stream()
+                    .map(ofStates::of)
+                    .mapToLong(TranslationTest::value)
+                    .toArray();
 
             // The first row is skipped, and the second belongs to the second group.
             long[] groups = {7, 8, state[0], state[1]};
             Object[] columns = {new long[] {9, row[0]}, new double[] {9, number}};
-            boolean escaped = Kernel.compile(fold).run(groups, new int[] {0, 1}, 2, columns, new boolean[] {true, false});
+            boolean escaped =
+                    Kernel.compile(fold).run(groups, new int[] {0, 1}, 2, columns, new boolean[] {true, false});
 
             assertThat(groups).containsExactly(7, 8, merged[0], merged[1]);
             assertThat(escaped).isEqualTo(value(ofRow.of(fold.escapes())) != 0);
@@ -51,7 +57,8 @@ class TranslationTest {
         List<Term> terms = new ArrayList<>(leaves);
         terms.add(Term.of(word(random)));
         for (int left = 6; left > 0; left--) {
-            List<Term> parts = random.ints(4, 0, terms.size()).mapToObj(terms::get).toList();
+            List<Term> parts =
+                    random.ints(4, 0, terms.size()).mapToObj(terms::get).toList();
             int choice = random.nextInt(Operator.values().length + 2);
             terms.add(
                     choice < Operator.values().length
@@ -66,7 +73,9 @@ class TranslationTest {
     }
 
     private static List<BitVecExpr> words(Context z3, long[] values) {
-        return LongStream.of(values).<BitVecExpr>mapToObj(value -> z3.mkBV(value, 64)).toList();
+        return LongStream.of(values)
+                .<BitVecExpr>mapToObj(value -> z3.mkBV(value, 64))
+                .toList();
     }
 
     private static long value(BitVecExpr word) {
