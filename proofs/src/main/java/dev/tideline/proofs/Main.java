@@ -1,6 +1,7 @@
 package dev.tideline.proofs;
 
 import dev.tideline.proofs.merge.MergeProofs;
+import dev.tideline.proofs.plan.PlanProofs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,10 +10,11 @@ import java.util.List;
 public final class Main {
     private Main() {}
 
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) throws IOException, InterruptedException {
         Path repository = Path.of(System.getProperty("tideline.root", "."));
         boolean rewriteRecords = List.of(arguments).contains("--record");
         boolean proved = MergeProofs.check(repository, rewriteRecords);
+        proved &= PlanProofs.check(repository);
         System.exit(proved ? 0 : 1);
     }
 }

@@ -1,0 +1,73 @@
+(** The premises can be met, and the rules that forbid a timing are needed. *)
+From Tideline Require Export Soundness.
+Local Open Scope Z_scope.
+
+(** Rows are an amount and then a key. Piece 0 has arrived and piece 1 has not. *)
+Definition amount (r : row) : Z := match r with Some x :: _ => x | _ => 0 end.
+Definition two_pieces (early late : row) (piece : nat) : bag := match piece with O => [early] | _ => [late] end.
+Definition early : plan := Scan AtOnce [0%nat].
+Definition late : plan := Scan AtOnce [1%nat].
+Definition all : plan := Scan AtOnce [0; 1]%nat.
+
+Definition halfway (content : nat -> bag) : moment content.
+Proof. refine (after content [(0%nat, content 0%nat)] _ []); now intros piece rows [[= <- <-]|[]]. Defined.
+
+Definition sum : aggregate := {|
+  state := Z; empty := 0; lift := amount; merge := Z.add; finalize := fun s => [Some s];
+  associative := fun a b c => eq_sym (Z.add_assoc a b c); commutative := Z.add_comm; identity := Z.add_0_l;
+|}.
+
+Definition sums (c : option condition) : grouping :=
+  {| key := fun r => [nth 1 r None]; given := []; aggregates := sum; having := c |}.
+
+Definition over_eight : option condition := Some (Compare ABOVE false (Column 1) (Constant (Some 8))).
+
+Lemma all_typed content : well_typed content all.
+Proof. repeat constructor; simpl; intuition discriminate. Qed.
+
+(** HAVING SUM(amount) > 8 is a threshold in any snapshot without a negative amount. *)
+Theorem signed_sum_streams content :
+  (forall r, In r (answer content all) -> 0 <= amount r) -> well_typed content (Group AtOnce (sums over_eight) all).
+Proof.
+  intros Signed; split; [|apply all_typed].
+  eexists; exists (fun _ => RISING); repeat split; intros k r rows Input position.
+  specialize (Signed r (Input r (in_eq _ _))); revert position.
+  induction k as [|v k IH]; intros [|position]; try apply IH; try apply moves_refl; simpl; lia.
+Qed.
+
+(** With one key in each piece, a seal is well typed, and a total leaves while a piece is unheard. *)
+Theorem sealed_sum_leaves_early :
+  let content := two_pieces [Some 10; Some 0] [Some 5; Some 1] in
+  let p := Group (BySeal (fun k => if row_eqb k [Some 0] then [0%nat] else [1%nat])) (sums None) all in
+  well_typed content p /\ released (run (halfway content) p) = [[Some 0; Some 10]].
+Proof.
+  split; [split; [|apply all_typed] | easy].
+  intros k; constructor; intros piece r [<-|[<-|[]]] [<-|[]] <-%row_eqb_eq; now left.
+Qed.
+
+Definition releases_a_false_row (content : nat -> bag) (p : plan) : Prop :=
+  exists r, In r (released (run (halfway content) p)) /\ ~ In r (answer content p).
+
+Ltac false_row := eexists; split; vm_compute; [now left | intuition discriminate].
+
+Definition twins := two_pieces [Some 1] [Some 1].
+Definition refund := two_pieces [Some 10; Some 0] [Some (-5); Some 0].
+
+Definition only_if_alone : unary.
+Proof.
+  refine (Sort (fun rows => if (length rows =? 1)%nat then rows else []) _).
+  intros a b Same; rewrite (Permutation_length Same); now destruct (_ =? _)%nat.
+Defined.
+
+(** Each step that the table holds back would, if let go sooner, release a row that is not in its answer. *)
+Theorem waits_are_needed :
+  releases_a_false_row twins (Binary AtOnce (AntiJoin row_eqb) early late)
+  /\ releases_a_false_row twins (Binary AtOnce (LeftJoin row_eqb [None]) early late)
+  /\ releases_a_false_row twins (Binary AtOnce (FullJoin row_eqb [None] [None]) early late)
+  /\ releases_a_false_row twins (Binary AfterRight (FullJoin row_eqb [None] [None]) late early)
+  /\ releases_a_false_row twins (Binary AtOnce Except early late)
+  /\ releases_a_false_row twins (Unary AtOnce only_if_alone all)
+  /\ releases_a_false_row refund (Group AtOnce (sums None) all)
+  /\ releases_a_false_row refund (Group AtOnce (sums over_eight) all)
+  /\ releases_a_false_row refund (Group (BySeal (fun _ => [0%nat])) (sums None) all).
+Proof. repeat split; false_row. Qed.

@@ -1,0 +1,103 @@
+(** What the steps without aggregates mean, and in which inputs each is monotone. *)
+From Tideline Require Export Bags Rules.
+
+Inductive unary :=
+  | Filter (test : row -> bool)
+  | Project (f : row -> row)
+  | Distinct
+  (** ORDER BY, top-K, or anything else that is a function of its whole input bag. *)
+  | Sort (f : bag -> bag) (orderless : forall a b, Permutation a b -> Permutation (f a) (f b)).
+
+Definition unary_step (op : unary) : step :=
+  match op with Filter _ => FILTER | Project _ => PROJECT | Distinct => DISTINCT | Sort _ _ => SORT end.
+
+Definition apply_unary (op : unary) : bag -> bag :=
+  match op with Filter test => filter test | Project f => map f | Distinct => distinct | Sort f _ => f end.
+
+Lemma unary_grows op a b :
+  rule (unary_step op) AT_ONCE = ALWAYS -> within a b -> within (apply_unary op a) (apply_unary op b).
+Proof. destruct op; simpl; try discriminate; auto using within_filter with bags. Qed.
+
+Lemma unary_same op a b : Permutation a b -> Permutation (apply_unary op a) (apply_unary op b).
+Proof.
+  destruct op; intros; try solve [simpl; auto]; apply within_antisym; apply unary_grows; auto with bags.
+Qed.
+
+(** [matches] is any test on a pair of rows. NOT IN is an anti join in which a NULL counts as a match. *)
+Inductive binary :=
+  | Union
+  | InnerJoin (matches : row -> row -> bool)
+  | SemiJoin (matches : row -> row -> bool)
+  | AntiJoin (matches : row -> row -> bool)
+  | LeftJoin (matches : row -> row -> bool) (padding : row)
+  | FullJoin (matches : row -> row -> bool) (left_padding right_padding : row)
+  | Intersect
+  | Except.
+
+Definition binary_step (op : binary) : step :=
+  match op with
+  | Union => UNION | InnerJoin _ => INNER_JOIN | SemiJoin _ => SEMI_JOIN | AntiJoin _ => ANTI_JOIN
+  | LeftJoin _ _ => LEFT_JOIN | FullJoin _ _ _ => FULL_JOIN | Intersect => INTERSECT | Except => EXCEPT
+  end.
+
+Definition pairs (matches : row -> row -> bool) (l r : bag) : bag :=
+  flat_map (fun x => map (app x) (filter (matches x) r)) l.
+
+Definition unmatched (matches : row -> row -> bool) (l r : bag) : bag :=
+  filter (fun x => negb (existsb (matches x) r)) l.
+
+Definition tally (f : nat -> nat -> nat) (l r : bag) : bag :=
+  flat_map (fun x => repeat x (f (copies x l) (copies x r))) (distinct l).
+
+Definition apply_binary (op : binary) (l r : bag) : bag :=
+  match op with
+  | Union => l ++ r
+  | InnerJoin matches => pairs matches l r
+  | SemiJoin matches => filter (fun x => existsb (matches x) r) l
+  | AntiJoin matches => unmatched matches l r
+  | LeftJoin matches padding => pairs matches l r ++ map (fun x => x ++ padding) (unmatched matches l r)
+  | FullJoin matches left_padding right_padding =>
+      pairs matches l r
+      ++ map (fun x => x ++ right_padding) (unmatched matches l r)
+      ++ map (app left_padding) (unmatched (fun y x => matches x y) r l)
+  | Intersect => tally Nat.min l r
+  | Except => tally Nat.sub l r
+  end.
+
+Lemma pairs_grow matches l l' r r' : within l l' -> within r r' -> within (pairs matches l r) (pairs matches l' r').
+Proof. intros; apply within_flat_map; auto using within_filter with bags. Qed.
+
+(** Note the direction: more rows on the right leave fewer unmatched. *)
+Lemma unmatched_grow matches l l' r r' :
+  within l l' -> within r' r -> within (unmatched matches l r) (unmatched matches l' r').
+Proof.
+  intros L R; apply within_filter; [easy|]; intros x.
+  destruct (existsb (matches x) r') eqn:Found; [now rewrite (within_existsb _ _ _ R Found) | easy].
+Qed.
+
+Lemma binary_grows op l l' r r' :
+  rule (binary_step op) AT_ONCE = ALWAYS -> within l l' -> within r r' ->
+  within (apply_binary op l r) (apply_binary op l' r').
+Proof.
+  destruct op; simpl; try discriminate; intros _ L R; auto using pairs_grow with bags.
+  - apply within_filter; eauto using within_existsb.
+  - apply within_flat_map; auto with bags; intros x _; apply within_repeat.
+    generalize (within_copies x _ _ L) (within_copies x _ _ R); lia.
+Qed.
+
+Lemma binary_grows_left op l l' r r' :
+  rule (binary_step op) AFTER_RIGHT = ALWAYS -> within l l' -> Permutation r r' ->
+  within (apply_binary op l r) (apply_binary op l' r').
+Proof.
+  intros Rule L R; destruct op; try discriminate; try solve [apply binary_grows; auto with bags];
+    simpl; auto 7 using pairs_grow, unmatched_grow with bags.
+  apply within_flat_map; auto with bags; intros x _; apply within_repeat.
+  generalize (within_copies x _ _ L) (within_copies x r' r ltac:(auto with bags)); lia.
+Qed.
+
+Lemma binary_same op l l' r r' :
+  Permutation l l' -> Permutation r r' -> Permutation (apply_binary op l r) (apply_binary op l' r').
+Proof.
+  intros L R; apply within_antisym; destruct op; try solve [apply binary_grows_left; auto with bags];
+    simpl; auto 8 using pairs_grow, unmatched_grow with bags.
+Qed.

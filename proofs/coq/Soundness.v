@@ -1,0 +1,167 @@
+(** The theorem: a well-typed plan releases only rows of its answer, takes none back, and ends with them all. *)
+From Tideline Require Export Seals.
+
+Section Soundness.
+  Variable content : nat -> bag.
+  Implicit Types now later : moment content.
+
+  Lemma finished_is_answer now p :
+    well_typed content p -> finished (run now p) = true -> Permutation (released (run now p)) (answer content p).
+  Proof.
+    induction p as [when pieces|when op input IH|when op l IHl r IHr|when g input IH|when derive unique depth seed IHs edges IHe];
+      simpl; intros [_ Typed] Done; rewrite Done; simpl.
+    - rewrite (scanned_once _ now pieces Typed), (filter_constant _ true); [easy | now apply forallb_forall].
+    - auto using unary_same.
+    - apply andb_prop in Done; apply binary_same; tauto.
+    - specialize (IH Typed Done); apply within_antisym; apply groups_settled; intros k _;
+        (split; [easy | apply same_filter; auto with bags]).
+    - apply andb_prop in Done as [[Seed Edges]%andb_prop ->%nothing_queued]; destruct Typed.
+      apply within_antisym; apply found_grows; auto with bags.
+  Qed.
+
+  Lemma ends p : finished (run (the_end content) p) = true.
+  Proof. induction p; simpl; rewrite ?andb_true_iff, ?forallb_forall; auto. Qed.
+
+  Definition advances (before after : progress) : Prop :=
+    within (released before) (released after) /\ (finished before = true -> finished after = true).
+
+  Lemma gate_advances when right_done right_done' done done' rows rows' :
+    (right_done = true -> right_done' = true) -> (done = true -> done' = true) ->
+    (done = true -> Permutation rows rows') ->
+    (when = AtOnce -> within rows rows') ->
+    (when = AfterRight -> right_done = true -> within rows rows') ->
+    advances (gate when right_done done rows) (gate when right_done' done' rows').
+  Proof.
+    intros Right Done Complete Once After; split; [simpl|easy].
+    destruct done; [rewrite Done by easy; simpl; auto with bags|].
+    destruct when; simpl; auto with bags; [rewrite orb_true_r; auto|].
+    destruct right_done; [rewrite Right, orb_true_r|]; auto with bags.
+  Qed.
+
+  Lemma finished_stays now later p :
+    well_typed content p -> advances (run now p) (run later p) -> finished (run now p) = true ->
+    Permutation (released (run now p)) (released (run later p)).
+  Proof. intros Typed [_ Stays] Done; now rewrite !finished_is_answer by auto. Qed.
+
+  Lemma group_advances now later when g input :
+    well_typed content (Group when g input) -> precedes now later ->
+    advances (run now input) (run later input) ->
+    within (released (run later input)) (answer content input) ->
+    advances (run now (Group when g input)) (run later (Group when g input)).
+  Proof.
+    intros [Premise Typed] [Heard _] Input Sound; split; [simpl | apply Input].
+    destruct (finished (run now input)) eqn:Done.
+    { apply groups_settled; intros k _; rewrite (proj2 Input Done).
+      split; [easy | now apply same_filter, finished_stays]. }
+    unfold ready, grouping_step in *; destruct when as [| |awaits|]; try solve [now apply groups_settled].
+    - assert (Threshold : threshold g (answer content input)) by now destruct (having g).
+      apply groups_grow; intros k _; rewrite orb_true_r.
+      assert (Members : within (members g k (released (run now input))) (members g k (released (run later input))))
+        by (apply within_filter; [apply Input | easy]).
+      repeat split; [easy|]; apply (threshold_grows _ _ _ _ _ Threshold Members).
+      intros r [R _]%filter_In; now apply (within_incl _ _ Sound).
+    - assert (Confined : forall k, confined content input (fun r => row_eqb (key g r) k) (awaits k))
+        by now destruct (having g).
+      apply groups_settled; simpl; intros k; rewrite orb_true_iff, !forallb_forall; intros Sealed; split; [auto|].
+      unfold members; now rewrite !(sealed_is_complete _ _ _ _ _ (Confined k)) by auto.
+  Qed.
+
+  Lemma recursion_advances now later when derive unique depth seed edges :
+    let p := Recursive when derive unique depth seed edges in
+    well_typed content p -> precedes now later ->
+    advances (run now seed) (run later seed) -> advances (run now edges) (run later edges) ->
+    advances (run now p) (run later p).
+  Proof.
+    intros p (_ & TypedSeed & TypedEdges) [_ Fed] Seed Edges; simpl.
+    set (rows := found _ _ (expanded now) _ _ _); set (rows' := found _ _ (expanded later) _ _ _).
+    assert (Grows : within rows rows') by (apply found_grows; try apply Seed; try apply Edges; auto).
+    assert (Same : finished (run now seed) && finished (run now edges) && forallb (expanded now) rows = true ->
+      Permutation rows rows').
+    { intros [[S E]%andb_prop Dry%nothing_queued]%andb_prop; apply within_antisym; [easy|].
+      unfold rows; rewrite Dry; apply found_grows; auto using finished_stays with bags. }
+    apply gate_advances; auto; intros Done; specialize (Same Done); revert Done.
+    rewrite !andb_true_iff, !forallb_forall; intros [[S E] Dry].
+    repeat split; [now apply Seed | now apply Edges | intros r; rewrite <- Same; auto].
+  Qed.
+
+  Lemma advances_to_answer now p :
+    well_typed content p -> advances (run now p) (run (the_end content) p) ->
+    within (released (run now p)) (answer content p).
+  Proof. intros Typed [Grows _]; eapply within_trans, within_same, finished_is_answer; eauto using ends. Qed.
+
+  Lemma plan_advances p :
+    well_typed content p -> forall now later, precedes now later -> advances (run now p) (run later p).
+  Proof.
+    induction p as [when pieces|when op input IH|when op l IHl r IHr|when g input IH|when derive unique depth seed IHs edges IHe];
+      intros Whole now later Order; pose proof Whole as [Rule Typed].
+    - destruct Order as [Heard _].
+      assert (Done : forallb (heard now) pieces = true -> forallb (heard later) pieces = true)
+        by (rewrite !forallb_forall; auto).
+      apply gate_advances; try easy.
+      + intros All; rewrite !scanned_once, !(filter_constant _ true); try apply forallb_forall; auto.
+      + intros _; eapply within_trans; [apply within_same, scanned_once, Typed|].
+        eapply within_trans; [|apply within_same, Permutation_sym, scanned_once, Typed].
+        apply within_flat_map; auto using within_filter with bags.
+    - specialize (IH Typed now later Order); apply gate_advances; try easy; try apply IH.
+      + intros Done; now apply unary_same, finished_stays.
+      + intros ->; now apply unary_grows, IH.
+    - destruct Typed as [L R]; specialize (IHl L now later Order); specialize (IHr R now later Order).
+      apply gate_advances; rewrite ?andb_true_iff.
+      + apply IHr.
+      + intros []; split; [now apply IHl | now apply IHr].
+      + intros []; apply binary_same; now apply finished_stays.
+      + intros ->; apply binary_grows; [easy | apply IHl | apply IHr].
+      + intros -> Done; apply binary_grows_left; [easy | apply IHl | now apply finished_stays].
+    - apply group_advances; auto; apply advances_to_answer, IH; easy.
+    - destruct Typed; apply recursion_advances; auto.
+  Qed.
+
+  (** For any honest log of deliveries, in any order and with any repeats, and any order of feeding found
+      rows back: what has been released is part of the answer, and is the answer once the plan says so. *)
+  Theorem released_rows_are_right p deliveries (proof : honest content deliveries) fed :
+    well_typed content p ->
+    let so_far := run (after content deliveries proof fed) p in
+    within (released so_far) (answer content p)
+    /\ (finished so_far = true -> Permutation (released so_far) (answer content p)).
+  Proof.
+    intros Typed; split; [now apply advances_to_answer, plan_advances | now apply finished_is_answer].
+  Qed.
+
+  (** More deliveries only add rows, so an operator can send the difference and never take a row back. *)
+  Theorem nothing_is_retracted p deliveries more proof proof' fed fed_later :
+    well_typed content p ->
+    within (released (run (after content deliveries proof fed) p))
+           (released (run (after content (deliveries ++ more) proof' (fed ++ fed_later)) p)).
+  Proof.
+    intros Typed; apply plan_advances; [easy|]; split; simpl; unfold mentions;
+      intros x Before; now rewrite existsb_app, Before.
+  Qed.
+
+  (** Every piece has been heard, and every row that a recursion has found has been fed back. *)
+  Fixpoint covered now (p : plan) : Prop :=
+    match p with
+    | Scan _ pieces => forall piece, In piece pieces -> heard now piece = true
+    | Unary _ _ input | Group _ _ input => covered now input
+    | Binary _ _ l r => covered now l /\ covered now r
+    | Recursive _ derive unique depth seed edges =>
+        (covered now seed /\ covered now edges)
+        /\ forall r, In r (found derive unique (expanded now) (released (run now seed)) (released (run now edges)) depth) ->
+             expanded now r = true
+    end.
+
+  (** "Final" means full coverage: no sooner, and no later. *)
+  Theorem final_means_covered now p : finished (run now p) = true <-> covered now p.
+  Proof. induction p; simpl; rewrite ?andb_true_iff, ?forallb_forall; tauto. Qed.
+
+  (** An unordered LIMIT has many right answers. Passing on the first rows to arrive gives one of them. *)
+  Theorem limit_takes_any (n : nat) (arrived to_come whole : bag) :
+    Permutation (arrived ++ to_come) whole ->
+    let result := firstn n (arrived ++ to_come) in
+    within (firstn n arrived) result /\ within result whole /\ length result = Nat.min n (length whole).
+  Proof.
+    intros Whole; repeat split.
+    - rewrite firstn_app; eexists; reflexivity.
+    - exists (skipn n (arrived ++ to_come)); now rewrite firstn_skipn.
+    - now rewrite firstn_length, Whole.
+  Qed.
+End Soundness.
