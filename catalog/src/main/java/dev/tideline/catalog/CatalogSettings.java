@@ -2,6 +2,7 @@ package dev.tideline.catalog;
 
 import dev.tideline.transport.Address;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -10,10 +11,40 @@ import java.util.List;
  * @param directory the catalog's own folder
  * @param address this node's transport address; its index among the seeds is its number, and if it is not there it joins
  * @param seeds the same list on every node; the first five are the first voters
- * @param trustDisk the operator's override: vote without hearing from other voters first (docs/restarts.md)
+ * @param trustDisk the operator's override: vote without hearing from three other voters first (docs/restarts.md)
+ * @param replaceVoterAfter how long a voter may be useless before another node takes its place
+ * @param snapshotEvery log entries between snapshots
  */
-public record CatalogSettings(Path directory, Address address, List<Address> seeds, boolean trustDisk) {
+public record CatalogSettings(
+        Path directory,
+        Address address,
+        List<Address> seeds,
+        boolean trustDisk,
+        Duration replaceVoterAfter,
+        int snapshotEvery) {
+    public static final int VOTERS = 5;
+
+    public CatalogSettings {
+        if (seeds.size() < VOTERS || seeds.stream().distinct().count() < seeds.size()) {
+            throw new IllegalArgumentException("a cluster needs at least five seeds, all different, not " + seeds);
+        }
+    }
+
+    public CatalogSettings(Path directory, Address address, List<Address> seeds, boolean trustDisk) {
+        this(directory, address, seeds, trustDisk, Duration.ofSeconds(30), 8192);
+    }
+
     public CatalogSettings(Path directory, Address address, List<Address> seeds) {
         this(directory, address, seeds, false);
+    }
+
+    List<Address> founders() {
+        return seeds.subList(0, VOTERS);
+    }
+
+    /** Nodes that disagree on the founders refuse each other's connections. */
+    String clusterName() {
+        return founders().getFirst() + "/"
+                + Integer.toHexString(founders().toString().hashCode());
     }
 }

@@ -1,0 +1,194 @@
+package dev.tideline.catalog.copy;
+
+import dev.tideline.catalog.state.Entry;
+import dev.tideline.catalog.state.History;
+import dev.tideline.columns.wire.Codec;
+import dev.tideline.transport.Calls;
+import dev.tideline.transport.Channel;
+import dev.tideline.transport.Transport;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Pulls what the copy lacks from any peer known to be ahead: deltas if it still has them, or else a whole image. */
+public final class CatchUp implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+    private static final Channel CHANNEL = Channel.urgent(11);
+    private static final int PAGE_BYTES = 2 * Entry.PART_BYTES;
+    private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(10);
+    private static final long HEDGE_MILLIS = 15;
+    private static final long IMAGE_KEPT_SECONDS = 30;
+
+    private sealed interface Request {}
+
+    private record AskDeltas(long after) implements Request {}
+
+    /** For the first page any image after {@code version} will do; later pages name the image. */
+    private record AskPage(long version, int offset) implements Request {}
+
+    private record Page(long version, int totalBytes, byte[] bytes) {}
+
+    private record Reply(int node, Deltas deltas) {}
+
+    private record Image(long version, byte[] bytes) {}
+
+    private static final Codec<Request> REQUESTS = Codec.of(Request.class);
+    private static final Codec<Deltas> DELTAS = Codec.of(Deltas.class);
+    private static final Codec<Page> PAGES = Codec.of(Page.class);
+
+    private final Transport transport;
+    private final Copy copy;
+    private final Calls calls;
+    private final Map<Integer, Long> versions = new ConcurrentHashMap<>();
+    private final Semaphore wanted = new Semaphore(0);
+    private final ExecutorService encoder = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("catalog-image").daemon().factory());
+    private final Thread puller =
+            Thread.ofPlatform().name("catalog-catch-up").daemon().unstarted(this::run);
+    private volatile Image image;
+
+    public CatchUp(Transport transport, Copy copy) {
+        this.transport = transport;
+        this.copy = copy;
+        this.calls = new Calls(transport, CHANNEL, this::serve);
+        puller.start();
+    }
+
+    /** Notes that a node holds a version. Never blocks. */
+    public void heard(int node, long version) {
+        if (version > copy.version()) {
+            versions.merge(node, version, Math::max);
+            wanted.release();
+        }
+    }
+
+    private void run() {
+        try {
+            while (true) {
+                wanted.acquire();
+                wanted.drainPermits();
+                for (List<Integer> sources = ahead(); !sources.isEmpty(); sources = ahead()) {
+                    pull(sources);
+                }
+            }
+        } catch (InterruptedException closed) {
+            LOG.debug("Stopped catching up");
+        }
+    }
+
+    private List<Integer> ahead() {
+        versions.values().removeIf(version -> version <= copy.version());
+        List<Integer> sources = new ArrayList<>(versions.keySet());
+        Collections.shuffle(sources);
+        return sources;
+    }
+
+    /** Asks one more source every few milliseconds until one answers, so a slow one costs little. */
+    private void pull(List<Integer> sources) throws InterruptedException {
+        long after = copy.version();
+        BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+        List<Integer> asked = new ArrayList<>();
+        Reply reply = null;
+        while (reply == null && copy.version() == after) {
+            sources.stream().filter(node -> !asked.contains(node)).findFirst().ifPresent(node -> {
+                asked.add(node);
+                askForDeltas(node, after, replies);
+            });
+            reply = replies.poll(HEDGE_MILLIS, TimeUnit.MILLISECONDS);
+            sources = ahead();
+        }
+        try {
+            if (reply != null) {
+                use(reply);
+            }
+        } catch (ExecutionException | RuntimeException e) {
+            LOG.info("Could not catch up from node {}: {}", reply.node(), e.toString());
+            versions.remove(reply.node());
+        }
+    }
+
+    private void askForDeltas(int node, long after, BlockingQueue<Reply> replies) {
+        calls.call(node, REQUESTS.encode(new AskDeltas(after)), PAGE_TIMEOUT)
+                .thenApply(DELTAS::decode)
+                .whenComplete((deltas, _) -> replies.add(new Reply(node, deltas)));
+    }
+
+    private void use(Reply reply) throws ExecutionException, InterruptedException {
+        if (reply.deltas() == null) {
+            versions.remove(reply.node());
+        } else if (!reply.deltas().entries().isEmpty()) {
+            copy.apply(reply.deltas());
+        } else if (reply.deltas().after() == copy.version()) {
+            copy.adopt(download(reply.node()));
+        }
+    }
+
+    private History download(int node) throws ExecutionException, InterruptedException {
+        var whole = new ByteArrayOutputStream();
+        long version = copy.version();
+        Page page;
+        do {
+            byte[] request = REQUESTS.encode(new AskPage(version, whole.size()));
+            page = PAGES.decode(calls.call(node, request, PAGE_TIMEOUT).get());
+            version = page.version();
+            whole.writeBytes(page.bytes());
+        } while (whole.size() < page.totalBytes());
+        return History.decode(whole.toByteArray());
+    }
+
+    private CompletableFuture<byte[]> serve(int from, byte[] request) {
+        return switch (REQUESTS.decode(request)) {
+            case AskDeltas(long after) ->
+                CompletableFuture.completedFuture(DELTAS.encode(copy.after(after, PAGE_BYTES)));
+            case AskPage ask -> CompletableFuture.supplyAsync(() -> PAGES.encode(page(ask)), encoder);
+        };
+    }
+
+    private Page page(AskPage ask) {
+        Image source = image;
+        if (ask.offset() == 0 && (source == null || source.version() <= ask.version())) {
+            source = encodeImage();
+        }
+        if (source == null || (ask.offset() == 0) != (source.version() > ask.version())) {
+            throw new IllegalStateException("no image to follow version " + ask.version());
+        }
+        int end = Math.min(source.bytes().length, ask.offset() + PAGE_BYTES);
+        return new Page(source.version(), source.bytes().length, Arrays.copyOfRange(source.bytes(), ask.offset(), end));
+    }
+
+    /** Kept for a while, since nodes tend to start together. */
+    private Image encodeImage() {
+        History history = copy.history();
+        Image fresh = new Image(history.version(), history.encode());
+        image = fresh;
+        transport.loop().schedule(() -> forgetImage(history.version()), IMAGE_KEPT_SECONDS, TimeUnit.SECONDS);
+        return fresh;
+    }
+
+    private void forgetImage(long version) {
+        if (image instanceof Image kept && kept.version() == version) {
+            image = null;
+        }
+    }
+
+    @Override
+    public void close() {
+        puller.interrupt();
+        encoder.shutdownNow();
+    }
+}

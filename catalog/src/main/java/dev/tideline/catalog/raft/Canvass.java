@@ -1,0 +1,122 @@
+package dev.tideline.catalog.raft;
+
+import dev.tideline.catalog.copy.Copy;
+import dev.tideline.catalog.fence.Floor;
+import dev.tideline.catalog.fence.Report;
+import dev.tideline.transport.Address;
+import dev.tideline.transport.Transport;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gathers the other voters' reports after a start, and sets the fence's floor once they are enough. */
+final class Canvass {
+    private static final Logger LOG = LoggerFactory.getLogger(Canvass.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration WAIT_FOR_MORE = Duration.ofSeconds(3);
+    private static final Duration NAG_EVERY = Duration.ofSeconds(10);
+
+    /** The floor may name an entry that was never committed, and has since died with its only holder. */
+    private static final Duration FLOOR_LIFE = Duration.ofSeconds(10);
+
+    private final RaftRun run;
+    private final Transport transport;
+    private final Copy copy;
+    private final int seeds;
+    private final boolean override;
+    private final long start = ThreadLocalRandom.current().nextLong();
+    private final Map<Integer, Report> reports = new ConcurrentHashMap<>();
+    private final Set<Integer> asking = ConcurrentHashMap.newKeySet();
+    private long insufficientNanos = System.nanoTime();
+    private long naggedNanos = System.nanoTime();
+    private long floorNanos;
+
+    Canvass(RaftRun run, Transport transport, Copy copy, int seeds, boolean override) {
+        this.run = run;
+        this.transport = transport;
+        this.copy = copy;
+        this.seeds = seeds;
+        this.override = override;
+    }
+
+    /** Call it again and again until the voter has caught up. */
+    void step() {
+        if (run.fence.floor() != null && !passed(floorNanos, FLOOR_LIFE)) {
+            return;
+        }
+        Report own = run.report();
+        Map<Integer, Report> heard = Map.copyOf(reports);
+        Floor.Evidence evidence = Floor.weigh(transport.self(), own, heard);
+        if (evidence != Floor.Evidence.TOO_LITTLE && Floor.isFounding(own, heard) && someSeedKnowsACluster()) {
+            evidence = Floor.Evidence.TOO_LITTLE;
+        }
+        if (evidence == Floor.Evidence.TOO_LITTLE && !override) {
+            insufficientNanos = System.nanoTime();
+            nag(heard);
+        } else if (evidence == Floor.Evidence.ALL_THERE_CAN_BE || passed(insufficientNanos, WAIT_FOR_MORE)) {
+            if (evidence == Floor.Evidence.TOO_LITTLE) {
+                LOG.warn("Voting on the operator's word, having heard only from {}", new TreeSet<>(heard.keySet()));
+            }
+            run.fence.set(Floor.of(own, heard));
+            floorNanos = System.nanoTime();
+            insufficientNanos = floorNanos + FLOOR_LIFE.toNanos();
+            reports.clear();
+            return;
+        }
+        Map<Integer, Address> voters = new HashMap<>();
+        own.groups().forEach(voters::putAll);
+        Floor.freshest(own, heard).groups().forEach(voters::putAll);
+        copy.state().members().stream()
+                .filter(member -> member.voter())
+                .forEach(member -> voters.put(member.number(), new Address(member.host(), member.port())));
+        voters.forEach(this::ask);
+    }
+
+    private void ask(int voter, Address address) {
+        if (voter != transport.self() && asking.add(voter)) {
+            transport.addPeer(voter, address);
+            run.rpc
+                    .send(voter, new RaftMessage.AskReport(start), TIMEOUT)
+                    .thenAccept(reply -> reports.put(voter, RaftMessage.REPORTS.decode(reply.body())))
+                    .whenComplete((_, _) -> asking.remove(voter));
+        }
+    }
+
+    /** Five empty founders are not a new cluster if other nodes remember an old one. */
+    private boolean someSeedKnowsACluster() {
+        List<CompletableFuture<Boolean>> answers = IntStream.range(0, seeds)
+                .mapToObj(seed -> run.rpc
+                        .send(seed, new RaftMessage.AskVersion(), TIMEOUT)
+                        .handle((reply, failure) -> failure == null && reply.body().length > 0))
+                .toList();
+        return answers.stream().anyMatch(CompletableFuture::join);
+    }
+
+    private void nag(Map<Integer, Report> heard) {
+        if (passed(naggedNanos, NAG_EVERY)) {
+            naggedNanos = System.nanoTime();
+            LOG.warn(
+                    "Voter {} will not vote until three other voters answer and three disks look whole, or, for a"
+                            + " new cluster, all five answer. See docs/restarts.md. Heard so far: {}",
+                    transport.self(),
+                    heard.entrySet().stream()
+                            .map(report ->
+                                    report.getKey() + " " + report.getValue().standing())
+                            .sorted()
+                            .toList());
+        }
+    }
+
+    private static boolean passed(long sinceNanos, Duration duration) {
+        return System.nanoTime() - sinceNanos >= duration.toNanos();
+    }
+}

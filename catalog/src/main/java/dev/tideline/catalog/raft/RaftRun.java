@@ -1,0 +1,156 @@
+package dev.tideline.catalog.raft;
+
+import dev.tideline.catalog.copy.Copy;
+import dev.tideline.catalog.fence.Fence;
+import dev.tideline.catalog.fence.Floor;
+import dev.tideline.catalog.fence.Position;
+import dev.tideline.catalog.fence.Report;
+import dev.tideline.catalog.fence.Tokens;
+import dev.tideline.catalog.liveness.Liveness;
+import dev.tideline.transport.Address;
+import dev.tideline.transport.Calls;
+import dev.tideline.transport.Transport;
+import java.io.IOException;
+import java.nio.channels.ClosedByInterruptException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One life of this node's Ratis server, from reading the disk to its first failure, behind its own fence. */
+final class RaftRun implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftRun.class);
+
+    final Fence fence = new Fence();
+    final Tokens tokens = new Tokens();
+    final Acknowledgements acknowledgements = new Acknowledgements();
+    final Map<Integer, Appender> appenders = new ConcurrentHashMap<>();
+    final Inbox inbox = new Inbox(this);
+    final TransportRpc rpc;
+    final CatalogMachine machine;
+
+    private final int self;
+    private final RaftDisk disk;
+    private final AtomicReference<Throwable> failure = new AtomicReference<>();
+    private volatile RaftServer server;
+    private volatile RaftServer.Division division;
+    private Report.Standing standingAtStart;
+
+    RaftRun(Transport transport, Calls calls, RaftDisk disk, Copy copy, Liveness liveness) {
+        this.self = transport.self();
+        this.disk = disk;
+        this.rpc = new TransportRpc(transport, calls, this);
+        Runnable announce = () -> liveness.leads(self, division.getInfo().getCurrentTerm());
+        this.machine = new CatalogMachine(copy, new SnapshotFiles(disk.snapshots()), announce, this::fail);
+    }
+
+    void start(VoterSettings settings) throws IOException {
+        disk.tidy();
+        disk.restoreVoters(machine.loadSnapshot());
+        server = RaftServer.newBuilder()
+                .setServerId(Peers.id(self))
+                .setGroup(Peers.founding(settings.founders()))
+                .setStateMachine(machine)
+                .setProperties(settings.ratis(disk.storage()))
+                .setParameters(rpc.asParameters())
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .build();
+        server.start();
+        division = server.getDivision(Peers.GROUP);
+        long firstNeeded = machine.getLatestSnapshot() instanceof SnapshotInfo snapshot ? snapshot.getIndex() + 1 : 0;
+        if (division.getRaftLog().getStartIndex() > firstNeeded) {
+            throw new DamagedException("the log starts after entry " + firstNeeded);
+        }
+        standingAtStart = disk.standing(last().equals(Position.EMPTY));
+    }
+
+    RaftServer server() {
+        return server;
+    }
+
+    RaftServer.Division division() {
+        return division;
+    }
+
+    boolean leads() {
+        return division.getInfo().isLeaderReady();
+    }
+
+    Position last() {
+        RaftLog log = division.getRaftLog();
+        Position inLog = Peers.position(log.getLastEntryTermIndex());
+        Position inSnapshot = machine.getLatestSnapshot() instanceof SnapshotInfo snapshot
+                ? Peers.position(snapshot.getTermIndex())
+                : Position.EMPTY;
+        return inLog.reaches(inSnapshot) ? inLog : inSnapshot;
+    }
+
+    /** One group of voters, or the new and the old during a change. */
+    List<Map<Integer, Address>> groups() {
+        RaftConfiguration voters = division.getRaftConf();
+        return Stream.of(voters.getCurrentPeers(), voters.getPreviousPeers())
+                .filter(peers -> !peers.isEmpty())
+                .map(Peers::addresses)
+                .toList();
+    }
+
+    Report report() {
+        Report.Standing standing = fence.hasCaughtUp() ? Report.Standing.CURRENT : standingAtStart;
+        Position last = last();
+        long term = Math.max(division.getInfo().getCurrentTerm(), last.term());
+        return new Report(
+                standing, fence.floor() instanceof Floor floor ? Math.max(term, floor.term()) : term, last, groups());
+    }
+
+    /** Notes that the disk is whole again, if it has reached the floor. */
+    void checkCaughtUp() throws IOException {
+        if (fence.isReachedBy(division.getInfo().getCurrentTerm(), last())) {
+            disk.markWhole();
+            fence.markCaughtUp();
+            LOG.info("Voter {} has caught up to {}", self, fence.floor());
+        }
+    }
+
+    void syncLogNames() throws IOException {
+        try {
+            disk.syncLogNames();
+        } catch (ClosedByInterruptException stopping) {
+            throw stopping;
+        } catch (IOException e) {
+            fail(e);
+            throw e;
+        }
+    }
+
+    void fail(Throwable cause) {
+        failure.compareAndSet(null, cause);
+    }
+
+    /** Null while all is well. */
+    Throwable failure() {
+        if (!division.getInfo().isAlive() || !division.getRaftLog().isOpened()) {
+            fail(new IOException("Ratis has stopped"));
+        }
+        return failure.get();
+    }
+
+    @Override
+    public void close() {
+        inbox.close();
+        try {
+            if (server != null) {
+                server.close();
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Could not close Ratis", e);
+        }
+    }
+}

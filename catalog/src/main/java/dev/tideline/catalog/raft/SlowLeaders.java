@@ -1,0 +1,105 @@
+package dev.tideline.catalog.raft;
+
+import dev.tideline.catalog.liveness.Liveness;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves leadership off a slow node, which every write would wait for. A node is a poor judge of its
+ * own speed, so followers time their pings and complain, and a leader yields to two complaints.
+ */
+public final class SlowLeaders {
+    private static final Logger LOG = LoggerFactory.getLogger(SlowLeaders.class);
+    private static final int SAMPLES = 5;
+    private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+    private static final int SLOWER_BY = 5;
+    private static final int COMPLAINTS = 2;
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration QUIET_AFTER_YIELDING = Duration.ofSeconds(5);
+
+    private final int self;
+    private final Voter voter;
+    private final Liveness liveness;
+    private final Map<Integer, Deque<Long>> roundTrips = new HashMap<>();
+    private long yieldedNanos = System.nanoTime();
+    private int turn;
+
+    public SlowLeaders(int self, Voter voter, Liveness liveness) {
+        this.self = self;
+        this.voter = voter;
+        this.liveness = liveness;
+    }
+
+    /** Call it a few times a second. It may block. */
+    public void step() throws IOException {
+        if (!(voter.run() instanceof RaftRun run) || !run.fence.hasCaughtUp()) {
+            return;
+        }
+        if (run.leads()) {
+            yieldIfAsked(run);
+            return;
+        }
+        int leader = liveness.lastLeader();
+        List<Integer> others = run.groups().getFirst().keySet().stream()
+                .filter(node -> node != self && node != leader && liveness.isUp(node))
+                .toList();
+        if (leader != self && liveness.isUp(leader) && !others.isEmpty()) {
+            time(leader);
+            time(others.get(Math.floorMod(turn++, others.size())));
+            long usual = others.stream()
+                    .mapToLong(this::median)
+                    .filter(nanos -> nanos > 0)
+                    .min()
+                    .orElse(0);
+            if (usual > 0 && median(leader) > Math.max(SLOW_NANOS, SLOWER_BY * usual)) {
+                run.rpc.send(leader, new RaftMessage.Complain(), TIMEOUT);
+            }
+        }
+    }
+
+    private void yieldIfAsked(RaftRun run) throws IOException {
+        List<Integer> complainers = voter.complainers().stream()
+                .filter(run.groups().getFirst()::containsKey)
+                .toList();
+        if (complainers.size() >= COMPLAINTS && System.nanoTime() - yieldedNanos > QUIET_AFTER_YIELDING.toNanos()) {
+            int heir = complainers.stream()
+                    .min(Comparator.comparing(node -> run.appenders.get(node).uselessFor()))
+                    .orElseThrow();
+            LOG.warn("Voters {} find node {} slow, so it hands the lead to node {}", complainers, self, heir);
+            yieldedNanos = System.nanoTime();
+            run.server()
+                    .transferLeadership(new TransferLeadershipRequest(
+                            ClientId.randomId(), Peers.id(self), Peers.GROUP, 0, Peers.id(heir), TIMEOUT.toMillis()));
+        }
+    }
+
+    private void time(int node) {
+        long began = System.nanoTime();
+        liveness.ping(node).whenComplete((_, _) -> record(node, System.nanoTime() - began));
+    }
+
+    private synchronized void record(int node, long nanos) {
+        Deque<Long> samples = roundTrips.computeIfAbsent(node, _ -> new ArrayDeque<>());
+        samples.addLast(nanos);
+        if (samples.size() > SAMPLES) {
+            samples.removeFirst();
+        }
+    }
+
+    /** Zero until there are enough samples. */
+    private synchronized long median(int node) {
+        Deque<Long> samples = roundTrips.getOrDefault(node, new ArrayDeque<>());
+        return samples.size() < SAMPLES ? 0 : samples.stream().sorted().toList().get(SAMPLES / 2);
+    }
+}

@@ -1,0 +1,138 @@
+package dev.tideline.catalog.raft;
+
+import dev.tideline.columns.wire.Codec;
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+
+/** The latest Raft snapshot: one file, named for its log index, that ends in a checksum of the rest. */
+final class SnapshotFiles implements StateMachineStorage {
+    /**
+     * @param version what the log had made of the catalog by this index; the image may be later
+     * @param configuration the last log entry that named the voters
+     */
+    record Content(long term, long index, long version, byte[] configuration, byte[] image) {}
+
+    private static final Codec<Content> CODEC = Codec.of(Content.class);
+    private static final String PREFIX = "snapshot-";
+
+    private final Path directory;
+    private volatile SingleFileSnapshotInfo latest;
+
+    SnapshotFiles(Path directory) {
+        this.directory = directory;
+    }
+
+    Optional<Content> load() throws IOException {
+        Optional<Path> file = files().stream().max(Comparator.comparingLong(SnapshotFiles::index));
+        if (file.isEmpty()) {
+            return Optional.empty();
+        }
+        Content content = CODEC.decode(verify(file.get()));
+        latest = new SingleFileSnapshotInfo(new FileInfo(file.get(), null), content.term(), content.index());
+        return Optional.of(content);
+    }
+
+    void save(Content content) throws IOException {
+        byte[] body = CODEC.encode(content);
+        Path draft = directory.resolve("draft");
+        Path file = directory.resolve(PREFIX + content.index());
+        try {
+            try (OutputStream out = Files.newOutputStream(draft)) {
+                out.write(body);
+                out.write(checksum(body));
+            }
+            RaftDisk.sync(draft);
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            RaftDisk.sync(directory);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+        latest = new SingleFileSnapshotInfo(new FileInfo(file, null), content.term(), content.index());
+    }
+
+    /** Ratis does not sync a snapshot that it receives. */
+    void syncReceived() throws IOException {
+        for (Path file : files()) {
+            RaftDisk.sync(file);
+        }
+        RaftDisk.sync(directory);
+        RaftDisk.sync(directory.getParent());
+    }
+
+    /** Gives the file without its checksum. */
+    static byte[] verify(Path file) throws IOException {
+        byte[] all = Files.readAllBytes(file);
+        byte[] body = Arrays.copyOf(all, Math.max(0, all.length - Integer.BYTES));
+        if (!Arrays.equals(checksum(body), Arrays.copyOfRange(all, body.length, all.length))) {
+            throw new DamagedException(file + " does not match its checksum");
+        }
+        return body;
+    }
+
+    private static byte[] checksum(byte[] body) {
+        var crc = new CRC32C();
+        crc.update(body);
+        return ByteBuffer.allocate(Integer.BYTES).putInt((int) crc.getValue()).array();
+    }
+
+    private List<Path> files() throws IOException {
+        if (!Files.exists(directory)) {
+            return List.of();
+        }
+        try (Stream<Path> all = Files.list(directory)) {
+            return all.filter(file -> file.getFileName().toString().matches(PREFIX + "\\d+"))
+                    .toList();
+        }
+    }
+
+    private static long index(Path file) {
+        return Long.parseLong(file.getFileName().toString().substring(PREFIX.length()));
+    }
+
+    @Override
+    public SnapshotInfo getLatestSnapshot() {
+        return latest;
+    }
+
+    @Override
+    public void cleanupOldSnapshots(SnapshotRetentionPolicy ignored) throws IOException {
+        for (Path file : files()) {
+            if (index(file) < latest.getIndex()) {
+                Files.deleteIfExists(file);
+                Files.deleteIfExists(Path.of(file + ".md5"));
+            }
+        }
+    }
+
+    @Override
+    public File getSnapshotDir() {
+        return directory.toFile();
+    }
+
+    @Override
+    public void init(RaftStorage storage) throws IOException {
+        Files.createDirectories(directory);
+    }
+
+    @Override
+    public void format() {
+        // Ratis has already emptied the folder.
+    }
+}

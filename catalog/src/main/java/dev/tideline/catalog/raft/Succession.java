@@ -1,0 +1,105 @@
+package dev.tideline.catalog.raft;
+
+import dev.tideline.catalog.copy.Copy;
+import dev.tideline.catalog.liveness.Liveness;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Member;
+import dev.tideline.transport.Address;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader replaces a voter that has long been useless: first in Raft, then in the catalog's list,
+ * which reads go by. That list loses the old voter before it gains the new, so three always make a majority.
+ */
+public final class Succession {
+    private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+
+    private final Voter voter;
+    private final Copy copy;
+    private final Liveness liveness;
+    private final Duration patience;
+    private final Consumer<Command> submit;
+    private int lastCondemned = -1;
+
+    /** Submitting must begin with a read, which puts the last change in three voters' hands before the next. */
+    public Succession(Voter voter, Copy copy, Liveness liveness, Duration patience, Consumer<Command> submit) {
+        this.voter = voter;
+        this.copy = copy;
+        this.liveness = liveness;
+        this.patience = patience;
+        this.submit = submit;
+    }
+
+    /** Call it now and then. It may block. */
+    public void step() throws IOException {
+        List<Integer> listed = copy.state().voters();
+        if (!(voter.run() instanceof RaftRun run) || !run.leads() || listed.isEmpty()) {
+            return;
+        }
+        List<Map<Integer, Address>> groups = run.groups();
+        if (groups.size() > 1) {
+            return;
+        }
+        Set<Integer> actual = groups.getFirst().keySet();
+        if (actual.equals(Set.copyOf(listed))) {
+            replaceUseless(run, groups.getFirst());
+        } else if (listed.size() < actual.size()) {
+            submit.accept(new Command.ChangeVoter(listed, firstOutside(actual, listed), true));
+        } else {
+            submit.accept(new Command.ChangeVoter(listed, firstOutside(listed, actual), false));
+        }
+    }
+
+    private static int firstOutside(Collection<Integer> nodes, Collection<Integer> others) {
+        return nodes.stream().filter(node -> !others.contains(node)).findFirst().orElseThrow();
+    }
+
+    private void replaceUseless(RaftRun run, Map<Integer, Address> voters) throws IOException {
+        int self = Peers.node(run.server().getId());
+        int condemned = voters.keySet().stream()
+                .filter(node ->
+                        node != self && run.appenders.get(node).uselessFor().compareTo(patience) > 0)
+                .findFirst()
+                .orElse(-1);
+        // Twice in a row, since after a long pause of this process every voter looks useless for a moment.
+        boolean confirmed = condemned >= 0 && condemned == lastCondemned;
+        lastCondemned = condemned;
+        if (confirmed && successor(voters).orElse(null) instanceof Member successor) {
+            LOG.warn("Replacing voter {} with node {}", condemned, successor.number());
+            Map<Integer, Address> changed = new TreeMap<>(voters);
+            changed.remove(condemned);
+            changed.put(successor.number(), new Address(successor.host(), successor.port()));
+            List<RaftPeer> peers = new ArrayList<>();
+            changed.forEach((node, address) -> peers.add(Peers.peer(node, address)));
+            run.server()
+                    .setConfiguration(new SetConfigurationRequest(
+                            ClientId.randomId(), run.server().getId(), Peers.GROUP, 0, peers));
+        }
+    }
+
+    /** On a host with no voter, if there is one. Otherwise at random, so that a bad choice is not repeated for ever. */
+    private Optional<Member> successor(Map<Integer, Address> voters) {
+        List<Member> candidates = new ArrayList<>(copy.state().members());
+        Collections.shuffle(candidates);
+        return candidates.stream()
+                .filter(member -> !voters.containsKey(member.number()) && liveness.isUp(member.number()))
+                .min(Comparator.comparing(member -> voters.values().stream()
+                        .anyMatch(address -> address.host().equals(member.host()))));
+    }
+}

@@ -1,0 +1,61 @@
+package dev.tideline.catalog.raft;
+
+import dev.tideline.transport.Address;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** The part of a node's settings that Raft needs, and how Ratis is set up from it. */
+public record VoterSettings(
+        Path directory,
+        List<Address> founders,
+        int seeds,
+        boolean trustDisk,
+        Duration replaceVoterAfter,
+        int snapshotEvery) {
+
+    RaftProperties ratis(Path storage) {
+        var properties = new RaftProperties();
+        RaftConfigKeys.Rpc.setType(properties, new TransportRpc.Type());
+        RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
+
+        Rpc.setTimeoutMin(properties, millis(1000));
+        Rpc.setTimeoutMax(properties, millis(1600));
+        Rpc.setFirstElectionTimeoutMin(properties, millis(100));
+        Rpc.setFirstElectionTimeoutMax(properties, millis(900));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(2000));
+        RaftServerConfigKeys.setStagingTimeout(properties, millis(15_000));
+        // By default a pause of a minute closes the server.
+        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(10_000, TimeUnit.DAYS));
+
+        Log.setAppendEntriesComposeEnabled(properties, false);
+        Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("512KB"));
+        Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("512KB"));
+        Log.setWriteBufferSize(properties, SizeInBytes.valueOf("1MB"));
+        Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
+        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("1MB"));
+        Log.setSegmentCacheNumMax(properties, 8);
+
+        Snapshot.setAutoTriggerEnabled(properties, true);
+        Snapshot.setAutoTriggerThreshold(properties, snapshotEvery);
+        Snapshot.setTriggerWhenStopEnabled(properties, false);
+        // A dead voter must not keep the others from purging.
+        Log.setPurgeUptoSnapshotIndex(properties, true);
+        Log.setPurgePreservationLogNum(properties, snapshotEvery / 8);
+        Log.setPurgeGap(properties, 1);
+        return properties;
+    }
+
+    private static TimeDuration millis(long millis) {
+        return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+    }
+}

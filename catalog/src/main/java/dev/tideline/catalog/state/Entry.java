@@ -1,0 +1,43 @@
+package dev.tideline.catalog.state;
+
+import dev.tideline.columns.wire.Codec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * What the log holds: a command, or one part of a large one.
+ *
+ * @param id the same on every retry of the command
+ * @param since a version before any attempt at it, which shows whether its outcome could have been forgotten
+ * @param clockMillis stamped by the leader
+ */
+public record Entry(String id, long since, int part, int parts, byte[] bytes, long clockMillis) {
+    /** For {@code since}, on a command that does no harm if it is applied twice. */
+    public static final long REPEATABLE = Long.MAX_VALUE;
+
+    /** Small enough that no entry holds up a heartbeat or a query's messages for long. */
+    public static final int PART_BYTES = 256 << 10;
+
+    public static final Codec<Entry> CODEC = Codec.of(Entry.class);
+    static final Codec<Command> COMMANDS = Codec.of(Command.class);
+
+    /** The entries to commit, one after another. */
+    public static List<Entry> of(Command command, long since) {
+        byte[] whole = COMMANDS.encode(command);
+        String id = UUID.randomUUID().toString();
+        int parts = Math.ceilDiv(whole.length, PART_BYTES);
+        List<Entry> entries = new ArrayList<>();
+        for (int part = 0; part < parts; part++) {
+            int from = part * PART_BYTES;
+            byte[] bytes = Arrays.copyOfRange(whole, from, Math.min(whole.length, from + PART_BYTES));
+            entries.add(new Entry(id, since, part, parts, bytes, 0));
+        }
+        return entries;
+    }
+
+    public Entry stamped(long clockMillis) {
+        return new Entry(id, since, part, parts, bytes, clockMillis);
+    }
+}

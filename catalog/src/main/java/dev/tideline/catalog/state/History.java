@@ -1,0 +1,95 @@
+package dev.tideline.catalog.state;
+
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.wire.MalformedException;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Optional;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePVector;
+
+/**
+ * The catalog, and what it must remember to apply each command once: recent outcomes, and the first
+ * parts of large commands. Immutable. Every entry adds one to the version, whatever else it does.
+ */
+public final class History {
+    public static final History EMPTY = new History(CatalogState.EMPTY, Recent.empty(), TreePMap.empty());
+
+    /** For how many versions an outcome is kept. A retry that comes later is not applied. */
+    static final int REMEMBERED_VERSIONS = 10_000;
+
+    record Unfinished(long since, List<byte[]> parts) {}
+
+    private final CatalogState state;
+    final Recent<String, Outcome> outcomes;
+    final PSortedMap<String, Unfinished> unfinished;
+
+    History(CatalogState state, Recent<String, Outcome> outcomes, PSortedMap<String, Unfinished> unfinished) {
+        this.state = state;
+        this.outcomes = outcomes;
+        this.unfinished = unfinished;
+    }
+
+    public static History decode(byte[] image) {
+        return Image.CODEC.decode(image).toHistory();
+    }
+
+    public byte[] encode() {
+        return Image.CODEC.encode(Image.of(this));
+    }
+
+    public CatalogState state() {
+        return state;
+    }
+
+    public long version() {
+        return state.version();
+    }
+
+    public Optional<Outcome> outcome(String id) {
+        return Optional.ofNullable(outcomes.get(id));
+    }
+
+    public History apply(Entry entry) {
+        long horizon = version() - REMEMBERED_VERSIONS;
+        Recent<String, Outcome> remembered = outcomes.forgetBefore(horizon);
+        PSortedMap<String, Unfinished> open = unfinishedSince(horizon);
+        List<byte[]> earlier =
+                open.containsKey(entry.id()) ? open.get(entry.id()).parts() : List.of();
+        if (entry.since() < horizon || remembered.get(entry.id()) != null || entry.part() != earlier.size()) {
+            return new History(tick(entry), remembered, open);
+        }
+        List<byte[]> parts = TreePVector.from(earlier).plus(entry.bytes());
+        if (parts.size() < entry.parts()) {
+            return new History(tick(entry), remembered, open.plus(entry.id(), new Unfinished(entry.since(), parts)));
+        }
+        CatalogState.Step step = run(parts, entry);
+        return new History(
+                step.state(), remembered.plus(entry.id(), step.outcome(), version() + 1), open.minus(entry.id()));
+    }
+
+    private PSortedMap<String, Unfinished> unfinishedSince(long horizon) {
+        PSortedMap<String, Unfinished> open = unfinished;
+        for (var command : unfinished.entrySet()) {
+            if (command.getValue().since() < horizon) {
+                open = open.minus(command.getKey());
+            }
+        }
+        return open;
+    }
+
+    private CatalogState tick(Entry entry) {
+        return state.apply(new Command.Nothing(), entry.clockMillis()).state();
+    }
+
+    private CatalogState.Step run(List<byte[]> parts, Entry last) {
+        var whole = new ByteArrayOutputStream();
+        parts.forEach(whole::writeBytes);
+        try {
+            return state.apply(Entry.COMMANDS.decode(whole.toByteArray()), last.clockMillis());
+        } catch (MalformedException e) {
+            return new CatalogState.Step(tick(last), new Outcome.Refused(SqlState.INTERNAL, "an unreadable command"));
+        }
+    }
+}
