@@ -41,6 +41,11 @@ public final class MemoryBudget implements AutoCloseable {
         return usedBytes;
     }
 
+    /** Whether the work that this budget was for has ended, so that whatever still runs may give up. */
+    public synchronized boolean isClosed() {
+        return closed || parent != null && parent.isClosed();
+    }
+
     /** Gives everything back. Work that is still winding down reserves nothing more. */
     @Override
     public synchronized void close() {

@@ -180,8 +180,11 @@ final class Assignment {
                 host.compute(() -> step(lane));
             }
         } catch (RuntimeException | Error failure) {
-            stopped = true;
-            post.reply(Errors.report(id, failure));
+            // Work that was told to stop may give up with an error, which is no news to the gateway.
+            if (!stopped) {
+                stopped = true;
+                post.reply(Errors.report(id, failure));
+            }
         }
     }
 

@@ -42,7 +42,7 @@ public final class JoinTable implements AutoCloseable {
 
     /** Where one thread pushes left rows. Each batch's results are emitted before {@code accept} returns. */
     public Sink probe(Sink out) {
-        return new Prober(shape.left(), rows, sightings, table, new JoinOutput(shape, out));
+        return new Prober(shape.left(), rows, sightings, table, new JoinOutput(shape, out), memory);
     }
 
     /** The values, other than NULL, that the right input has for a key that is held in a long. */

@@ -3,6 +3,7 @@ package dev.tideline.operators.join;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.operators.state.Reservation;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.JoinKind;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.List;
 final class Matcher {
     private final JoinShape shape;
     private final JoinOutput out;
+    private final Reservation memory;
     private final Evaluator residual;
 
     /** The batch's rows that have candidates left, and the next candidate of each. */
@@ -23,8 +25,9 @@ final class Matcher {
 
     private int[] keptRows = Room.NO_INTS;
 
-    Matcher(JoinShape shape, JoinOutput out) {
-        this.shape = shape;
+    Matcher(JoinOutput out, Reservation memory) {
+        shape = out.shape();
+        this.memory = memory;
         this.out = out;
         residual = shape.residual() == null ? null : Evaluator.of(shape.residual());
     }
@@ -86,6 +89,9 @@ final class Matcher {
             if (active == 0 || pairs + active > capacity) {
                 testPairs(batch, batchRows, kept, keptRows, pairs, false, matched);
                 pairs = 0;
+                if (active > 0) {
+                    memory.throwIfAbandoned();
+                }
                 if (matched != null && !shape.kind().keepsRightColumns()) {
                     active = dropMatched(active, matched);
                 }

@@ -3,6 +3,7 @@ package dev.tideline.operators.join;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Sink;
 import dev.tideline.operators.key.KeyTable;
+import dev.tideline.operators.state.Reservation;
 import dev.tideline.operators.state.Room;
 
 /** Joins one input's batches to the other input once that is complete, so nothing needs keeping. */
@@ -15,13 +16,19 @@ final class Prober implements Sink {
     private final Matcher matcher;
     private int[] groups = Room.NO_INTS;
 
-    Prober(JoinShape.Input input, KeptRows other, Sightings sightings, KeyTable table, JoinOutput out) {
+    Prober(
+            JoinShape.Input input,
+            KeptRows other,
+            Sightings sightings,
+            KeyTable table,
+            JoinOutput out,
+            Reservation memory) {
         this.input = input;
         this.other = other;
         this.sightings = sightings;
         this.out = out;
         finder = table.finder();
-        matcher = new Matcher(out.shape(), out);
+        matcher = new Matcher(out, memory);
     }
 
     @Override

@@ -26,8 +26,8 @@ public final class StreamingJoin {
     public StreamingJoin(Plan.Join join, MemoryBudget budget, Sink out) {
         shape = JoinShape.of(join);
         this.out = new JoinOutput(shape, out);
-        matcher = new Matcher(shape, this.out);
         memory = new Reservation(budget);
+        matcher = new Matcher(this.out, memory);
         table = KeyTable.of(shape.keyTypes());
         left = new Side(shape.left());
         right = new Side(shape.right());
@@ -80,7 +80,7 @@ public final class StreamingJoin {
             }
             other.kept = null;
             if (prober == null) {
-                other.prober = new Prober(other.input, kept, sightings, table, out);
+                other.prober = new Prober(other.input, kept, sightings, table, out, memory);
                 memory.resize(table.retainedBytes() + kept.retainedBytes());
             } else {
                 prober = null;

@@ -1,6 +1,8 @@
 package dev.tideline.operators.state;
 
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 
 /** One operator's part of a memory budget. */
 public final class Reservation {
@@ -9,6 +11,13 @@ public final class Reservation {
 
     public Reservation(MemoryBudget budget) {
         this.budget = budget;
+    }
+
+    /** For loops whose length the size of a batch does not bound. */
+    public void throwIfAbandoned() {
+        if (budget.isClosed()) {
+            throw new SqlException(SqlState.CANCELLED, "The query has ended.");
+        }
     }
 
     /** Holds exactly this much from now on. State grows in steps, so most calls take no lock. */

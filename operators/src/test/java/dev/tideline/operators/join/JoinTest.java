@@ -103,6 +103,44 @@ class JoinTest {
     }
 
     @Example
+    void aLongJoinGivesUpOnceItsQueryHasEnded() {
+        List<Batch> emitted = new ArrayList<>();
+        Sink probe = new JoinTable(onFirstColumn(JoinKind.INNER), List.of(sevens(1000)), budget.child())
+                .probe(Sink.of(
+                        batch -> {
+                            emitted.add(batch);
+                            budget.close();
+                        },
+                        () -> {}));
+        assertThatThrownBy(() -> probe.accept(sevens(1000)))
+                .isInstanceOfSatisfying(
+                        SqlException.class, error -> assertThat(error.state()).isEqualTo(SqlState.CANCELLED));
+        assertThat(emitted).hasSize(1);
+    }
+
+    @Property(tries = 20)
+    void threadsShareATable(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        List<Type> types = List.of(Type.TEXT, Type.BIGINT);
+        List<List<Object>> rows = random.varied(types, 8000).stream().distinct().toList();
+        List<Plan.Join.Key> keys = List.of(new Plan.Join.Key(0, 0, true), new Plan.Join.Key(1, 1, true));
+        Plan input = RandomRows.input(types);
+        Plan.Join join = new Plan.Join(JoinKind.INNER, input, input, keys, Expression.TRUE);
+        JoinTable table = new JoinTable(join, random.batches(types, rows), budget);
+
+        List<List<Batch>> inputs =
+                Stream.generate(() -> random.batches(types, rows)).limit(4).toList();
+        inputs.parallelStream().forEach(batches -> {
+            Recording out = new Recording();
+            batches.forEach(table.probe(out)::accept);
+            assertThat(out.bag())
+                    .isEqualTo(RandomRows.bag(
+                            rows.stream().map(row -> beside(row, row)).toList()));
+        });
+        table.close();
+    }
+
+    @Example
     void aTableListsItsKeysWithoutNull() {
         Batch right = new Batch(4, List.of(Vector.of(Type.BIGINT, Arrays.asList(3L, null, -9L, 3L))));
         assertThat(new JoinTable(onFirstColumn(JoinKind.INNER), List.of(right), budget).keys(0))

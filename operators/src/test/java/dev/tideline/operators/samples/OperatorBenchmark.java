@@ -278,14 +278,6 @@ public final class OperatorBenchmark {
     }
 
     private static Sink to(Consumer<Batch> consumer) {
-        return new Sink() {
-            @Override
-            public void accept(Batch batch) {
-                consumer.accept(batch);
-            }
-
-            @Override
-            public void finish() {}
-        };
+        return Sink.of(consumer, () -> {});
     }
 }
