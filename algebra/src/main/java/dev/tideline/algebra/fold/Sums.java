@@ -79,14 +79,10 @@ public final class Sums {
     /** Zero adds nothing. Any other double outside the window, NaN and the infinities too, escapes. */
     private static Fold window() {
         Term shift = BITS.shiftRightUnsigned(52).and(0x7ff).minus(Term.of(WINDOW_UNIT_EXPONENT + EXPONENT_BIAS));
-        Term outside = shift.shiftRightUnsigned(6);
         Term significand = BITS.and((1L << 52) - 1).or(Term.of(1L << 52));
         Term signed = significand.xor(BITS.sign()).minus(BITS.sign());
-        Term inside = outside.minus(ONE).sign();
-        return sum(
-                "sum(double)",
-                shifted(signed.and(inside), shift),
-                BITS.shiftLeft(ONE).and(inside.not()));
+        Term inside = shift.ifBelow(Term.of(64), signed, ZERO);
+        return sum("sum(double)", shifted(inside, shift), shift.ifBelow(Term.of(64), ZERO, BITS.shiftLeft(ONE)));
     }
 
     private static List<Term> shifted(Term value, Term bits) {

@@ -21,6 +21,7 @@ final class Words {
 
     private static final Map<String, Kernels> KERNELS = new ConcurrentHashMap<>();
     private static final int MOST_WORDS = Integer.MAX_VALUE - 8;
+    private static final int NEIGHBOUR_SAMPLES = 32;
 
     private final Fold fold;
     private final int width;
@@ -62,7 +63,20 @@ final class Words {
 
     /** Adds the rows that have no NULL, and tells whether any escaped. */
     boolean add(int[] groups, int count, List<Vector> arguments) {
-        return kernels.rows.run(words, groups, count, arrays(arguments), anyNull(arguments, count));
+        Object[] inputs = arrays(arguments);
+        boolean[] skipped = anyNull(arguments, count);
+        return looksClustered(groups, count)
+                ? kernels.rows.runClustered(words, groups, count, inputs, skipped)
+                : kernels.rows.run(words, groups, count, inputs, skipped);
+    }
+
+    /** Compares a few neighbours. Either answer is safe. */
+    private static boolean looksClustered(int[] groups, int count) {
+        int changes = 0;
+        for (int row = 1; row < count && changes < 2; row += count / NEIGHBOUR_SAMPLES + 1) {
+            changes += groups[row] == groups[row - 1] ? 0 : 1;
+        }
+        return changes < 2;
     }
 
     void merge(int[] groups, int count, List<Vector> states) {

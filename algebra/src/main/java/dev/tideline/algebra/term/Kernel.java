@@ -12,6 +12,9 @@ public interface Kernel {
      */
     boolean run(long[] states, int[] groups, int count, Object[] inputs, boolean[] skipped);
 
+    /** The same as {@link #run}, but faster where a row's group is usually that of the row before. */
+    boolean runClustered(long[] states, int[] groups, int count, Object[] inputs, boolean[] skipped);
+
     static Kernel compile(Fold fold) {
         return KernelCompiler.compile(fold);
     }

@@ -1,5 +1,6 @@
 package dev.tideline.algebra.term;
 
+import static java.lang.classfile.ClassFile.ACC_PUBLIC;
 import static java.lang.constant.ConstantDescs.CD_Double;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_boolean;
@@ -21,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Writes a fold as the bytecode of {@link Kernel#run}. Each term gets a local; the JIT does the rest. */
+/** Writes a fold as the bytecode of a {@link Kernel}. Each term gets a local; the JIT does the rest. */
 final class KernelCompiler {
     private static final ClassDesc MATH = ClassDesc.of("java.lang.Math");
     private static final MethodTypeDesc TWO_WORDS = MethodTypeDesc.of(CD_long, CD_long, CD_long);
@@ -41,33 +42,29 @@ final class KernelCompiler {
     private final Map<Integer, Integer> inputSlots = new TreeMap<>();
     private final int row;
     private final int start;
+    private final int escaped;
+    private final int[] state;
 
     private KernelCompiler(Fold fold, CodeBuilder code) {
         this.fold = fold;
         this.code = code;
         this.row = code.allocateLocal(TypeKind.INT);
         this.start = code.allocateLocal(TypeKind.INT);
+        this.escaped = code.allocateLocal(TypeKind.LONG);
+        this.state = fold.identity().stream()
+                .mapToInt(_ -> code.allocateLocal(TypeKind.LONG))
+                .toArray();
     }
 
     static Kernel compile(Fold fold) {
         // The name shows in profiles.
         ClassDesc name = ClassDesc.of(Kernel.class.getName() + "$" + fold.name().replaceAll("\\W+", "_"));
-        byte[] bytes = ClassFile.of()
-                .build(
-                        name,
-                        type -> type.withInterfaceSymbols(ClassDesc.of(Kernel.class.getName()))
-                                .withMethodBody(
-                                        INIT_NAME,
-                                        MTD_void,
-                                        ClassFile.ACC_PUBLIC,
-                                        code -> code.aload(0)
-                                                .invokespecial(CD_Object, INIT_NAME, MTD_void)
-                                                .return_())
-                                .withMethodBody(
-                                        "run",
-                                        RUN,
-                                        ClassFile.ACC_PUBLIC,
-                                        code -> new KernelCompiler(fold, code).loop()));
+        byte[] bytes = ClassFile.of().build(name, type -> {
+            type.withInterfaceSymbols(ClassDesc.of(Kernel.class.getName()));
+            type.withMethodBody(INIT_NAME, MTD_void, ACC_PUBLIC, KernelCompiler::constructor);
+            type.withMethodBody("run", RUN, ACC_PUBLIC, code -> new KernelCompiler(fold, code).loop(false));
+            type.withMethodBody("runClustered", RUN, ACC_PUBLIC, code -> new KernelCompiler(fold, code).loop(true));
+        });
         try {
             Class<?> kernel =
                     MethodHandles.lookup().defineHiddenClass(bytes, true).lookupClass();
@@ -77,36 +74,71 @@ final class KernelCompiler {
         }
     }
 
-    private void loop() {
+    private static void constructor(CodeBuilder code) {
+        code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_();
+    }
+
+    /** Clustered, a state stays in registers for a whole run of rows, so no row waits for the last one's store. */
+    private void loop(boolean clustered) {
         fold.lift().forEach(this::unpackInputs);
         unpackInputs(fold.escapes());
-        int escaped = code.allocateLocal(TypeKind.LONG);
+        int group = code.allocateLocal(TypeKind.INT);
+        Label end = code.newLabel();
         code.lconst_0().lstore(escaped).iconst_0().istore(row);
 
-        Label head = code.newBoundLabel();
-        Label body = code.newLabel();
-        Label next = code.newLabel();
-        Label end = code.newLabel();
+        Label nextGroup = code.newBoundLabel();
         code.iload(row).iload(COUNT).if_icmpge(end);
-        code.aload(SKIPPED).ifnull(body).aload(SKIPPED).iload(row).baload().ifne(next);
+        code.aload(GROUPS).iload(row).iaload().istore(group);
+        code.iload(group).loadConstant(fold.words()).imul().istore(start);
+        if (clustered) {
+            Label endOfRun = code.newLabel();
+            loadState();
+            Label nextRow = code.newBoundLabel();
+            code.iload(row).iload(COUNT).if_icmpge(endOfRun);
+            code.aload(GROUPS).iload(row).iaload().iload(group).if_icmpne(endOfRun);
+            unlessSkipped(this::mergeRow);
+            code.iinc(row, 1).goto_(nextRow).labelBinding(endOfRun);
+            storeState();
+        } else {
+            unlessSkipped(() -> {
+                loadState();
+                mergeRow();
+                storeState();
+            });
+            code.iinc(row, 1);
+        }
+        code.goto_(nextGroup).labelBinding(end);
+        code.lload(escaped).lconst_0().lcmp().iconst_1().iand().ireturn();
+    }
 
-        code.labelBinding(body);
-        code.aload(GROUPS).iload(row).iaload().loadConstant(fold.words()).imul().istore(start);
-        // Every word is computed before any is stored, because each may read all the old ones.
+    private void unlessSkipped(Runnable body) {
+        Label wanted = code.newLabel();
+        Label done = code.newLabel();
+        code.aload(SKIPPED).ifnull(wanted).aload(SKIPPED).iload(row).baload().ifne(done);
+        code.labelBinding(wanted);
+        body.run();
+        code.labelBinding(done);
+    }
+
+    private void loadState() {
+        for (int word = 0; word < state.length; word++) {
+            address(word).laload().lstore(state[word]);
+        }
+    }
+
+    private void mergeRow() {
+        // Every word is computed before any is replaced, because each may read all the old ones.
         List<Integer> merged = fold.merge().stream().map(this::slotOf).toList();
-        for (int word = 0; word < merged.size(); word++) {
-            address(word).lload(merged.get(word)).lastore();
+        for (int word = 0; word < state.length; word++) {
+            code.lload(merged.get(word)).lstore(state[word]);
         }
         code.lload(slotOf(fold.escapes())).lload(escaped).lor().lstore(escaped);
+    }
 
-        code.labelBinding(next).iinc(row, 1).goto_(head);
-        code.labelBinding(end)
-                .lload(escaped)
-                .lconst_0()
-                .lcmp()
-                .iconst_1()
-                .iand()
-                .ireturn();
+    private void storeState() {
+        for (int word = 0; word < state.length; word++) {
+            address(word).lload(state[word]).lastore();
+        }
     }
 
     /** Casts each input array once, ahead of the loop. */
@@ -141,7 +173,7 @@ final class KernelCompiler {
     private void push(Term term) {
         switch (term) {
             case Term.Constant(long value) -> code.loadConstant(value);
-            case Term.Left(int word) -> address(word).laload();
+            case Term.Left(int word) -> code.lload(state[word]);
             case Term.Right(int word) -> code.lload(slotOf(fold.lift().get(word)));
             case Term.Input(int word, boolean isDouble) -> {
                 code.aload(inputSlots.get(word)).iload(row);

@@ -46,6 +46,11 @@ public sealed interface Term {
         return new IfLess(this, other, then, otherwise);
     }
 
+    /** Like {@link #ifLess}, but comparing as unsigned numbers. */
+    default Term ifBelow(Term other, Term then, Term otherwise) {
+        return plus(of(Long.MIN_VALUE)).ifLess(other.plus(of(Long.MIN_VALUE)), then, otherwise);
+    }
+
     default Term plus(Term other) {
         return new Apply(Operator.ADD, this, other);
     }

@@ -41,11 +41,15 @@ class TranslationTest {
                     .mapToLong(TranslationTest::value)
                     .toArray();
 
-            // The first row is skipped, and the second belongs to the second group.
+            // Only the third row counts, and it belongs to the second group.
             long[] groups = {7, 8, state[0], state[1]};
-            Object[] columns = {new long[] {9, row[0]}, new double[] {9, number}};
-            boolean escaped =
-                    Kernel.compile(fold).run(groups, new int[] {0, 1}, 2, columns, new boolean[] {true, false});
+            int[] groupOfRow = {0, 1, 1, 0};
+            Object[] columns = {new long[] {9, 9, row[0], 9}, new double[] {9, 9, number, 9}};
+            boolean[] skipped = {true, true, false, true};
+            Kernel kernel = Kernel.compile(fold);
+            boolean escaped = random.nextBoolean()
+                    ? kernel.run(groups, groupOfRow, 4, columns, skipped)
+                    : kernel.runClustered(groups, groupOfRow, 4, columns, skipped);
 
             assertThat(groups).containsExactly(7, 8, merged[0], merged[1]);
             assertThat(escaped).isEqualTo(value(ofRow.of(fold.escapes())) != 0);
