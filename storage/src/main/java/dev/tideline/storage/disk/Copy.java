@@ -1,6 +1,5 @@
 package dev.tideline.storage.disk;
 
-import dev.tideline.columns.segment.SegmentReader;
 import java.nio.file.Path;
 
 /** One segment file on this node. Writing the file again makes a new Copy. */
@@ -9,7 +8,6 @@ public final class Copy {
     private final long checksum;
     private final long newestUpload;
     private final Path path;
-    volatile SegmentReader reader;
     volatile boolean damaged;
 
     Copy(long segment, long checksum, long newestUpload, Path path) {
@@ -30,10 +28,6 @@ public final class Copy {
     /** The newest upload that has written this file since the node started, or 0 if none has. */
     public long newestUpload() {
         return newestUpload;
-    }
-
-    public boolean isDamaged() {
-        return damaged;
     }
 
     Path path() {

@@ -55,12 +55,7 @@ public final class SegmentStore implements SegmentSource {
         if (copy == null || copy.checksum() != checksum) {
             throw new SegmentUnavailableException("This node has no copy of segment " + id);
         }
-        SegmentReader reader = copy.reader;
-        if (reader == null) {
-            reader = SegmentReader.open(copy.path(), checksum, cache, () -> markDamaged(copy));
-            copy.reader = reader;
-        }
-        return reader;
+        return SegmentReader.open(copy.path(), checksum, cache, () -> markDamaged(copy));
     }
 
     /** The copy of a segment, unless there is none or it is known to be damaged. */
@@ -70,14 +65,19 @@ public final class SegmentStore implements SegmentSource {
 
     /** The whole verified file, read past the cache; empty if this node has no good copy after all. */
     public Optional<byte[]> read(long id, long checksum) {
-        return goodCopy(id, checksum).filter(this::verify).flatMap(copy -> {
-            try {
-                return Optional.of(Files.readAllBytes(copy.path()));
-            } catch (IOException _) {
+        return goodCopy(id, checksum).flatMap(copy -> {
+            Optional<byte[]> bytes = readFile(copy).filter(content -> SegmentReader.verify(content, checksum));
+            if (bytes.isEmpty()) {
                 markDamaged(copy);
-                return Optional.empty();
             }
+            return bytes;
         });
+    }
+
+    /** Gives a copy that a read failed on a second chance, since a read also fails for want of descriptors. */
+    public boolean holds(long id, long checksum) {
+        Copy copy = copies.get(id);
+        return copy != null && copy.checksum() == checksum && (!copy.damaged || verify(copy));
     }
 
     /** Reads the whole file and records the verdict. A good one clears what a passing I/O error caused. */
@@ -86,7 +86,6 @@ public final class SegmentStore implements SegmentSource {
         if (!sound) {
             markDamaged(copy);
         } else if (copy.damaged) {
-            copy.reader = null;
             copy.damaged = false;
             healthChanges.incrementAndGet();
         }
@@ -154,6 +153,14 @@ public final class SegmentStore implements SegmentSource {
             LOG.warn("{} is damaged or missing", copy.path());
             copy.damaged = true;
             healthChanges.incrementAndGet();
+        }
+    }
+
+    private static Optional<byte[]> readFile(Copy copy) {
+        try {
+            return Optional.of(Files.readAllBytes(copy.path()));
+        } catch (IOException _) {
+            return Optional.empty();
         }
     }
 

@@ -2,9 +2,7 @@ package dev.tideline.storage.ingest;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
-import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentWriter;
@@ -54,7 +52,7 @@ public final class SegmentCutter implements AutoCloseable {
     private final SpillFile spill;
     private final Output output;
     private final Pending[] partitions;
-    private final int fixedRowBytes;
+    private Window window;
     private long bufferedBytes;
     private long reportedBytes;
 
@@ -65,32 +63,24 @@ public final class SegmentCutter implements AutoCloseable {
         this.spill = new SpillFile(scratch);
         this.output = output;
         this.partitions = new Pending[table.partitions()];
-        this.fixedRowBytes = types.stream()
-                .mapToInt(type -> type.layout() == Type.Layout.WIDE ? 2 * Long.BYTES : Long.BYTES)
-                .sum();
+        this.window = new Window(table.partitions());
     }
 
     public void add(Batch batch) {
-        int[] partitionOfRow = partitioner.partitionsOf(batch);
-        Vector[] columns = batch.columns().toArray(Vector[]::new);
-        for (int row = 0; row < partitionOfRow.length; row++) {
-            int partition = partitionOfRow[row];
-            if (partitions[partition] == null) {
-                partitions[partition] = new Pending(partition);
-            }
-            Pending pending = partitions[partition];
-            append(pending, columns, row);
-            if (pending.rows >= Shards.STRETCH_ROWS || pending.bytes >= memory.segmentBytes()) {
-                cut(pending);
-            }
-            if (row % Batch.USUAL_ROWS == 0 || row == partitionOfRow.length - 1) {
-                keepWithinMemory();
-            }
+        window.add(batch, partitioner.partitionsOf(batch));
+        if (window.isFull()) {
+            deal();
+        }
+        reportMemory();
+        if (memory.mustSpill(reportedBytes)) {
+            deal();
+            spillAll();
         }
     }
 
     /** Sends out all the rows that are left. */
     public void flush() {
+        deal();
         pending().forEach(this::cut);
         spill.close();
         reportMemory();
@@ -99,35 +89,52 @@ public final class SegmentCutter implements AutoCloseable {
     @Override
     public void close() {
         Arrays.fill(partitions, null);
+        window = new Window(partitions.length);
         bufferedBytes = 0;
         reportMemory();
         spill.close();
     }
 
-    private void append(Pending pending, Vector[] columns, int row) {
-        long overhead = 0;
-        if (pending.builders == null) {
-            pending.builders = types.stream().map(VectorBuilder::new).toArray(VectorBuilder[]::new);
-            overhead = (long) columns.length * EMPTY_BUILDER_BYTES;
-        }
-        long bytes = fixedRowBytes;
-        for (int column = 0; column < columns.length; column++) {
-            pending.builders[column].add(columns[column], row);
-            if (columns[column] instanceof TextVector text && !text.isNull(row)) {
-                bytes += text.dictionary().length(text.codes()[row]);
+    private void deal() {
+        window.forEachRun((partition, from, to) -> {
+            if (partitions[partition] == null) {
+                partitions[partition] = new Pending(partition);
             }
-        }
-        pending.rows++;
-        pending.bytes += bytes;
-        pending.bufferedBytes += BUILDER_SLACK * bytes + overhead;
-        bufferedBytes += BUILDER_SLACK * bytes + overhead;
+            Pending pending = partitions[partition];
+            for (int position = from; position < to; ) {
+                position = append(pending, position, to);
+                if (isFull(pending)) {
+                    cut(pending);
+                }
+            }
+        });
+        window = new Window(partitions.length);
     }
 
-    private void keepWithinMemory() {
-        reportMemory();
-        if (!memory.mustSpill(bufferedBytes)) {
-            return;
+    /** Takes rows from the window until the segment is full, and returns the position reached. */
+    private int append(Pending pending, int from, int to) {
+        long bytesBefore = pending.bytes;
+        int end = from;
+        while (end < to && !isFull(pending)) {
+            pending.rows++;
+            pending.bytes += window.bytesAt(end++);
         }
+        long added = BUILDER_SLACK * (pending.bytes - bytesBefore);
+        if (pending.builders == null) {
+            pending.builders = types.stream().map(VectorBuilder::new).toArray(VectorBuilder[]::new);
+            added += (long) types.size() * EMPTY_BUILDER_BYTES;
+        }
+        window.copy(from, end, pending.builders);
+        pending.bufferedBytes += added;
+        bufferedBytes += added;
+        return end;
+    }
+
+    private boolean isFull(Pending pending) {
+        return pending.rows >= Shards.STRETCH_ROWS || pending.bytes >= memory.segmentBytes();
+    }
+
+    private void spillAll() {
         boolean spilled = pending().stream().allMatch(pending -> pending.builders == null || trySpill(pending));
         if (!spilled || spill.size() > MOST_SPILLED_BYTES) {
             flush();
@@ -176,8 +183,9 @@ public final class SegmentCutter implements AutoCloseable {
     }
 
     private void reportMemory() {
-        memory.use(bufferedBytes - reportedBytes);
-        reportedBytes = bufferedBytes;
+        long bytes = bufferedBytes + window.bytes();
+        memory.use(bytes - reportedBytes);
+        reportedBytes = bytes;
     }
 
     private List<Pending> pending() {

@@ -69,7 +69,7 @@ public final class Reconciler {
     }
 
     private boolean holds(Segment segment) {
-        return store.goodCopy(segment.id(), segment.checksum()).isPresent();
+        return store.holds(segment.id(), segment.checksum());
     }
 
     private boolean isScarce(Segment segment) {
