@@ -15,7 +15,7 @@ import dev.tideline.plan.Plan;
  */
 public final class Fixpoint {
     /** UNION ALL over a cycle never ends, and may need no memory to go on. */
-    static final long MAX_DERIVED_ROWS = 20_000_000;
+    private static final long MAX_DERIVED_ROWS = 20_000_000;
 
     private final Sink out;
     private final Reservation memory;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
@@ -23,6 +24,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -80,6 +83,26 @@ class JoinTest {
 
         assertThat(out.batches()).allMatch(batch -> batch.size() <= Batch.USUAL_ROWS);
         assertThat(out.batches().stream().mapToInt(Batch::size).sum()).isEqualTo(31 * 8000);
+    }
+
+    @Example
+    void aSemiJoinSearchesALongChainUntilEachRowHasItsMatch() {
+        List<Type> types = List.of(Type.BIGINT);
+        List<Expression> both =
+                List.of(new Expression.Reference(0, Type.BIGINT), new Expression.Reference(1, Type.BIGINT));
+        Expression equal = new Expression.Call(Function.EQUAL, both, Type.BOOLEAN);
+        Plan.Join join =
+                new Plan.Join(JoinKind.SEMI, RandomRows.input(types), RandomRows.input(types), List.of(), equal);
+        Batch numbers =
+                new Batch(300, List.of(new LongVector(LongStream.range(0, 300).toArray(), null, 300)));
+        Recording out = new Recording();
+
+        new JoinTable(join, List.of(Batches.slice(numbers, 0, 200)), budget)
+                .probe(out)
+                .accept(numbers);
+
+        assertThat(out.rows())
+                .isEqualTo(IntStream.range(0, 200).mapToObj(numbers::row).toList());
     }
 
     @Example

@@ -1,6 +1,7 @@
 package dev.tideline.operators.samples;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
@@ -109,6 +110,10 @@ public final class RandomRows {
         for (int from = 0; from < rows.size(); ) {
             int to = Math.min(rows.size(), from + below(rows.size() + 1));
             Batch segment = Batch.ofRows(types, rows.subList(from, to));
+            if (coin()) {
+                // Concatenating merges dictionaries, so that equal strings share a code.
+                segment = Batches.concatenate(List.of(segment, Batch.ofRows(types, List.of())));
+            }
             int largest = 1 + segment.size() / oneOf(List.of(1, 4, 50));
             for (int at = 0; at < segment.size(); ) {
                 int count = Math.min(segment.size() - at, below(largest + 1));
