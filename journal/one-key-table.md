@@ -38,7 +38,7 @@ to a third between runs, so compare within a row, and trust only large ratios.
 | reachability, 340,000 edges | 20 | 19 | 11 | |
 | 6M rows, 40 strings | | | 6.4 (107 if every row is hashed) | 159 |
 | 6M rows, 3.1M 64-bit keys | 502 | | | 495 |
-| 3M rows, 950,000 strings of 44 bytes | 396 | | | 332 |
+| 3M rows, 950,000 strings of 45 bytes | 396 | | | 332 |
 | 6M probes of 2M 64-bit keys, with the build | 407 | | | 527 |
 
 DuckDB's times include scanning an in-memory table, which holds its strings without a dictionary, and ours
@@ -68,8 +68,9 @@ strings in batches, and touching the candidates' bytes before comparing them, to
 - Fusing packing and lookup for a single integer key, still without branches, gained nothing (14.8 ms, then
   15.1). What helped was a plain `if` for a new key (11.3), which removed a second pass to find the misses.
 - We expected transparent huge pages to transform the large tables. They gave 1% to 14%.
-- 90 days in time order take three times as long as 40 shuffled strings (21 ms against 7), whichever way
-  the table is probed. We suspect the aggregate, where every row waits for the previous row's store.
+- 90 days in time order took three times as long as 40 shuffled strings (21 ms against 7), whichever way
+  the table was probed. The cause was in the aggregate, where every row waited for the previous row's store.
+  With the state kept in registers along a run of one group, they take 6.7 ms.
 - The first run of a shape in a fresh JVM takes 40 to 150 ms, since the compiler shares the one core.
   `-XX:-UseSuperWord` and `-XX:LoopMaxUnroll=2` saved 7% and 16% of its time, and made the 625 keys half
   again as slow. Warming up is the remedy, not flags.
