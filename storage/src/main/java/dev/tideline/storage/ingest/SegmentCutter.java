@@ -1,9 +1,12 @@
 package dev.tideline.storage.ingest;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.VectorBuilder;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.WideVector;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.table.Table;
@@ -13,7 +16,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Turns a stream of rows into few, large segments, each of one partition and in arrival order. When
@@ -26,16 +28,12 @@ public final class SegmentCutter implements AutoCloseable {
     }
 
     private static final long MOST_SPILLED_BYTES = 4L << 30;
-    /** A builder's arrays double as they grow, so up to half of them is unused. */
-    private static final int BUILDER_SLACK = 2;
 
-    private static final int EMPTY_BUILDER_BYTES = 256;
-
-    /** The rows of one partition that are not yet in a segment: first the runs, then the builders. */
-    private final class Pending {
+    /** The rows of one partition that are not yet in a segment: first those spilled, then those buffered. */
+    private static final class Pending {
         final int partition;
-        final List<SpillFile.Run> runs = new ArrayList<>();
-        VectorBuilder[] builders;
+        final List<SpillFile.Run> spilled = new ArrayList<>();
+        final List<Batch> buffered = new ArrayList<>();
         long bufferedBytes;
         int rows;
         long bytes;
@@ -47,106 +45,86 @@ public final class SegmentCutter implements AutoCloseable {
     }
 
     private final List<Type> types;
-    private final Partitioner partitioner;
     private final LoadMemory memory;
     private final SpillFile spill;
     private final Output output;
+    private final Window window;
     private final Pending[] partitions;
-    private Window window;
     private long bufferedBytes;
+    private long dictionaryBytes;
     private long reportedBytes;
 
     public SegmentCutter(Table table, long tableRows, LoadMemory memory, Path scratch, Output output) {
         this.types = table.columns().stream().map(Column::type).toList();
-        this.partitioner = new Partitioner(table, tableRows);
         this.memory = memory;
         this.spill = new SpillFile(scratch);
         this.output = output;
+        this.window = new Window(new Partitioner(table, tableRows), table.partitions());
         this.partitions = new Pending[table.partitions()];
-        this.window = new Window(table.partitions());
     }
 
     public void add(Batch batch) {
-        window.add(batch, partitioner.partitionsOf(batch));
+        window.add(batch);
         if (window.isFull()) {
-            deal();
+            emptyWindow();
         }
         reportMemory();
         if (memory.mustSpill(reportedBytes)) {
-            deal();
-            spillAll();
+            emptyWindow();
+            if (!pending().stream().allMatch(this::trySpill) || spill.size() > MOST_SPILLED_BYTES) {
+                flush();
+            }
+            dictionaryBytes = 0;
+            reportMemory();
         }
     }
 
     /** Sends out all the rows that are left. */
     public void flush() {
-        deal();
+        emptyWindow();
         pending().forEach(this::cut);
         spill.close();
-        reportMemory();
     }
 
     @Override
     public void close() {
         Arrays.fill(partitions, null);
-        window = new Window(partitions.length);
+        window.clear();
         bufferedBytes = 0;
+        dictionaryBytes = 0;
         reportMemory();
         spill.close();
     }
 
-    private void deal() {
-        window.forEachRun((partition, from, to) -> {
-            if (partitions[partition] == null) {
-                partitions[partition] = new Pending(partition);
-            }
-            Pending pending = partitions[partition];
-            for (int position = from; position < to; ) {
-                position = append(pending, position, to);
-                if (isFull(pending)) {
-                    cut(pending);
-                }
-            }
-        });
-        window = new Window(partitions.length);
+    private void emptyWindow() {
+        dictionaryBytes += window.split(this::append);
     }
 
-    /** Takes rows from the window until the segment is full, and returns the position reached. */
-    private int append(Pending pending, int from, int to) {
-        long bytesBefore = pending.bytes;
-        int end = from;
-        while (end < to && !isFull(pending)) {
-            pending.rows++;
-            pending.bytes += window.bytesAt(end++);
+    private void append(Batch run, int partition) {
+        if (partitions[partition] == null) {
+            partitions[partition] = new Pending(partition);
         }
-        long added = BUILDER_SLACK * (pending.bytes - bytesBefore);
-        if (pending.builders == null) {
-            pending.builders = types.stream().map(VectorBuilder::new).toArray(VectorBuilder[]::new);
-            added += (long) types.size() * EMPTY_BUILDER_BYTES;
+        Pending pending = partitions[partition];
+        long bytes = segmentBytes(run);
+        if (pending.rows > 0
+                && (pending.rows + run.size() > Shards.STRETCH_ROWS || pending.bytes + bytes > memory.segmentBytes())) {
+            cut(pending);
         }
-        window.copy(from, end, pending.builders);
-        pending.bufferedBytes += added;
-        bufferedBytes += added;
-        return end;
-    }
-
-    private boolean isFull(Pending pending) {
-        return pending.rows >= Shards.STRETCH_ROWS || pending.bytes >= memory.segmentBytes();
-    }
-
-    private void spillAll() {
-        boolean spilled = pending().stream().allMatch(pending -> pending.builders == null || trySpill(pending));
-        if (!spilled || spill.size() > MOST_SPILLED_BYTES) {
-            flush();
-        }
-        reportMemory();
+        pending.buffered.add(run);
+        pending.rows += run.size();
+        pending.bytes += bytes;
+        long held = Batches.bytes(run);
+        pending.bufferedBytes += held;
+        bufferedBytes += held;
     }
 
     /** False if the local disk is full or failing, which costs small segments but not the write. */
     private boolean trySpill(Pending pending) {
         try {
-            pending.runs.add(spill.append(SegmentWriter.encode(types, List.of(buffered(pending)))));
-            dropBuffer(pending);
+            if (!pending.buffered.isEmpty()) {
+                pending.spilled.add(spill.append(SegmentWriter.encode(types, pending.buffered)));
+                dropBuffer(pending);
+            }
             return true;
         } catch (IOException _) {
             return false;
@@ -156,42 +134,47 @@ public final class SegmentCutter implements AutoCloseable {
     private void cut(Pending pending) {
         EncodedSegment segment = memory.withSegmentRoom(() -> {
             List<Batch> batches = new ArrayList<>();
-            pending.runs.forEach(run -> batches.addAll(spill.read(run)));
-            if (pending.builders != null) {
-                batches.add(buffered(pending));
-            }
+            pending.spilled.forEach(run -> batches.addAll(spill.read(run)));
+            batches.addAll(pending.buffered);
             return SegmentWriter.encode(types, batches);
         });
         dropBuffer(pending);
-        pending.runs.clear();
+        pending.spilled.clear();
         pending.rows = 0;
         pending.bytes = 0;
         output.accept(pending.partition, pending.rowsBefore, segment);
         pending.rowsBefore += segment.rows();
     }
 
-    private static Batch buffered(Pending pending) {
-        return new Batch(
-                pending.builders[0].size(),
-                Arrays.stream(pending.builders).map(VectorBuilder::build).toList());
-    }
-
     private void dropBuffer(Pending pending) {
         bufferedBytes -= pending.bufferedBytes;
         pending.bufferedBytes = 0;
-        pending.builders = null;
+        pending.buffered.clear();
     }
 
     private void reportMemory() {
-        long bytes = bufferedBytes + window.bytes();
+        long bytes = bufferedBytes + dictionaryBytes + window.bytes();
         memory.use(bytes - reportedBytes);
         reportedBytes = bytes;
     }
 
     private List<Pending> pending() {
         return Arrays.stream(partitions)
-                .filter(Objects::nonNull)
-                .filter(pending -> pending.rows > 0)
+                .filter(pending -> pending != null && pending.rows > 0)
                 .toList();
+    }
+
+    /** The most that rows can take when read back. Text is measured, as one partition may get all the long values. */
+    private static long segmentBytes(Batch run) {
+        long bytes = 0;
+        for (Vector column : run.columns()) {
+            bytes += (long) run.size() * Long.BYTES * (column instanceof WideVector ? 2 : 1);
+            if (column instanceof TextVector text) {
+                for (int row = 0; row < run.size(); row++) {
+                    bytes += text.dictionary().length(text.codes()[row]);
+                }
+            }
+        }
+        return bytes;
     }
 }
