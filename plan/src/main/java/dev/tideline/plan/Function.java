@@ -21,6 +21,10 @@ public enum Function {
     /** A value, then the literals to look for, all of one type. */
     IN,
 
+    /**
+     * Integer and double operands have the result's type. A decimal result takes integers and decimals
+     * of any scale, and rounds. Dates count in days and timestamps in microseconds.
+     */
     ADD,
     SUBTRACT,
     MULTIPLY,
@@ -33,6 +37,75 @@ public enum Function {
     /** Conditions and results in pairs, then the ELSE result. Branches not taken cannot fail. */
     CASE,
     COALESCE,
+    /** These skip NULLs. */
+    GREATEST,
+    LEAST,
     /** A literal unit, then a timestamp. */
     DATE_TRUNC,
+    /** A literal field, then a timestamp. Seconds, milliseconds and the epoch are decimals that count microseconds. */
+    EXTRACT,
+    /** A timestamp, then a number of months. */
+    ADD_MONTHS,
+    MAKE_DATE,
+    /** A timestamp, then a literal pattern. */
+    TO_CHAR,
+
+    /** A correlated subquery's value, then how many rows it had: an error if more than one. */
+    ONLY_VALUE,
+
+    ABS,
+    SIGN,
+    /** A number, then perhaps how many digits to keep after the point. */
+    ROUND,
+    TRUNC,
+    FLOOR,
+    CEIL,
+    BIT_AND,
+    BIT_OR,
+    BIT_XOR,
+
+    /** These take and give doubles. */
+    SQRT,
+    CBRT,
+    POWER,
+    EXP,
+    LN,
+    LOG10,
+    SIN,
+    COS,
+    TAN,
+    ASIN,
+    ACOS,
+    ATAN,
+    ATAN2,
+
+    /** Two texts; NULL if either is. Positions and lengths in all text functions count code points. */
+    CONCAT,
+    LENGTH,
+    OCTET_LENGTH,
+    LOWER,
+    UPPER,
+    INITCAP,
+    REVERSE,
+    SUBSTRING,
+    LEFT,
+    RIGHT,
+    STRPOS,
+    STARTS_WITH,
+    REPLACE,
+    SPLIT_PART,
+    LTRIM,
+    RTRIM,
+    LPAD,
+    RPAD,
+    REPEAT,
+    ASCII,
+    CHR,
+    MD5,
+    /** A text, a pattern and an escape character. */
+    LIKE,
+    /** A text, a pattern and flags. */
+    REGEXP_LIKE,
+    /** A text, a pattern, a replacement and flags. */
+    REGEXP_REPLACE,
 }

@@ -1,6 +1,7 @@
 package dev.tideline.sql;
 
 import dev.tideline.columns.Column;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.apache.calcite.sql.SqlNode;
@@ -12,9 +13,13 @@ public sealed interface Statement {
     /**
      * SELECT, VALUES or WITH. Immutable, so it may be planned many times, by many threads.
      *
-     * @param parameterCount the highest {@code $n} in it
+     * @param parameters the {@code n} of each {@code $n}, in order of appearance
      */
-    record Query(SqlNode tree, int parameterCount) implements Statement {}
+    record Query(SqlNode tree, List<Integer> parameters) implements Statement {
+        public int parameterCount() {
+            return parameters.isEmpty() ? 0 : Collections.max(parameters);
+        }
+    }
 
     record Explain(Query query, boolean json, boolean analyze) implements Statement {}
 
@@ -34,6 +39,9 @@ public sealed interface Statement {
 
     /** COPY FROM STDIN. An empty list of columns means all of them. */
     record CopyFrom(String table, List<String> columns, CopyFormat format) implements Statement {}
+
+    /** COPY FROM STDIN (FORMAT batches): whole rows in Tideline's own columnar form, as its loader sends them. */
+    record CopyBatches(String table) implements Statement {}
 
     /** COPY TO STDOUT, of a query or a table. */
     record CopyTo(Query query, CopyFormat format) implements Statement {}

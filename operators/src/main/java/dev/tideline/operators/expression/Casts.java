@@ -51,13 +51,13 @@ final class Casts extends Evaluator {
             return toDoubles(values, source.nulls(), size);
         }
         if (from.equals(Type.TIMESTAMP) || from.equals(Type.DATE)) {
-            return new LongVector(betweenDaysAndMicros(values, size), source.nulls(), size);
+            return new LongVector(betweenDaysAndMicros(values, source.nulls(), size), source.nulls(), size);
         }
         long[] scaled = to.scale() < from.scale() ? null : Exact.scaleUp(values, size, to.scale() - from.scale());
         return scaled == null ? null : Exact.vector(scaled, source.nulls(), size, to);
     }
 
-    private long[] betweenDaysAndMicros(long[] values, int size) {
+    private long[] betweenDaysAndMicros(long[] values, boolean[] nulls, int size) {
         long[] result = new long[size];
         if (to.equals(Type.DATE)) {
             for (int i = 0; i < size; i++) {
@@ -65,6 +65,9 @@ final class Casts extends Evaluator {
             }
         } else {
             for (int i = 0; i < size; i++) {
+                if (values[i] > Long.MAX_VALUE / Exact.MICROS_PER_DAY && !Masks.isSet(nulls, i)) {
+                    throw Exact.outOfRange(to);
+                }
                 result[i] = values[i] * Exact.MICROS_PER_DAY;
             }
         }

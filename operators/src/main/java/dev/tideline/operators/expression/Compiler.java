@@ -46,10 +46,48 @@ final class Compiler {
                 call.type().equals(Type.DOUBLE)
                         ? new DoubleArithmetic(call.function(), arguments.get(0), arguments.get(1))
                         : new ExactArithmetic(call, arguments.get(0), arguments.get(1));
-            case NEGATE -> NumberFunctions.of(call, arguments);
+            case NEGATE, ABS, SIGN, ROUND, TRUNC, FLOOR, CEIL -> NumberFunctions.rounding(call, arguments);
+            case BIT_AND, BIT_OR, BIT_XOR -> NumberFunctions.bitwise(call, arguments);
+            case SQRT, CBRT, EXP, LN, LOG10, SIN, COS, TAN, ASIN, ACOS, ATAN ->
+                NumberFunctions.onDoubles(call.function(), arguments.getFirst());
+            case POWER ->
+                new RowByRow(
+                        Type.DOUBLE,
+                        arguments,
+                        values -> NumberFunctions.power((double) values[0], (double) values[1]));
+            case ATAN2 ->
+                new RowByRow(
+                        Type.DOUBLE, arguments, values -> StrictMath.atan2((double) values[0], (double) values[1]));
             case CAST -> Casts.of(call.arguments().getFirst().type(), call.type(), arguments.getFirst());
             case CASE, COALESCE -> new Choice(call, arguments);
-            case DATE_TRUNC -> TimeFunctions.of(call, arguments);
+            case GREATEST, LEAST -> new Extreme(call, arguments);
+            case ONLY_VALUE -> new OnlyValue(arguments.get(0), arguments.get(1));
+            case DATE_TRUNC, EXTRACT, ADD_MONTHS, MAKE_DATE, TO_CHAR -> TimeFunctions.of(call, arguments);
+            case LIKE -> new Like(arguments);
+            case REGEXP_LIKE -> new RowByRow(Type.BOOLEAN, arguments, new RegularExpressions()::like);
+            case REGEXP_REPLACE -> new RowByRow(Type.TEXT, arguments, new RegularExpressions()::replace);
+            case CONCAT,
+                    LENGTH,
+                    OCTET_LENGTH,
+                    LOWER,
+                    UPPER,
+                    INITCAP,
+                    REVERSE,
+                    SUBSTRING,
+                    LEFT,
+                    RIGHT,
+                    STRPOS,
+                    STARTS_WITH,
+                    REPLACE,
+                    SPLIT_PART,
+                    LTRIM,
+                    RTRIM,
+                    LPAD,
+                    RPAD,
+                    REPEAT,
+                    ASCII,
+                    CHR,
+                    MD5 -> new RowByRow(call.type(), arguments, TextFunctions.of(call.function()));
         };
     }
 

@@ -16,8 +16,8 @@ import java.util.stream.LongStream;
 final class Exact {
     static final long MICROS_PER_DAY = 86_400_000_000L;
 
-    private static final long FIRST_DAY = LocalDate.of(1, 1, 1).toEpochDay();
-    private static final long LAST_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
+    private static final long FIRST_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
+    private static final long LAST_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
     private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> power * 10)
             .limit(Type.MAX_LONG_PRECISION + 1)
             .toArray();
@@ -44,7 +44,7 @@ final class Exact {
             case INTEGER -> Integer.MAX_VALUE;
             case DECIMAL -> type.layout() == Type.Layout.LONG ? powerOfTen(type.precision()) - 1 : Long.MAX_VALUE;
             case DATE -> LAST_DAY;
-            case TIMESTAMP -> (LAST_DAY + 1) * MICROS_PER_DAY - 1;
+
             default -> Long.MAX_VALUE;
         };
     }

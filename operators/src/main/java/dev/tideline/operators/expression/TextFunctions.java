@@ -1,0 +1,162 @@
+package dev.tideline.operators.expression;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.plan.Function;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+
+/** Functions of text. Positions start at one and count code points. */
+final class TextFunctions {
+    /** Padding and repetition could otherwise fill a node's memory from one small value. */
+    private static final int LONGEST_GENERATED = 1 << 16;
+
+    private TextFunctions() {}
+
+    static RowByRow.Body of(Function function) {
+        return values ->
+                function == Function.CHR ? character((long) values[0]) : apply(function, (String) values[0], values);
+    }
+
+    private static Object apply(Function function, String text, Object[] values) {
+        return switch (function) {
+            case CONCAT -> text + values[1];
+            case LENGTH -> length(text);
+            case OCTET_LENGTH -> (long) text.getBytes(StandardCharsets.UTF_8).length;
+            case LOWER -> mapped(text, Character::toLowerCase);
+            case UPPER -> mapped(text, Character::toUpperCase);
+            case INITCAP -> capitalize(text);
+            case REVERSE -> new StringBuilder(text).reverse().toString();
+            case SUBSTRING -> substring(text, (long) values[1], (long) values[2]);
+            case LEFT -> slice(text, 0, (long) values[1] < 0 ? length(text) + (long) values[1] : (long) values[1]);
+            case RIGHT -> {
+                long count = Math.max((long) values[1], -Long.MAX_VALUE);
+                yield slice(text, count < 0 ? -count : length(text) - count, Long.MAX_VALUE);
+            }
+            case STRPOS -> {
+                int at = text.indexOf((String) values[1]);
+                yield at < 0 ? 0L : text.codePointCount(0, at) + 1L;
+            }
+            case STARTS_WITH -> text.startsWith((String) values[1]) ? 1L : 0L;
+            case REPLACE -> values[1].equals("") ? text : text.replace((String) values[1], (String) values[2]);
+            case SPLIT_PART -> part(text, (String) values[1], (long) values[2]);
+            case LTRIM -> trimStart(text, (String) values[1]);
+            case RTRIM -> trimEnd(text, (String) values[1]);
+            case LPAD -> padding(text, (long) values[1], (String) values[2]) + slice(text, 0, (long) values[1]);
+            case RPAD -> slice(text, 0, (long) values[1]) + padding(text, (long) values[1], (String) values[2]);
+            case REPEAT -> repeat(text, (long) values[1]);
+            case ASCII -> text.isEmpty() ? 0L : (long) text.codePointAt(0);
+            case MD5 -> md5(text);
+            default -> throw new IllegalArgumentException(function + " is no function of text");
+        };
+    }
+
+    private static long length(String text) {
+        return text.codePointCount(0, text.length());
+    }
+
+    private static String mapped(String text, IntUnaryOperator change) {
+        StringBuilder result = new StringBuilder(text.length());
+        for (int at = 0; at < text.length(); at += Character.charCount(text.codePointAt(at))) {
+            result.appendCodePoint(change.applyAsInt(text.codePointAt(at)));
+        }
+        return result.toString();
+    }
+
+    static String capitalize(String text) {
+        StringBuilder result = new StringBuilder();
+        boolean inWord = false;
+        for (int point : text.codePoints().toArray()) {
+            result.appendCodePoint(inWord ? Character.toLowerCase(point) : Character.toUpperCase(point));
+            inWord = Character.isLetterOrDigit(point);
+        }
+        return result.toString();
+    }
+
+    private static String substring(String text, long start, long count) {
+        if (count < 0) {
+            throw new SqlException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
+        }
+        long from = Math.clamp(start, Integer.MIN_VALUE, Integer.MAX_VALUE) - 1L;
+        return slice(text, from, from + Math.min(count, Long.MAX_VALUE / 2));
+    }
+
+    /** The code points from one offset up to another. Either may be out of range. */
+    private static String slice(String text, long from, long to) {
+        int length = (int) length(text);
+        int start = Math.clamp(from, 0, length);
+        int end = Math.clamp(to, start, length);
+        return text.substring(text.offsetByCodePoints(0, start), text.offsetByCodePoints(0, end));
+    }
+
+    private static String part(String text, String delimiter, long number) {
+        if (number == 0) {
+            throw new SqlException(SqlState.INVALID_PARAMETER, "field position must not be zero");
+        }
+        List<String> parts = new ArrayList<>();
+        int from = 0;
+        for (int at = delimiter.isEmpty() ? -1 : text.indexOf(delimiter); at >= 0; at = text.indexOf(delimiter, from)) {
+            parts.add(text.substring(from, at));
+            from = at + delimiter.length();
+        }
+        parts.add(text.substring(from));
+        long index = number > 0 ? number - 1 : parts.size() + number;
+        return index >= 0 && index < parts.size() ? parts.get((int) index) : "";
+    }
+
+    private static String trimStart(String text, String characters) {
+        int start = 0;
+        while (start < text.length() && characters.indexOf(text.codePointAt(start)) >= 0) {
+            start += Character.charCount(text.codePointAt(start));
+        }
+        return text.substring(start);
+    }
+
+    private static String trimEnd(String text, String characters) {
+        int end = text.length();
+        while (end > 0 && characters.indexOf(text.codePointBefore(end)) >= 0) {
+            end -= Character.charCount(text.codePointBefore(end));
+        }
+        return text.substring(0, end);
+    }
+
+    private static String padding(String text, long width, String fill) {
+        long missing = Math.max(0, width) - length(text);
+        return missing <= 0 || fill.isEmpty()
+                ? ""
+                : slice(repeat(fill, Math.ceilDiv(missing, length(fill))), 0, missing);
+    }
+
+    private static String repeat(String text, long times) {
+        if (times <= 0 || text.isEmpty()) {
+            return "";
+        }
+        if (times > LONGEST_GENERATED / text.length()) {
+            throw new SqlException(
+                    SqlState.RESOURCE_LIMIT,
+                    "Repeated or padded text may have at most " + LONGEST_GENERATED + " characters");
+        }
+        return text.repeat((int) times);
+    }
+
+    private static String character(long point) {
+        if (point <= 0 || point > Character.MAX_CODE_POINT || Character.getType((int) point) == Character.SURROGATE) {
+            throw new SqlException(SqlState.INVALID_PARAMETER, point + " is not the code of a character");
+        }
+        return Character.toString((int) point);
+    }
+
+    private static String md5(String text) {
+        try {
+            return HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("MD5").digest(text.getBytes(StandardCharsets.UTF_8)));
+        } catch (NoSuchAlgorithmException missing) {
+            throw new IllegalStateException(missing);
+        }
+    }
+}

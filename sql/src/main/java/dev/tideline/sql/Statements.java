@@ -1,0 +1,225 @@
+package dev.tideline.sql;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.sql.syntax.Lexer;
+import dev.tideline.sql.syntax.Token;
+import dev.tideline.sql.syntax.Tokens;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Parses statements. Queries go to Calcite; the commands around them are simple enough to read here. */
+public final class Statements {
+    private static final Set<String> OTHER_COMMANDS = Set.of("""
+            alter analyze call checkpoint cluster comment create delete do drop execute grant listen lock merge move \
+            notify prepare refresh reindex release revoke savepoint truncate unlisten update vacuum""".split(" "));
+
+    private final Tokens tokens;
+
+    private Statements(Tokens tokens) {
+        this.tokens = tokens;
+    }
+
+    /** The statements between semicolons, leaving out empty ones. */
+    public static List<String> split(String text) {
+        List<String> statements = new ArrayList<>();
+        int start = -1;
+        for (Token token : Lexer.tokens(text)) {
+            boolean ends = token.is(";") || token.kind() == Token.Kind.END;
+            if (ends && start >= 0) {
+                statements.add(text.substring(start, token.offset()).strip());
+                start = -1;
+            } else if (!ends && start < 0) {
+                start = token.offset();
+            }
+        }
+        return statements;
+    }
+
+    /** Parses one statement, which may end in a semicolon. */
+    public static Statement parse(String text) {
+        List<Token> all = Lexer.tokens(text);
+        while (all.size() > 1 && all.get(all.size() - 2).is(";")) {
+            all.remove(all.size() - 2);
+        }
+        Tokens tokens = new Tokens(all);
+        try {
+            Statement statement = tokens.atEnd() ? new Statement.Empty() : new Statements(tokens).statement();
+            if (!tokens.atEnd()) {
+                throw tokens.peek().syntaxError();
+            }
+            return statement;
+        } catch (StackOverflowError _) {
+            throw Planner.tooDeep();
+        }
+    }
+
+    private Statement statement() {
+        if (startsQuery(tokens.peek())) {
+            return QueryParser.parse(tokens);
+        }
+        if (tokens.accept("create", "table")) {
+            return TableStatements.create(tokens);
+        }
+        if (tokens.accept("drop", "table")) {
+            return TableStatements.drop(tokens);
+        }
+        Token first = tokens.next();
+        return switch (first.kind() == Token.Kind.WORD ? first.text() : "") {
+            case "insert" -> TableStatements.insert(tokens);
+            case "copy" -> CopyStatements.read(tokens);
+            case "explain" -> explain();
+            case "set" -> set();
+            case "reset" -> new Statement.ResetSetting(settingName());
+            case "show" -> new Statement.ShowSetting(settingName());
+            case "begin", "start" -> begin();
+            case "commit", "end" -> endOfTransaction(new Statement.Commit());
+            case "rollback", "abort" -> endOfTransaction(new Statement.Rollback());
+            case "declare" -> declare();
+            case "fetch" -> fetch();
+            case "close" -> new Statement.Close(nameOrAll());
+            case "deallocate" -> {
+                tokens.accept("prepare");
+                yield new Statement.Deallocate(nameOrAll());
+            }
+            case "discard" -> {
+                tokens.expect("all");
+                yield new Statement.DiscardAll();
+            }
+            default -> throw OTHER_COMMANDS.contains(first.text()) ? unsupported(first) : first.syntaxError();
+        };
+    }
+
+    static boolean startsQuery(Token token) {
+        return token.is("select") || token.is("with") || token.is("values") || token.is("(");
+    }
+
+    private SqlException unsupported(Token command) {
+        boolean needsObject = command.is("create") || command.is("drop");
+        String words = needsObject ? command.text() + " " + tokens.peek().text() : command.text();
+        return SqlException.notSupported(words.toUpperCase(Locale.ROOT));
+    }
+
+    private Statement explain() {
+        boolean json = false;
+        boolean analyze = false;
+        if (tokens.sees("(") && !startsQuery(tokens.peek(1))) {
+            for (Option option : tokens.list(() -> Option.read(tokens))) {
+                switch (option.name()) {
+                    case "format" -> json = option.choose("json", "text");
+                    case "analyze" -> analyze = option.isOn();
+                    case "verbose", "costs", "timing", "summary", "buffers" -> {}
+                    default -> throw SqlException.notSupported("The EXPLAIN option " + option.name());
+                }
+            }
+        } else {
+            analyze = tokens.accept("analyze");
+            tokens.accept("verbose");
+        }
+        if (!(statement() instanceof Statement.Query query)) {
+            throw SqlException.notSupported("EXPLAIN of anything but a query");
+        }
+        return new Statement.Explain(query, json, analyze);
+    }
+
+    private Statement set() {
+        if (tokens.accept("transaction") || tokens.accept("session", "characteristics", "as", "transaction")) {
+            return new Statement.SetSetting("transaction_isolation", transactionModes());
+        }
+        if (tokens.sees("local")) {
+            throw SqlException.notSupported("SET LOCAL");
+        }
+        tokens.accept("session");
+        String name = settingName();
+        if (!tokens.accept("=") && !tokens.accept("to") && !name.equals("timezone")) {
+            throw tokens.peek().syntaxError();
+        }
+        if (tokens.accept("default")) {
+            return new Statement.ResetSetting(name);
+        }
+        List<String> values = new ArrayList<>();
+        do {
+            values.add(Option.value(tokens));
+        } while (tokens.accept(","));
+        return new Statement.SetSetting(name, String.join(", ", values));
+    }
+
+    private String settingName() {
+        if (tokens.accept("time", "zone")) {
+            return "timezone";
+        }
+        if (tokens.accept("transaction", "isolation", "level")) {
+            return "transaction_isolation";
+        }
+        return String.join(".", tokens.dottedName()).toLowerCase(Locale.ROOT);
+    }
+
+    private Statement begin() {
+        skipNoiseWords();
+        transactionModes();
+        return new Statement.Begin();
+    }
+
+    /** Each statement takes its own snapshot, so no stricter level can be promised. */
+    private String transactionModes() {
+        while (!tokens.atEnd()) {
+            if (!tokens.accept(",")
+                    && !tokens.accept("read", "only")
+                    && !tokens.accept("read", "write")
+                    && !tokens.accept("isolation", "level", "read", "committed")
+                    && !tokens.accept("isolation", "level", "read", "uncommitted")) {
+                throw SqlException.notSupported("A transaction mode other than READ COMMITTED");
+            }
+        }
+        return "read committed";
+    }
+
+    private void skipNoiseWords() {
+        tokens.accept("work");
+        tokens.accept("transaction");
+    }
+
+    private Statement endOfTransaction(Statement statement) {
+        skipNoiseWords();
+        if (tokens.sees("to")) {
+            throw SqlException.notSupported("A savepoint");
+        }
+        return statement;
+    }
+
+    private Statement declare() {
+        String cursor = tokens.name();
+        tokens.accept("insensitive");
+        tokens.accept("no", "scroll");
+        if (!tokens.accept("cursor", "for") && !tokens.accept("cursor", "without", "hold", "for")) {
+            throw SqlException.notSupported("A binary, scrolling or held cursor");
+        }
+        return new Statement.Declare(cursor, QueryParser.parse(tokens));
+    }
+
+    private Statement fetch() {
+        long count = 1;
+        tokens.accept("forward");
+        if (tokens.accept("all")) {
+            count = Statement.Fetch.ALL;
+        } else if (tokens.peek().kind() == Token.Kind.NUMBER) {
+            count = tokens.integer();
+        } else if (Stream.of("prior", "first", "last", "absolute", "relative", "backward", "-")
+                .anyMatch(tokens::sees)) {
+            throw SqlException.notSupported("Fetching in any direction but forward");
+        } else {
+            tokens.accept("next");
+        }
+        if (!tokens.accept("from")) {
+            tokens.accept("in");
+        }
+        return new Statement.Fetch(tokens.name(), count);
+    }
+
+    private Optional<String> nameOrAll() {
+        return tokens.accept("all") ? Optional.empty() : Optional.of(tokens.name());
+    }
+}

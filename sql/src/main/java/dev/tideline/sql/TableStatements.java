@@ -1,0 +1,86 @@
+package dev.tideline.sql;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.sql.syntax.TableNames;
+import dev.tideline.sql.syntax.Tokens;
+import dev.tideline.sql.syntax.TypeName;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Parses CREATE TABLE, DROP TABLE and INSERT. */
+final class TableStatements {
+    private static final List<String> CONSTRAINTS =
+            List.of("primary", "unique", "check", "references", "foreign", "constraint", "default", "generated");
+    private static final int MOST_PARTITIONS = 65536;
+
+    private TableStatements() {}
+
+    static Statement create(Tokens tokens) {
+        boolean ifNotExists = tokens.accept("if", "not", "exists");
+        String name = TableNames.of(tokens.dottedName());
+        if (name.contains(".")) {
+            throw SqlException.notSupported("A table outside the schema public");
+        }
+        List<Column> columns = tokens.list(() -> column(tokens));
+        List<String> key = List.of();
+        int partitions = 0;
+        if (tokens.accept("partition", "by")) {
+            if (!tokens.sees("hash", "(")) {
+                throw SqlException.notSupported("Partitioning other than by HASH (columns)");
+            }
+            tokens.next();
+            key = tokens.list(tokens::name);
+            tokens.expect("partitions");
+            partitions = tokens.integer();
+            if (partitions < 1 || partitions > MOST_PARTITIONS) {
+                throw new SqlException(SqlState.INVALID_PARAMETER, "PARTITIONS must be from 1 to " + MOST_PARTITIONS);
+            }
+        }
+        if (columns.isEmpty()) {
+            tokens.expect("as");
+            return new Statement.CreateTableAs(name, ifNotExists, key, partitions, QueryParser.parse(tokens));
+        }
+        ColumnLists.positions(columns.stream().map(Column::name).toList(), columns, name);
+        return new Statement.CreateTable(
+                name, ifNotExists, columns, ColumnLists.positions(key, columns, name), partitions);
+    }
+
+    private static Column column(Tokens tokens) {
+        refuseConstraint(tokens);
+        String name = tokens.name();
+        Type type = TypeName.read(tokens).type();
+        boolean nullable = tokens.accept("null") || !tokens.accept("not", "null");
+        refuseConstraint(tokens);
+        return new Column(name, type, nullable);
+    }
+
+    private static void refuseConstraint(Tokens tokens) {
+        if (CONSTRAINTS.stream().anyMatch(tokens::sees)) {
+            throw SqlException.notSupported("A default, or a constraint other than NOT NULL,");
+        }
+    }
+
+    static Statement drop(Tokens tokens) {
+        boolean ifExists = tokens.accept("if", "exists");
+        List<String> names = new ArrayList<>();
+        do {
+            names.add(TableNames.of(tokens.dottedName()));
+        } while (tokens.accept(","));
+        if (!tokens.accept("cascade")) {
+            tokens.accept("restrict");
+        }
+        return new Statement.DropTable(names, ifExists);
+    }
+
+    static Statement insert(Tokens tokens) {
+        tokens.expect("into");
+        String table = TableNames.of(tokens.dottedName());
+        List<String> columns = Statements.startsQuery(tokens.peek(1)) && !tokens.sees("values")
+                ? List.of()
+                : tokens.list(tokens::name);
+        return new Statement.Insert(table, columns, QueryParser.parse(tokens));
+    }
+}

@@ -1,0 +1,95 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.JoinKind;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.calcite.sql.SqlNode;
+
+/** One SELECT while it is being bound: its rows so far, which grow as subqueries are joined in. */
+final class Block {
+    private Relation relation;
+    private Relation ungrouped;
+    private Map<Expression, Expression> groupKeys = Map.of();
+    private Map<SqlNode, Expression> alreadyBound = Map.of();
+
+    Block(Relation relation) {
+        this.relation = relation;
+    }
+
+    Relation relation() {
+        return relation;
+    }
+
+    void replace(Relation changed) {
+        relation = changed;
+    }
+
+    /** The rows so far, for a second use in the plan. */
+    Relation share() {
+        relation = Decorrelation.filled(relation).repeatable();
+        return relation;
+    }
+
+    void join(JoinKind kind, Relation right, Expression condition) {
+        // Filling may share this block's rows, so it comes before they are read.
+        Relation filled = Decorrelation.filled(right);
+        relation = relation.join(kind, filled, condition);
+    }
+
+    /** Adds the columns of a relation that has at most one row for each of this block's. */
+    void lookUp(Relation right) {
+        JoinKind kind = right.oneRow() && !right.isCorrelated() ? JoinKind.INNER : JoinKind.LEFT;
+        relation = Decorrelation.filled(relation).joinAsItIs(kind, right, Expression.TRUE);
+    }
+
+    /**
+     * From here on the rows are groups.
+     *
+     * @param keys the value in a group of each grouping expression
+     * @param bound the value in a group of each aggregate call, by identity
+     */
+    void group(Relation groups, Map<Expression, Expression> keys, Map<SqlNode, Expression> bound) {
+        ungrouped = relation;
+        relation = groups;
+        groupKeys = keys;
+        alreadyBound = bound;
+    }
+
+    Optional<Expression> alreadyBound(SqlNode node) {
+        return Optional.ofNullable(alreadyBound.get(node));
+    }
+
+    /** Restates an expression over rows as one over groups, if the rows have been grouped. */
+    Expression overGroups(Expression expression) {
+        if (ungrouped == null || expression instanceof Literal) {
+            return expression;
+        }
+        if (groupKeys.containsKey(expression)) {
+            return groupKeys.get(expression);
+        }
+        if (expression instanceof Call call) {
+            return new Call(
+                    call.function(),
+                    call.arguments().stream().map(this::overGroups).toList(),
+                    call.type());
+        }
+        if (ungrouped.has((Reference) expression)) {
+            String name = ungrouped
+                    .plan()
+                    .columns()
+                    .get(ungrouped.position(expression))
+                    .name();
+            throw new SqlException(
+                    SqlState.GROUPING_ERROR,
+                    "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
+                            .formatted(name));
+        }
+        return expression;
+    }
+}

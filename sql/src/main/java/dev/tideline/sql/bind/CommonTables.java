@@ -1,0 +1,116 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Plan;
+import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.Term;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSetOperator;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.SqlWithItem;
+
+/** WITH. A common table is bound afresh at each use, so each use can be optimised for its place. */
+final class CommonTables {
+    /** A decimal's scale can grow with each round, as in a running product. No one type holds that. */
+    private static final int MOST_WIDENINGS = 8;
+
+    private CommonTables() {}
+
+    static Scope declare(Scope outer, SqlWith with) {
+        Scope scope = outer;
+        Set<String> declared = new HashSet<>();
+        for (SqlNode node : with.withList) {
+            SqlWithItem item = (SqlWithItem) node;
+            String name = item.name.getSimple();
+            if (!declared.add(name)) {
+                throw new SqlException(
+                        SqlState.DUPLICATE_ALIAS, "WITH query name \"" + name + "\" specified more than once");
+            }
+            Scope before = scope;
+            // One mention declares it. Another table that is used twice settles the copy inside itself.
+            boolean usedTwice = Syntax.mentions(with, name) - Syntax.mentions(item.query, name) > 2;
+            scope = scope.withTable(name, () -> {
+                Result result = bind(before, item).computed();
+                return usedTwice ? new Result(result.relation().repeatable(), result.fields()) : result;
+            });
+        }
+        return scope;
+    }
+
+    private static Result bind(Scope scope, SqlWithItem item) {
+        List<String> aliases = Syntax.simpleNames(item.columnList);
+        String name = item.name.getSimple();
+        if (!item.recursive.booleanValue()) {
+            return QueryBinder.bind(scope, item.query).renamed(aliases);
+        }
+        Scope withoutItself = scope.withTable(name, () -> {
+            throw Linearity.invalid(
+                    name, "must follow a UNION that has a non-recursive term on its left, and no ORDER BY or LIMIT");
+        });
+        if (item.query.getKind() != SqlKind.UNION) {
+            return QueryBinder.bind(withoutItself, item.query).renamed(aliases);
+        }
+        SqlCall union = (SqlCall) item.query;
+        return recursion(
+                scope,
+                name,
+                union,
+                QueryBinder.bind(withoutItself, union.operand(0)).renamed(aliases));
+    }
+
+    /** Binds the step over the seed's columns, and again over wider ones until they hold all that it derives. */
+    private static Result recursion(Scope scope, String name, SqlCall union, Result start) {
+        Binding binding = scope.binding();
+        SqlSetOperator operator = (SqlSetOperator) union.getOperator();
+        int id = binding.freshNumber();
+        List<Column> columns = start.relation()
+                .project(start.values(), start.names(), "a recursion")
+                .columns();
+        for (int attempt = 0; attempt < MOST_WIDENINGS; attempt++) {
+            Plan found = new Plan.Found(id, columns);
+            Result step = QueryBinder.bind(scope.withTable(name, () -> Result.of(binding, found)), union.operand(1));
+            if (Linearity.reads(step.relation().plan(), id) == 0) {
+                return SetOperations.of(operator, start, step);
+            }
+            List<Plan> sides = SetOperations.aligned(converted(start, columns), step);
+            List<Column> needed = SetOperations.columnsOfAny(sides).stream()
+                    .map(CommonTables::roomy)
+                    .toList();
+            if (needed.equals(columns)) {
+                Plan checked = Linearity.checked(sides.getLast(), id, name, !operator.isAll());
+                return Result.of(
+                        binding, new Plan.Recursion(id, sides.getFirst(), checked, !operator.isAll(), columns));
+            }
+            columns = needed;
+        }
+        throw SqlException.notSupported(
+                "A recursion whose column types keep growing (cast them in the recursive term)");
+    }
+
+    private static Result converted(Result result, List<Column> columns) {
+        List<Expression> values = new ArrayList<>();
+        for (Term term : result.terms()) {
+            values.add(Coercions.assign(term, columns.get(values.size())));
+        }
+        return Result.of(result.relation(), result.names(), values);
+    }
+
+    private static Column roomy(Column column) {
+        return column.type().kind() == Type.Kind.DECIMAL
+                ? new Column(
+                        column.name(),
+                        Type.decimal(Type.MAX_PRECISION, column.type().scale()),
+                        column.nullable())
+                : column;
+    }
+}

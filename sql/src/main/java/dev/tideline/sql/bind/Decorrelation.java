@@ -1,0 +1,144 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Gets a subquery's correlations past the steps that they cannot simply be lifted over. Equalities
+ * become grouping keys. For anything else the subquery is joined with the distinct values of the outer
+ * variables, and then only has to equal them (Neumann and Kemper, "Unnesting Arbitrary Queries").
+ */
+final class Decorrelation {
+    private Decorrelation() {}
+
+    /** Makes the expressions computable inside the relation. */
+    static Relation.With tie(Relation relation, List<Expression> expressions) {
+        return tie(relation, expressions, variable -> !relation.has(variable));
+    }
+
+    static Relation.With tie(Relation relation, List<Expression> expressions, Predicate<Reference> isOuter) {
+        Set<Reference> outer = variables(expressions, isOuter);
+        if (outer.isEmpty()) {
+            return new Relation.With(relation, expressions);
+        }
+        outer.addAll(variables(relation.correlations(), variable -> !relation.has(variable)));
+        Domain domain = Domain.of(relation.binding(), outer);
+        Relation tied = relation.withCorrelations(List.of())
+                .join(JoinKind.INNER, domain.relation(), domain.inside(Expressions.and(relation.correlations())));
+        return new Relation.With(
+                tied.withCorrelations(domain.ties()),
+                expressions.stream().map(domain::inside).toList());
+    }
+
+    /** Gives a correlated aggregate without GROUP BY the rows that it owes for empty groups. */
+    static Relation filled(Relation relation) {
+        if (!relation.oneRow() || !relation.isCorrelated()) {
+            return relation;
+        }
+        Domain domain =
+                Domain.of(relation.binding(), variables(relation.correlations(), variable -> !relation.has(variable)));
+        return domain.relation()
+                .join(
+                        JoinKind.LEFT,
+                        relation.withCorrelations(List.of()),
+                        domain.inside(Expressions.and(relation.correlations())))
+                .withCorrelations(domain.ties());
+    }
+
+    /**
+     * The same rows, with each correlation either about outer variables alone, or an equality with the
+     * relation's side first.
+     */
+    static Relation equated(Relation relation) {
+        List<Expression> equalities = new ArrayList<>();
+        for (Expression correlation : relation.correlations()) {
+            if (isOuter(correlation, relation)) {
+                equalities.add(correlation);
+                continue;
+            }
+            Optional<Expression> equality = equality(correlation, relation);
+            if (equality.isEmpty()) {
+                return tie(relation, relation.correlations()).relation();
+            }
+            equalities.add(equality.get());
+        }
+        return relation.withCorrelations(equalities);
+    }
+
+    static boolean isOuter(Expression expression, Relation relation) {
+        return variables(List.of(expression), relation::has).isEmpty();
+    }
+
+    private static Optional<Expression> equality(Expression correlation, Relation relation) {
+        if (correlation instanceof Call(Function function, List<Expression> sides, Type _)
+                && (function == Function.EQUAL || function == Function.NOT_DISTINCT)) {
+            for (List<Expression> order : List.of(sides, sides.reversed())) {
+                if (relation.covers(order.get(0)) && isOuter(order.get(1), relation)) {
+                    return Optional.of(Expressions.test(function, order.get(0), order.get(1)));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Set<Reference> variables(List<Expression> expressions, Predicate<Reference> wanted) {
+        Set<Reference> found = new LinkedHashSet<>();
+        for (Expression expression : expressions) {
+            if (expression instanceof Call call) {
+                found.addAll(variables(call.arguments(), wanted));
+            } else if (expression instanceof Reference variable && wanted.test(variable)) {
+                found.add(variable);
+            }
+        }
+        return found;
+    }
+
+    /** Every combination of values that some outer variables can take, under stand-in variables. */
+    private record Domain(Relation relation, Map<Reference, Expression> standIns) {
+        static Domain of(Binding binding, Set<Reference> outer) {
+            Map<Block, List<Expression>> byOwner = new LinkedHashMap<>();
+            for (Reference variable : outer) {
+                byOwner.computeIfAbsent(binding.owner(variable), _ -> new ArrayList<>())
+                        .add(variable);
+            }
+            Relation product = null;
+            Map<Reference, Expression> standIns = new LinkedHashMap<>();
+            for (Map.Entry<Block, List<Expression>> owner : byOwner.entrySet()) {
+                List<Expression> variables = owner.getValue();
+                Relation.With values =
+                        Aggregation.of(owner.getKey().share().withCorrelations(List.of()), variables, List.of());
+                for (int index = 0; index < variables.size(); index++) {
+                    standIns.put(
+                            (Reference) variables.get(index), values.values().get(index));
+                }
+                product = product == null
+                        ? values.relation()
+                        : product.join(JoinKind.INNER, values.relation(), Expression.TRUE);
+            }
+            return new Domain(product, standIns);
+        }
+
+        Expression inside(Expression expression) {
+            return Expressions.replace(expression, variable -> standIns.getOrDefault(variable, variable));
+        }
+
+        List<Expression> ties() {
+            List<Expression> ties = new ArrayList<>();
+            standIns.forEach((outer, standIn) -> ties.add(Expressions.test(Function.NOT_DISTINCT, standIn, outer)));
+            return ties;
+        }
+    }
+}

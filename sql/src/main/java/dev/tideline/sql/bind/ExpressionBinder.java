@@ -1,0 +1,219 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.sql.syntax.Tokens;
+import dev.tideline.sql.syntax.TypeName;
+import dev.tideline.sql.typing.Arithmetic;
+import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.Conditions;
+import dev.tideline.sql.typing.Library;
+import dev.tideline.sql.typing.Literals;
+import dev.tideline.sql.typing.Term;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDynamicParam;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.fun.SqlBetweenOperator;
+import org.apache.calcite.sql.fun.SqlCase;
+import org.apache.calcite.sql.fun.SqlLikeOperator;
+
+/** Resolves the names in an expression and gives each part its type. */
+final class ExpressionBinder {
+    private final Scope scope;
+
+    ExpressionBinder(Scope scope) {
+        this.scope = scope;
+    }
+
+    /** The node's meaning for the scope's current rows, which may be groups. */
+    Term term(SqlNode node) {
+        return bind(node).map(scope.block()::overGroups);
+    }
+
+    Expression condition(SqlNode node, String clause) {
+        return Coercions.condition(term(node), clause);
+    }
+
+    private Term bind(SqlNode node) {
+        Optional<Expression> known = scope.block().alreadyBound(node);
+        if (known.isPresent()) {
+            return Term.of(known.get());
+        }
+        return switch (node) {
+            case SqlIdentifier identifier when !identifier.isStar() -> scope.column(identifier.names);
+            case SqlLiteral literal -> literal(literal);
+            case SqlDynamicParam parameter -> scope.binding().parameter(parameter.getIndex());
+            case SqlCase choice -> Term.of(choice(choice));
+            case SqlCall call when Syntax.isQuery(call) -> Term.of(new Subqueries(scope).scalar(call));
+            case SqlCall call when Subqueries.isTest(call) -> Term.of(new Subqueries(scope).truth(call));
+            case SqlCall call
+            when OutputNames.isCast(call) ->
+                Coercions.explicit(bind(call.operand(0)), TypeName.read(new Tokens(Syntax.string(call.operand(1)))));
+            case SqlCall call
+            when AggregateCalls.isAggregate(call) ->
+                throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed here");
+            case SqlCall call -> call(call);
+            default -> throw Syntax.unsupported(node);
+        };
+    }
+
+    private static Term literal(SqlLiteral literal) {
+        if (literal instanceof SqlNumericLiteral number) {
+            return Term.of(
+                    Literals.number(number.getValueAs(BigDecimal.class), number.isExact() && number.isInteger()));
+        }
+        return switch (literal.getTypeName()) {
+            case NULL -> new Term.Untyped(null);
+            case CHAR -> new Term.Untyped(Syntax.string(literal));
+            case BOOLEAN -> Term.of(literal.booleanValue() ? Expression.TRUE : Literals.FALSE);
+            default -> throw Syntax.unsupported(literal);
+        };
+    }
+
+    private Term call(SqlCall call) {
+        String function = Syntax.functionName(call);
+        if (!function.isEmpty()) {
+            if (call.getFunctionQuantifier() != null
+                    || Syntax.children(call).stream().anyMatch(AggregateCalls::isStar)) {
+                throw SqlException.notSupported("The aggregate function " + function);
+            }
+            return scope.binding().library().call(function, all(call.getOperandList()));
+        }
+        return switch (call.getKind()) {
+            case PLUS -> arithmetic(Function.ADD, call);
+            case MINUS -> arithmetic(Function.SUBTRACT, call);
+            case TIMES -> arithmetic(Function.MULTIPLY, call);
+            case DIVIDE -> arithmetic(Function.DIVIDE, call);
+            case MOD -> arithmetic(Function.MODULO, call);
+            case MINUS_PREFIX, PLUS_PREFIX ->
+                Arithmetic.sign(call.getKind() == SqlKind.MINUS_PREFIX, bind(call.operand(0)));
+            default -> call.getOperator().getName().equals("&") ? looseOperator(call) : Term.of(predicate(call));
+        };
+    }
+
+    private Term arithmetic(Function function, SqlCall call) {
+        return Arithmetic.apply(function, bind(call.operand(0)), bind(call.operand(1)));
+    }
+
+    /** {@code left & 'operator' & right}, as the respelling writes it. */
+    private Term looseOperator(SqlCall call) {
+        if (!(call.operand(0) instanceof SqlCall start)
+                || !start.getOperator().getName().equals("&")) {
+            throw Syntax.unsupported(call);
+        }
+        return scope.binding()
+                .library()
+                .call(Syntax.string(start.operand(1)), List.of(bind(start.operand(0)), bind(call.operand(1))));
+    }
+
+    private Expression predicate(SqlCall call) {
+        SqlKind kind = call.getKind();
+        return switch (kind) {
+            case AND -> Expressions.and(conditions(Syntax.flatten(call, kind), "AND"));
+            case OR -> Conditions.or(conditions(Syntax.flatten(call, kind), "OR"));
+            case NOT -> Conditions.not(truth(call));
+            case IS_NULL, IS_NOT_NULL -> {
+                Term operand = bind(call.operand(0));
+                yield Expressions.test(
+                        kind == SqlKind.IS_NULL ? Function.IS_NULL : Function.IS_NOT_NULL,
+                        operand instanceof Term.Interval interval ? interval.micros() : operand.value());
+            }
+            case IS_TRUE, IS_NOT_TRUE ->
+                Conditions.notIf(kind == SqlKind.IS_NOT_TRUE, Expressions.test(Function.IS_TRUE, truth(call)));
+            case IS_FALSE, IS_NOT_FALSE ->
+                Conditions.notIf(
+                        kind == SqlKind.IS_NOT_FALSE, Expressions.test(Function.IS_TRUE, Conditions.not(truth(call))));
+            case IN, NOT_IN -> Conditions.notIf(kind == SqlKind.NOT_IN, in(call.operand(0), call.operand(1)));
+            case BETWEEN -> between(call, (SqlBetweenOperator) call.getOperator());
+            case LIKE -> like(call, (SqlLikeOperator) call.getOperator());
+            default -> {
+                if (!RowComparison.isComparison(kind)) {
+                    throw Syntax.unsupported(call);
+                }
+                yield RowComparison.of(kind, row(call.operand(0)), row(call.operand(1)));
+            }
+        };
+    }
+
+    private Expression truth(SqlCall call) {
+        return Coercions.condition(bind(call.operand(0)), call.getOperator().getName());
+    }
+
+    private Expression in(SqlNode value, SqlNodeList list) {
+        List<Term> row = row(value);
+        if (row.size() == 1) {
+            return Conditions.in(row.getFirst(), all(list), scope.binding()::fold);
+        }
+        return Conditions.or(list.stream()
+                .map(member -> RowComparison.of(SqlKind.EQUALS, row, row(member)))
+                .toList());
+    }
+
+    private Expression between(SqlCall call, SqlBetweenOperator operator) {
+        List<Term> terms = all(call.getOperandList());
+        Expression within = within(terms.get(0), terms.get(1), terms.get(2));
+        if (operator.flag == SqlBetweenOperator.Flag.SYMMETRIC) {
+            within = Conditions.or(List.of(within, within(terms.get(0), terms.get(2), terms.get(1))));
+        }
+        return Conditions.notIf(operator.isNegated(), within);
+    }
+
+    private static Expression within(Term value, Term low, Term high) {
+        return Expressions.and(List.of(
+                Conditions.compare(Function.GREATER_OR_EQUAL, value, low),
+                Conditions.compare(Function.LESS_OR_EQUAL, value, high)));
+    }
+
+    private Expression like(SqlCall call, SqlLikeOperator operator) {
+        Library library = scope.binding().library();
+        List<Term> terms = new ArrayList<>(all(call.getOperandList()));
+        if (!operator.isCaseSensitive()) {
+            terms.replaceAll(term -> library.call("lower", List.of(term)));
+        }
+        return Conditions.notIf(
+                operator.isNegated(), library.call("like", terms).value());
+    }
+
+    private Expression choice(SqlCase choice) {
+        List<Term> branches = new ArrayList<>(all(choice.getThenOperands()));
+        branches.add(bind(choice.getElseOperand()));
+        List<Expression> results = Coercions.unify(branches, "CASE");
+        List<Expression> arguments = new ArrayList<>();
+        for (Expression condition : conditions(choice.getWhenOperands(), "CASE/WHEN")) {
+            arguments.addAll(List.of(condition, results.get(arguments.size() / 2)));
+        }
+        arguments.add(results.getLast());
+        return new Call(Function.CASE, arguments, results.getLast().type());
+    }
+
+    private List<Term> row(SqlNode node) {
+        return all(Syntax.members(node));
+    }
+
+    private List<Term> all(List<SqlNode> nodes) {
+        List<Term> terms = new ArrayList<>(nodes.size());
+        for (SqlNode node : nodes) {
+            terms.add(bind(node));
+        }
+        return terms;
+    }
+
+    private List<Expression> conditions(List<SqlNode> nodes, String clause) {
+        return all(nodes).stream()
+                .map(term -> Coercions.condition(term, clause))
+                .toList();
+    }
+}

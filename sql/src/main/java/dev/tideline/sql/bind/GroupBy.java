@@ -1,0 +1,191 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Plan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+
+/** Binds GROUP BY and the aggregate calls of one SELECT. Several grouping sets are a union of groupings. */
+final class GroupBy {
+    private static final int MOST_SETS = 256;
+
+    private final Scope scope;
+    private final List<SelectBinder.Item> items;
+    private final List<Expression> keys = new ArrayList<>();
+    /** Outputs that are keys by their position or alias. They are bound only once, as they may hold subqueries. */
+    private final Map<SqlNode, Integer> keyOfOutput = new IdentityHashMap<>();
+
+    GroupBy(Scope scope, List<SelectBinder.Item> items) {
+        this.scope = scope;
+        this.items = items;
+    }
+
+    void apply(List<SqlNode> clause, List<SqlNode> aggregates) {
+        List<Set<Integer>> sets = List.of(Set.of());
+        for (SqlNode element : clause) {
+            sets = product(sets, sets(element));
+        }
+        List<Measure> measures = new ArrayList<>();
+        List<List<Integer>> groupingCalls = new ArrayList<>();
+        Map<SqlNode, Integer> measureOfCall = new IdentityHashMap<>();
+        List<SqlNode> groupingNodes =
+                aggregates.stream().filter(AggregateCalls::isGrouping).toList();
+        groupingNodes.forEach(call -> groupingCalls.add(groupingArguments(call)));
+        for (SqlNode call : aggregates) {
+            if (!AggregateCalls.isGrouping(call)) {
+                measureOfCall.put(call, indexOf(measures, AggregateCalls.read((SqlCall) call, scope)));
+            }
+        }
+
+        Relation rows = scope.block().relation();
+        Relation.With groups = sets.size() == 1
+                ? grouping(rows, sets.getFirst(), measures, groupingCalls)
+                : union(rows.repeatable(), sets, measures, groupingCalls);
+
+        List<Expression> values = groups.values();
+        Map<Expression, Expression> keyValues = new HashMap<>();
+        keys.forEach(key -> keyValues.put(key, values.get(keys.indexOf(key))));
+        Map<SqlNode, Expression> bound = new IdentityHashMap<>();
+        keyOfOutput.forEach((node, key) -> bound.put(node, values.get(key)));
+        measureOfCall.forEach((node, measure) -> bound.put(node, values.get(keys.size() + measure)));
+        for (int index = 0; index < groupingNodes.size(); index++) {
+            bound.put(groupingNodes.get(index), values.get(keys.size() + measures.size() + index));
+        }
+        scope.block().group(groups.relation(), keyValues, bound);
+    }
+
+    /** One set's groups, with values for all keys (NULL for those left out), all measures and all GROUPING calls. */
+    private Relation.With grouping(
+            Relation rows, Set<Integer> set, List<Measure> measures, List<List<Integer>> groupingCalls) {
+        List<Integer> present = set.stream().sorted().toList();
+        List<Measure> computed = present.isEmpty() && measures.isEmpty() ? List.of(Measure.ROW_COUNT) : measures;
+        Relation.With groups =
+                Aggregation.of(rows, present.stream().map(keys::get).toList(), computed);
+        List<Expression> values = new ArrayList<>();
+        for (int key = 0; key < keys.size(); key++) {
+            values.add(
+                    set.contains(key)
+                            ? groups.values().get(present.indexOf(key))
+                            : new Literal(null, keys.get(key).type()));
+        }
+        values.addAll(groups.values().subList(present.size(), present.size() + measures.size()));
+        for (List<Integer> arguments : groupingCalls) {
+            long absent = 0;
+            for (int key : arguments) {
+                absent = absent << 1 | (set.contains(key) ? 0 : 1);
+            }
+            values.add(new Literal(absent, Type.INTEGER));
+        }
+        return new Relation.With(groups.relation(), values);
+    }
+
+    private Relation.With union(
+            Relation rows, List<Set<Integer>> sets, List<Measure> measures, List<List<Integer>> groupingCalls) {
+        List<Plan> branches = new ArrayList<>();
+        for (Set<Integer> set : sets) {
+            Relation.With groups = grouping(rows, set, measures, groupingCalls);
+            List<String> names = IntStream.rangeClosed(1, groups.values().size())
+                    .mapToObj(number -> "column" + number)
+                    .toList();
+            branches.add(groups.relation().project(groups.values(), names, "grouping sets"));
+        }
+        Relation all = Relation.of(scope.binding(), SetOperations.unionAll(branches));
+        return new Relation.With(all, List.copyOf(all.variables()));
+    }
+
+    private List<Integer> groupingArguments(SqlNode call) {
+        List<Integer> arguments = Syntax.children(call).stream()
+                .map(argument ->
+                        keys.indexOf(new ExpressionBinder(scope).term(argument).value()))
+                .toList();
+        if (arguments.contains(-1) || arguments.size() >= Integer.SIZE) {
+            throw new SqlException(SqlState.GROUPING_ERROR, "arguments to GROUPING must be grouping expressions");
+        }
+        return arguments;
+    }
+
+    /** The sets of keys that one element of the clause stands for. */
+    private List<Set<Integer>> sets(SqlNode element) {
+        List<Set<Integer>> sets = new ArrayList<>();
+        switch (element.getKind()) {
+            case GROUPING_SETS -> Syntax.children(element).forEach(member -> sets.addAll(sets(member)));
+            case ROLLUP -> {
+                sets.add(Set.of());
+                for (SqlNode member : Syntax.children(element)) {
+                    sets.addAll(product(List.of(sets.getLast()), sets(member)));
+                }
+            }
+            case CUBE -> {
+                List<Set<Integer>> subsets = List.of(Set.of());
+                for (SqlNode member : Syntax.children(element)) {
+                    subsets = product(subsets, List.of(sets(member).getFirst(), Set.of()));
+                }
+                sets.addAll(subsets);
+            }
+            case GROUP_BY_DISTINCT -> throw SqlException.notSupported("GROUP BY DISTINCT");
+            default -> {
+                List<SqlNode> members = element instanceof SqlNodeList list ? list : Syntax.members(element);
+                sets.add(members.stream().map(this::key).collect(Collectors.toSet()));
+            }
+        }
+        return sets;
+    }
+
+    private static List<Set<Integer>> product(List<Set<Integer>> left, List<Set<Integer>> right) {
+        if (left.size() * right.size() > MOST_SETS) {
+            throw new SqlException(SqlState.RESOURCE_LIMIT, "A query may have at most " + MOST_SETS + " grouping sets");
+        }
+        List<Set<Integer>> product = new ArrayList<>();
+        for (Set<Integer> first : left) {
+            for (Set<Integer> second : right) {
+                product.add(new HashSet<>(first));
+                product.getLast().addAll(second);
+            }
+        }
+        return product;
+    }
+
+    /** A number is an output's position. A bare name is an input column if there is one, and else an output. */
+    private int key(SqlNode node) {
+        OptionalInt position = Syntax.outputPosition(node, items.size());
+        if (node instanceof SqlIdentifier name
+                && name.isSimple()
+                && Names.find(scope.names().columns(), name.getSimple()).isEmpty()) {
+            position = IntStream.range(0, items.size())
+                    .filter(index -> items.get(index).name().equals(name.getSimple()))
+                    .findFirst();
+        }
+        if (position.isEmpty()) {
+            return indexOf(keys, new ExpressionBinder(scope).term(node).value());
+        }
+        SelectBinder.Item item = items.get(position.getAsInt());
+        int key = indexOf(keys, item.bind(scope).value());
+        if (item.node() != null) {
+            keyOfOutput.put(item.node(), key);
+        }
+        return key;
+    }
+
+    private static <T> int indexOf(List<T> known, T wanted) {
+        if (!known.contains(wanted)) {
+            known.add(wanted);
+        }
+        return known.indexOf(wanted);
+    }
+}

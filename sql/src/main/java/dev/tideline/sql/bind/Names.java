@@ -1,0 +1,45 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The columns that a FROM clause offers.
+ *
+ * @param columns those that a bare name or a star can mean
+ * @param tables those that each table's name can qualify
+ */
+record Names(List<Field> columns, Map<String, List<Field>> tables) {
+    static final Names NONE = new Names(List.of(), Map.of());
+
+    Names plus(Names other) {
+        List<Field> allColumns = new ArrayList<>(columns);
+        allColumns.addAll(other.columns);
+        Map<String, List<Field>> allTables = new HashMap<>(tables);
+        other.tables.forEach((name, fields) -> {
+            if (allTables.put(name, fields) != null) {
+                throw new SqlException(
+                        SqlState.DUPLICATE_ALIAS, "table name \"" + name + "\" specified more than once");
+            }
+        });
+        return new Names(allColumns, allTables);
+    }
+
+    static Optional<Field> find(List<Field> fields, String name) {
+        Field found = null;
+        for (Field field : fields) {
+            if (field.name().equals(name)) {
+                if (found != null) {
+                    throw new SqlException(SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");
+                }
+                found = field;
+            }
+        }
+        return Optional.ofNullable(found);
+    }
+}

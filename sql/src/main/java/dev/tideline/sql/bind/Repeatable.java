@@ -1,0 +1,45 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A LIMIT may choose different rows each time it runs. Before a plan is used in two places, every
+ * such choice is settled by sorting on all columns, so that both places see the same rows.
+ */
+final class Repeatable {
+    private Repeatable() {}
+
+    static Plan of(Plan plan) {
+        return Plans.transformUp(plan, step -> switch (step) {
+            case Plan.Sort sort when sort.limit() != Plan.Sort.ALL -> ordered(sort, sort.limit());
+            case Plan.Limit limit ->
+                new Plan.Limit(
+                        ordered(limit.input(), Ordering.rowsNeeded(limit.offset(), limit.count())),
+                        limit.offset(),
+                        limit.count());
+            default -> step;
+        });
+    }
+
+    /** Keeps any order that the rows have, and breaks its ties. */
+    private static Plan ordered(Plan plan, long rowsNeeded) {
+        return switch (plan) {
+            case Plan.Project _ -> Plans.mapInputs(plan, input -> ordered(input, rowsNeeded));
+            case Plan.Limit _ -> plan;
+            case Plan.Sort sort -> {
+                List<SortKey> keys = new ArrayList<>(sort.keys());
+                for (int column : Plans.positions(0, Plans.width(plan))) {
+                    if (keys.stream().noneMatch(key -> key.column() == column)) {
+                        keys.add(new SortKey(column, false, false));
+                    }
+                }
+                yield new Plan.Sort(sort.input(), keys, Math.min(sort.limit(), rowsNeeded));
+            }
+            default -> Plans.width(plan) == 0 ? plan : ordered(new Plan.Sort(plan, List.of(), rowsNeeded), rowsNeeded);
+        };
+    }
+}

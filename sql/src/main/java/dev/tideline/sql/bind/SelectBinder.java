@@ -1,0 +1,94 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.plan.Expression;
+import dev.tideline.sql.typing.Term;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
+
+/** Binds one SELECT, clause by clause in the order in which they take effect. */
+final class SelectBinder {
+    /** An output: either an expression in the text, or a column that a star stood for. */
+    record Item(String name, SqlNode node, Term expanded) {
+        Term bind(Scope scope) {
+            return node == null ? expanded.map(scope.block()::overGroups) : new ExpressionBinder(scope).term(node);
+        }
+    }
+
+    private SelectBinder() {}
+
+    static Result bind(Scope outer, SqlSelect select, Ordering ordering) {
+        FromBinder.Source from = select.getFrom() == null
+                ? new FromBinder.Source(Relation.unit(outer.binding()), Names.NONE)
+                : new FromBinder(outer).list(select.getFrom());
+        Scope scope = outer.inside(new Block(from.relation()), from.names());
+        return outer.binding().within(scope.block(), () -> bindClauses(scope, select, ordering));
+    }
+
+    private static Result bindClauses(Scope scope, SqlSelect select, Ordering ordering) {
+        if (select.getWhere() != null) {
+            new Subqueries(scope).restrict(select.getWhere(), "WHERE");
+        }
+        List<Item> items = items(scope, select);
+        List<SqlNode> aggregates = Stream.of(select.getSelectList(), select.getHaving(), ordering.keys())
+                .filter(Objects::nonNull)
+                .flatMap(clause -> Syntax.find(clause, AggregateCalls::isAggregate).stream())
+                .toList();
+        if (select.getGroup() != null || select.getHaving() != null || !aggregates.isEmpty()) {
+            // The parser gives GROUP BY () as an empty list.
+            new GroupBy(scope, items).apply(select.getGroup() == null ? List.of() : select.getGroup(), aggregates);
+        }
+        if (select.getHaving() != null) {
+            new Subqueries(scope).restrict(select.getHaving(), "HAVING");
+        }
+        List<Field> fields = items.stream()
+                .map(item -> new Field(item.name(), item.bind(scope)))
+                .toList();
+        List<Term> sortValues = ordering.values(fields, new ExpressionBinder(scope)::term);
+        Result result = new Result(scope.block().relation(), fields);
+        return select.isDistinct()
+                ? distinct(scope, result, sortValues, ordering)
+                : ordering.apply(scope, result, sortValues);
+    }
+
+    private static Result distinct(Scope scope, Result result, List<Term> sortValues, Ordering ordering) {
+        List<Expression> values = result.values();
+        Relation.With groups = Aggregation.of(result.relation(), values, List.of());
+        List<Term> sortKeys = new ArrayList<>();
+        for (Term sortValue : sortValues) {
+            int output = values.indexOf(sortValue.value());
+            if (output < 0) {
+                throw new SqlException(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        "for SELECT DISTINCT, ORDER BY expressions must appear in the select list");
+            }
+            sortKeys.add(Term.of(groups.values().get(output)));
+        }
+        return ordering.apply(scope, Result.of(groups.relation(), result.names(), groups.values()), sortKeys);
+    }
+
+    private static List<Item> items(Scope scope, SqlSelect select) {
+        List<Item> items = new ArrayList<>();
+        for (SqlNode node : select.getSelectList()) {
+            if (AggregateCalls.isStar(node)) {
+                if (select.getFrom() == null) {
+                    throw Syntax.syntaxError("SELECT * with no tables specified is not valid");
+                }
+                scope.star(((SqlIdentifier) node).names)
+                        .forEach(field -> items.add(new Item(field.name(), null, field.term())));
+            } else {
+                SqlNode expression = node.getKind() == SqlKind.AS ? ((SqlCall) node).operand(0) : node;
+                items.add(new Item(OutputNames.of(node), expression, null));
+            }
+        }
+        return items;
+    }
+}

@@ -1,0 +1,182 @@
+package dev.tideline.sql.syntax;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.sql.syntax.Token.Kind;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Cuts text into tokens by PostgreSQL's rules. */
+public final class Lexer {
+    private static final List<String> LONG_SYMBOLS =
+            List.of("!~*", "!~", "~*", "::", "<=", ">=", "<>", "!=", "||", "<<", ">>");
+
+    private final String text;
+    private int at;
+
+    private Lexer(String text) {
+        this.text = text;
+    }
+
+    /** The tokens, ending with an END token. */
+    public static List<Token> tokens(String text) {
+        Lexer lexer = new Lexer(text);
+        List<Token> tokens = new ArrayList<>();
+        do {
+            lexer.skipSpace();
+            tokens.add(lexer.next());
+        } while (tokens.getLast().kind() != Kind.END);
+        return tokens;
+    }
+
+    private Token next() {
+        int start = at;
+        if (at == text.length()) {
+            return new Token(Kind.END, "", start);
+        }
+        char first = peek(0);
+        if (first == '\'' || (first == 'e' || first == 'E') && peek(1) == '\'') {
+            at += first == '\'' ? 0 : 1;
+            return new Token(Kind.STRING, quoted('\'', first != '\''), start);
+        }
+        if (first == '"') {
+            return new Token(Kind.QUOTED, quoted('"', false), start);
+        }
+        if (first == '$') {
+            return dollar();
+        }
+        if (isDigit(first) || first == '.' && isDigit(peek(1))) {
+            return number();
+        }
+        if (isLetter(first)) {
+            StringBuilder word = new StringBuilder();
+            for (char next = first; isLetter(next) || isDigit(next) || next == '$'; at++, next = peek(0)) {
+                word.append(next < 128 ? Character.toLowerCase(next) : next);
+            }
+            return new Token(Kind.WORD, word.toString(), start);
+        }
+        for (String symbol : LONG_SYMBOLS) {
+            if (text.startsWith(symbol, at)) {
+                at += symbol.length();
+                return new Token(Kind.SYMBOL, symbol, start);
+            }
+        }
+        return new Token(Kind.SYMBOL, text.substring(start, ++at), start);
+    }
+
+    private void skipSpace() {
+        while (at < text.length()) {
+            if (text.startsWith("--", at)) {
+                while (at < text.length() && peek(0) != '\n' && peek(0) != '\r') {
+                    at++;
+                }
+            } else if (text.startsWith("/*", at)) {
+                skipComment();
+            } else if (peek(0) <= ' ') {
+                at++;
+            } else {
+                return;
+            }
+        }
+    }
+
+    private void skipComment() {
+        int depth = 0;
+        do {
+            if (at >= text.length()) {
+                throw unterminated("comment");
+            }
+            int change = text.startsWith("/*", at) ? 1 : text.startsWith("*/", at) ? -1 : 0;
+            depth += change;
+            at += change == 0 ? 1 : 2;
+        } while (depth > 0);
+    }
+
+    private String quoted(char quote, boolean escapes) {
+        StringBuilder value = new StringBuilder();
+        for (at++; at < text.length(); at++) {
+            char next = peek(0);
+            if (next == quote && peek(1) != quote) {
+                at++;
+                return value.toString();
+            }
+            if (next == quote || escapes && next == '\\') {
+                at++;
+                next = next == quote ? quote : escaped(peek(0));
+            }
+            value.append(next);
+        }
+        throw unterminated("quotation");
+    }
+
+    private static char escaped(char letter) {
+        if (isDigit(letter) || letter == 'x' || letter == 'u' || letter == 'U') {
+            throw SqlException.notSupported("A numeric escape in a string");
+        }
+        int known = "bfnrt".indexOf(letter);
+        return known < 0 ? letter : "\b\f\n\r\t".charAt(known);
+    }
+
+    /** A parameter, or a string between dollar tags. */
+    private Token dollar() {
+        int start = at++;
+        if (isDigit(peek(0))) {
+            skipDigits();
+            return new Token(Kind.PARAMETER, text.substring(start + 1, at), start);
+        }
+        while (isLetter(peek(0)) || isDigit(peek(0))) {
+            at++;
+        }
+        if (peek(0) != '$') {
+            return new Token(Kind.SYMBOL, "$", start);
+        }
+        String tag = text.substring(start, ++at);
+        int end = text.indexOf(tag, at);
+        if (end < 0) {
+            throw unterminated("quotation");
+        }
+        String value = text.substring(at, end);
+        at = end + tag.length();
+        return new Token(Kind.STRING, value, start);
+    }
+
+    private Token number() {
+        int start = at;
+        skipDigits();
+        if (peek(0) == '.') {
+            at++;
+            skipDigits();
+        }
+        int sign = peek(1) == '+' || peek(1) == '-' ? 1 : 0;
+        if ((peek(0) == 'e' || peek(0) == 'E') && isDigit(peek(1 + sign))) {
+            at += 1 + sign;
+            skipDigits();
+        }
+        if (isLetter(peek(0))) {
+            throw new Token(Kind.NUMBER, text.substring(start, at + 1), start).syntaxError();
+        }
+        return new Token(Kind.NUMBER, text.substring(start, at), start);
+    }
+
+    private void skipDigits() {
+        while (isDigit(peek(0))) {
+            at++;
+        }
+    }
+
+    private char peek(int ahead) {
+        return at + ahead < text.length() ? text.charAt(at + ahead) : 0;
+    }
+
+    private static boolean isDigit(char character) {
+        return character >= '0' && character <= '9';
+    }
+
+    private static boolean isLetter(char character) {
+        return character == '_' || character >= 128 || Character.isLetter(character);
+    }
+
+    private static SqlException unterminated(String what) {
+        return new SqlException(SqlState.SYNTAX_ERROR, "unterminated " + what);
+    }
+}

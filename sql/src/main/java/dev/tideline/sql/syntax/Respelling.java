@@ -1,0 +1,261 @@
+package dev.tideline.sql.syntax;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.sql.syntax.Token.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Spells a PostgreSQL query in the dialect that Calcite's stock parser reads, token by token.
+ *
+ * <ul>
+ *   <li>Every name is quoted, since Calcite reserves hundreds of words that PostgreSQL does not.
+ *   <li>{@code x::date}, and {@code date 'x'}, become {@code x['date']}, which binds as tightly.
+ *   <li>{@code a || b} and its kin become {@code a & '||' & b}, which binds as loosely.
+ *   <li>Calls with keywords inside, such as {@code extract(day FROM x)}, become plain calls.
+ * </ul>
+ */
+public final class Respelling {
+    private static final Set<String> KEYWORDS = Set.of("""
+            all and any as asc between case cross desc distinct else end except exists false fetch from full group \
+            having ilike in inner intersect is join lateral left like limit natural not null offset on or order \
+            outer right select some symmetric then true union using values when where with""".split(" "));
+
+    /** Words that are keywords only in these sequences. */
+    private static final List<String[]> PHRASES = phrases("""
+            group by,order by,nulls first,nulls last,with recursive,grouping sets,is unknown,is not unknown,\
+            fetch first,fetch next,rows only,row only""");
+
+    private static final List<String[]> UNSUPPORTED_PHRASES =
+            phrases("within group,distinct on,using key,similar to,at time zone,with ties,with ordinality");
+    private static final Set<String> UNSUPPORTED_WORDS =
+            Set.of("array", "collate", "for", "into", "overlaps", "tablesample", "[", "^", "@");
+    private static final Set<String> LOOSE_OPERATORS = Set.of("||", "~", "~*", "!~", "!~*", "&", "|", "#", "<<", ">>");
+    private static final Set<String> BARE_FUNCTIONS = Set.of(
+            "current_date",
+            "current_timestamp",
+            "localtimestamp",
+            "current_user",
+            "session_user",
+            "current_schema",
+            "current_catalog");
+    private static final Set<String> INTERVAL_UNITS = Set.of("year", "month", "day", "hour", "minute", "second");
+    private static final int MOST_PARAMETERS = 65535;
+
+    private final Tokens tokens;
+    private final StringBuilder out = new StringBuilder();
+    private final List<Token> lines = new ArrayList<>();
+    private final List<Integer> parameters = new ArrayList<>();
+
+    /** Reads up to the end, or to a closing parenthesis that the query did not open. */
+    public Respelling(Tokens tokens) {
+        this.tokens = tokens;
+        spellUntilClosed("");
+        write("");
+    }
+
+    public String text() {
+        return out.toString();
+    }
+
+    /** The number of each {@code $n}, in the order of the question marks that replaced them. */
+    public List<Integer> parameters() {
+        return parameters;
+    }
+
+    /** The token that a line of the text came from, counting from one. */
+    public Token tokenOnLine(int line) {
+        return lines.get(Math.clamp(line - 1, 0, lines.size() - 1));
+    }
+
+    private void spellUntilClosed(String function) {
+        while (!tokens.atEnd() && !tokens.sees(")")) {
+            if (function.isEmpty() || !spellSeparator(function)) {
+                spellNext();
+            }
+        }
+    }
+
+    private void spellGroup(String function) {
+        tokens.expect("(");
+        write("(");
+        if (function.equals("extract") && tokens.peek(1).is("from")) {
+            write(quote('\'', tokens.next().text()));
+        }
+        spellUntilClosed(function);
+        tokens.expect(")");
+        write(")");
+    }
+
+    /** Turns the keywords between a function's arguments into commas. */
+    private boolean spellSeparator(String function) {
+        if (function.equals("cast") && tokens.accept("as")) {
+            write(", " + quote('\'', TypeName.read(tokens).toString()));
+        } else if (function.equals("substring") && tokens.accept("for")) {
+            write(", 'for', ");
+        } else if (function.equals("position") && tokens.accept("in")
+                || List.of("extract", "substring").contains(function) && tokens.accept("from")) {
+            write(",");
+        } else if (function.equals("trim") && tokens.accept("from")) {
+            write(tokens.peek(-2).is("(") || isTrimSide(tokens.peek(-2)) ? "' '," : ",");
+            write("'from',");
+        } else if (function.equals("trim") && tokens.peek(-1).is("(") && isTrimSide(tokens.peek())) {
+            write(quote('\'', tokens.next().text()) + ",");
+        } else if (tokens.sees("order", "by")) {
+            throw SqlException.notSupported("ORDER BY inside a call of " + function);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private static boolean isTrimSide(Token token) {
+        return token.is("both") || token.is("leading") || token.is("trailing");
+    }
+
+    private void spellNext() {
+        Token token = tokens.peek();
+        if (token.is("(")) {
+            spellGroup("");
+        } else if (token.kind() == Kind.WORD && !isName()) {
+            spellWord();
+        } else if (token.kind() == Kind.SYMBOL) {
+            spellSymbol(tokens.next());
+        } else {
+            tokens.next();
+            write(
+                    switch (token.kind()) {
+                        case STRING -> quote('\'', token.text());
+                        case NUMBER -> token.text();
+                        case PARAMETER -> parameter(token);
+                        default -> quote('"', token.text());
+                    });
+        }
+    }
+
+    /** Even a keyword is a name after a dot or AS. */
+    private boolean isName() {
+        return tokens.peek(-1).is(".") && !tokens.peek(1).is("(")
+                || tokens.peek(-1).is("as") && out.length() > 0;
+    }
+
+    private void spellSymbol(Token symbol) {
+        if (symbol.is("::")) {
+            writeCast(TypeName.read(tokens).toString());
+        } else if (LOOSE_OPERATORS.contains(symbol.text())) {
+            write("& '" + symbol.text() + "' &");
+        } else if (UNSUPPORTED_WORDS.contains(symbol.text())) {
+            throw SqlException.notSupported("The operator " + symbol.text());
+        } else if (symbol.text().length() == 1
+                && "+-*/%<>=,.".indexOf(symbol.text().charAt(0)) < 0) {
+            throw symbol.syntaxError();
+        } else {
+            write(symbol.text());
+        }
+    }
+
+    private void spellWord() {
+        String word = tokens.peek().text();
+        refuseIfUnsupported(word);
+        for (String[] phrase : PHRASES) {
+            if (tokens.accept(phrase)) {
+                write(String.join(" ", phrase));
+                return;
+            }
+        }
+        Token following = tokens.peek(1);
+        boolean called = following.is("(");
+        if (tokens.accept("as", "materialized", "(") || tokens.accept("as", "not", "materialized", "(")) {
+            write("as (");
+            spellUntilClosed("");
+            tokens.expect(")");
+            write(")");
+        } else if (isKeyword(word, following)) {
+            write(tokens.next().text());
+        } else if (word.equals("isnull") || word.equals("notnull")) {
+            write(tokens.next().is("isnull") ? "is null" : "is not null");
+        } else if (following.kind() == Kind.STRING || tokens.sees("timestamp", "without")) {
+            spellTypedLiteral();
+        } else {
+            write(quote('"', tokens.next().text()) + (!called && BARE_FUNCTIONS.contains(word) ? "()" : ""));
+            if (called) {
+                spellGroup(word);
+            }
+        }
+    }
+
+    private boolean isKeyword(String word, Token following) {
+        return switch (word) {
+            case "left", "right" -> !following.is("(");
+            case "rollup", "cube", "row" -> following.is("(");
+            case "filter" -> tokens.sees("filter", "(", "where");
+            case "escape" -> following.kind() == Kind.STRING;
+            case "rows" -> tokens.peek(-2).is("offset");
+            default -> KEYWORDS.contains(word);
+        };
+    }
+
+    private void refuseIfUnsupported(String word) {
+        if (word.equals("over") && tokens.peek(-1).is(")")) {
+            throw SqlException.notSupported("A window function");
+        }
+        if (UNSUPPORTED_WORDS.contains(word)) {
+            throw SqlException.notSupported(word.toUpperCase(Locale.ROOT));
+        }
+        for (String[] phrase : UNSUPPORTED_PHRASES) {
+            if (tokens.sees(phrase)) {
+                throw SqlException.notSupported(String.join(" ", phrase).toUpperCase(Locale.ROOT));
+            }
+        }
+    }
+
+    private void spellTypedLiteral() {
+        String type = TypeName.read(tokens).toString();
+        String value = tokens.string();
+        if (type.equals("interval")
+                && tokens.peek().kind() == Kind.WORD
+                && INTERVAL_UNITS.contains(tokens.peek().text())) {
+            if (!value.strip().matches("[+-]?\\d+") || tokens.peek(1).is("to")) {
+                throw SqlException.notSupported("An interval qualifier on anything but a whole number");
+            }
+            value += " " + tokens.next().text();
+        }
+        write(quote('\'', value));
+        writeCast(type);
+    }
+
+    private void writeCast(String type) {
+        write("[" + quote('\'', type) + "]");
+    }
+
+    private String parameter(Token token) {
+        int number = token.text().length() > 5 ? 0 : Integer.parseInt(token.text());
+        if (number < 1 || number > MOST_PARAMETERS) {
+            throw token.syntaxError();
+        }
+        parameters.add(number);
+        return "?";
+    }
+
+    /** Gives each piece its own line, so that the line of a syntax error names the token. */
+    private void write(String piece) {
+        Token source = piece.isEmpty() ? tokens.peek() : tokens.peek(-1);
+        out.append(piece).append('\n');
+        lines.add(source);
+        for (int at = piece.indexOf('\n'); at >= 0; at = piece.indexOf('\n', at + 1)) {
+            lines.add(source);
+        }
+    }
+
+    private static List<String[]> phrases(String list) {
+        return Stream.of(list.split(",")).map(phrase -> phrase.split(" ")).toList();
+    }
+
+    private static String quote(char quote, String text) {
+        String mark = String.valueOf(quote);
+        return mark + text.replace(mark, mark + mark) + mark;
+    }
+}

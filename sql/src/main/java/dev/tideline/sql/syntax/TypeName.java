@@ -1,0 +1,81 @@
+package dev.tideline.sql.syntax;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * A type as it was written, with its synonyms resolved.
+ *
+ * @param modifiers a precision and scale, or a length
+ */
+public record TypeName(String name, List<Integer> modifiers) {
+    public static TypeName read(Tokens tokens) {
+        String written = tokens.dottedName().getLast();
+        if (written.equals("double")) {
+            tokens.accept("precision");
+        }
+        boolean varying = tokens.accept("varying");
+        List<Integer> modifiers = tokens.list(tokens::integer);
+        tokens.accept("without", "time", "zone");
+        if (tokens.accept("with", "time", "zone")) {
+            written += "tz";
+        }
+        String name = switch (written) {
+            case "boolean" -> "bool";
+            case "smallint" -> "int2";
+            case "int", "integer" -> "int4";
+            case "bigint" -> "int8";
+            case "decimal", "dec" -> "numeric";
+            case "double", "float" -> "float8";
+            case "char", "character" -> varying ? "varchar" : "char";
+            default -> written;
+        };
+        return new TypeName(name, modifiers);
+    }
+
+    /** Whether it is NUMERIC without a precision, which takes its scale from the value. */
+    public boolean isOpenDecimal() {
+        return name.equals("numeric") && modifiers.isEmpty();
+    }
+
+    public Type type() {
+        if (name.equals("numeric")) {
+            return decimal();
+        }
+        if (!modifiers.isEmpty() && !name.equals("varchar") && !toString().equals("timestamp(6)")) {
+            throw SqlException.notSupported("The type " + this);
+        }
+        return switch (name) {
+            case "bool" -> Type.BOOLEAN;
+            case "int2" -> Type.SMALLINT;
+            case "int4" -> Type.INTEGER;
+            case "int8" -> Type.BIGINT;
+            case "float8" -> Type.DOUBLE;
+            case "text", "varchar" -> Type.TEXT;
+            case "date" -> Type.DATE;
+            case "timestamp" -> Type.TIMESTAMP;
+            default -> throw SqlException.notSupported("The type " + this);
+        };
+    }
+
+    private Type decimal() {
+        if (modifiers.isEmpty()) {
+            throw SqlException.notSupported("NUMERIC without a precision and scale");
+        }
+        int precision = modifiers.getFirst();
+        int scale = modifiers.size() > 1 ? modifiers.get(1) : 0;
+        if (precision < 1 || precision > Type.MAX_PRECISION || scale > precision) {
+            throw SqlException.notSupported("The type " + this);
+        }
+        return Type.decimal(precision, scale);
+    }
+
+    @Override
+    public String toString() {
+        return modifiers.isEmpty()
+                ? name
+                : name + modifiers.stream().map(String::valueOf).collect(Collectors.joining(",", "(", ")"));
+    }
+}

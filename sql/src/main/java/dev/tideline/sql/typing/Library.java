@@ -1,0 +1,266 @@
+package dev.tideline.sql.typing;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
+import dev.tideline.sql.syntax.TypeName;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/** The scalar functions and the rarer operators, by name. Many are spelled out in terms of others. */
+public final class Library {
+    private static final Set<String> TRUNCATION_UNITS =
+            Set.of("microsecond millisecond second minute hour day week month quarter year decade century".split(" "));
+    private static final Set<String> OTHER_FIELDS = Set.of("dow", "isodow", "doy", "isoyear", "epoch");
+
+    private final Instant now;
+    private final UnaryOperator<Expression> folder;
+
+    public Library(Instant now, UnaryOperator<Expression> folder) {
+        this.now = now;
+        this.folder = folder;
+    }
+
+    public Term call(String name, List<Term> arguments) {
+        Term first = arguments.isEmpty() ? null : arguments.getFirst();
+        Term last = arguments.isEmpty() ? null : arguments.getLast();
+        if (first == null) {
+            return constant(name);
+        }
+        return switch (name + "/" + arguments.size()) {
+            case "nullif/2" -> nullIf(first, last);
+            case "mod/2" -> Arithmetic.apply(Function.MODULO, first, last);
+            case "abs/1", "sign/1", "floor/1", "ceil/1", "round/1", "round/2", "trunc/1", "trunc/2" ->
+                rounding(name, arguments);
+            case "ceiling/1" -> rounding("ceil", arguments);
+            case "log/1" -> call("log10", arguments);
+            case "log/2" ->
+                Arithmetic.apply(Function.DIVIDE, Signatures.call("log10", last), Signatures.call("log10", first));
+            case "radians/1" -> Arithmetic.apply(Function.MULTIPLY, first, number(Math.PI / 180));
+            case "degrees/1" -> Arithmetic.apply(Function.DIVIDE, first, number(Math.PI / 180));
+            case "||/2" -> concatenate(first, last);
+            case "&/2" -> bitwise(Function.BIT_AND, first, last);
+            case "|/2" -> bitwise(Function.BIT_OR, first, last);
+            case "#/2" -> bitwise(Function.BIT_XOR, first, last);
+            case "~/2", "~*/2", "!~/2", "!~*/2" -> {
+                Term matches = Signatures.call("regexp_like", first, last, text(name.endsWith("*") ? "i" : ""));
+                yield Term.of(Conditions.notIf(name.startsWith("!"), matches.value()));
+            }
+            case "position/2" -> Signatures.call("strpos", last, first);
+            case "btrim/1", "btrim/2" -> {
+                Term characters = arguments.size() == 2 ? last : text(" ");
+                yield Signatures.call("ltrim", Signatures.call("rtrim", first, characters), characters);
+            }
+            case "trim/1", "trim/2", "trim/3", "trim/4" -> trim(arguments);
+            case "substring/2", "substring/3", "substring/4" -> substring(arguments);
+            case "date/1" -> Coercions.explicit(first, new TypeName("date", List.of()));
+            case "date_trunc/2" -> truncate(first, last);
+            case "extract/2" -> extract(first, last);
+            case "date_part/2" -> extract(first, last).map(field -> Coercions.cast(field, Type.DOUBLE));
+            case "to_char/2" -> {
+                if (!Arithmetic.isTime(first)) {
+                    throw SqlException.notSupported("to_char of anything but a date or a timestamp");
+                }
+                yield Term.of(new Call(Function.TO_CHAR, List.of(time(name, first), literal(last, name)), Type.TEXT));
+            }
+            default -> variadic(name, arguments);
+        };
+    }
+
+    private Term variadic(String name, List<Term> arguments) {
+        return switch (name) {
+            case "coalesce", "greatest", "least" -> {
+                String function = name.toUpperCase(Locale.ROOT);
+                List<Expression> values = Coercions.unify(arguments, function);
+                yield Term.of(new Call(
+                        Function.valueOf(function), values, values.getFirst().type()));
+            }
+            case "concat" -> join(Literals.text(""), arguments);
+            case "concat_ws" -> join(asText(arguments.getFirst()), arguments.subList(1, arguments.size()));
+            default -> Signatures.call(name, arguments);
+        };
+    }
+
+    private Term constant(String name) {
+        long micros = ChronoUnit.MICROS.between(Instant.EPOCH, now);
+        return switch (name) {
+            case "now", "current_timestamp", "localtimestamp", "statement_timestamp", "transaction_timestamp" ->
+                Term.of(new Literal(micros, Type.TIMESTAMP));
+            case "current_date" -> Term.of(new Literal(Math.floorDiv(micros, Intervals.DAY), Type.DATE));
+            case "pi" -> number(Math.PI);
+            case "version" -> text("PostgreSQL 15.0 (Tideline)");
+            case "current_schema" -> text("public");
+            case "current_database", "current_catalog", "current_user", "session_user" -> text("tideline");
+            default -> Signatures.call(name);
+        };
+    }
+
+    private static Term nullIf(Term value, Term other) {
+        Expression result = value instanceof Term.Untyped
+                ? Coercions.unify(List.of(value, other), "NULLIF").getFirst()
+                : value.value();
+        if (other.is(Type.Kind.DOUBLE)
+                || other.is(Type.Kind.DECIMAL) && result.type().isInteger()) {
+            result = Coercions.unify(List.of(value, other), "NULLIF").getFirst();
+        }
+        Expression same = Conditions.compare(Function.EQUAL, value, other);
+        return Term.of(Conditions.choose(same, new Literal(null, result.type()), result));
+    }
+
+    /** ABS, SIGN and the functions that round. Like PostgreSQL, the latter take a lone integer as a double. */
+    private Term rounding(String name, List<Term> arguments) {
+        Function function = Function.valueOf(name.toUpperCase(Locale.ROOT));
+        Expression value = Coercions.typed(arguments.getFirst(), Type.DOUBLE);
+        if (!Types.isNumber(value.type())) {
+            throw Coercions.undefined(name, arguments);
+        }
+        if (function == Function.ABS) {
+            return Term.of(new Call(function, List.of(value), value.type()));
+        }
+        List<Expression> values = new ArrayList<>(List.of(value));
+        int scale = 0;
+        if (arguments.size() == 2) {
+            values.add(folder.apply(Coercions.implicit(arguments.getLast(), Type.BIGINT)
+                    .orElseThrow(() -> Coercions.undefined(name, arguments))));
+            scale = values.getLast() instanceof Literal(Long digits, Type _)
+                    ? Math.clamp(
+                            digits, 0, Math.max(Types.SAFE_SCALE, value.type().scale()))
+                    : value.type().scale();
+        } else if (value.type().isInteger()) {
+            values.set(0, Coercions.cast(value, Type.DOUBLE));
+        }
+        boolean exact = Types.isExact(values.getFirst().type());
+        return Term.of(new Call(
+                function, values, exact ? Types.decimal(Types.wholeDigits(value.type()) + 1, scale) : Type.DOUBLE));
+    }
+
+    private static Term bitwise(Function function, Term left, Term right) {
+        List<Expression> values = Coercions.tryToUnify(List.of(left, right))
+                .filter(both -> both.getFirst().type().isInteger())
+                .orElseThrow(() -> Arithmetic.undefined(function, left, right));
+        return Term.of(new Call(function, values, values.getFirst().type()));
+    }
+
+    private static Term concatenate(Term left, Term right) {
+        if (!left.value().type().equals(Type.TEXT) && !right.value().type().equals(Type.TEXT)) {
+            throw Coercions.undefined("operator ||", List.of(left, right));
+        }
+        return Term.of(concatenate(asText(left), asText(right)));
+    }
+
+    private static Expression concatenate(Expression left, Expression right) {
+        return new Call(Function.CONCAT, List.of(left, right), Type.TEXT);
+    }
+
+    /** Puts the separator before each part that is not NULL, then takes off the first one. */
+    private static Term join(Expression separator, List<Term> parts) {
+        Expression joined = Literals.text("");
+        for (Term part : parts) {
+            Expression shown = part.is(Type.Kind.BOOLEAN)
+                    ? Signatures.call("left", Term.of(asText(part)), Term.of(Literals.bigint(1)))
+                            .value()
+                    : asText(part);
+            List<Expression> orNothing = List.of(concatenate(separator, shown), Literals.text(""));
+            joined = concatenate(joined, new Call(Function.COALESCE, orNothing, Type.TEXT));
+        }
+        Term start = Arithmetic.apply(
+                Function.ADD, Signatures.call("length", Term.of(separator)), Term.of(Literals.bigint(1)));
+        return Signatures.call("substring", Term.of(joined), start);
+    }
+
+    /** The respelling makes {@code trim(side characters FROM text)} into {@code trim('side', characters, 'from', text)}. */
+    private Term trim(List<Term> arguments) {
+        int size = arguments.size();
+        if (size == 1 || size == 2 && !isWord(arguments.getFirst(), "both", "leading", "trailing")) {
+            return call("btrim", arguments);
+        }
+        Term side = size == 3 ? text("both") : arguments.getFirst();
+        String function = isWord(side, "leading") ? "ltrim" : isWord(side, "trailing") ? "rtrim" : "btrim";
+        return call(function, List.of(arguments.getLast(), size == 2 ? text(" ") : arguments.get(size - 3)));
+    }
+
+    /** The respelling makes {@code FOR length} into {@code 'for', length}. */
+    private static Term substring(List<Term> arguments) {
+        List<Term> plain = new ArrayList<>(arguments);
+        if (plain.size() == 3 && isWord(plain.get(1), "for")) {
+            plain.set(1, Term.of(Literals.bigint(1)));
+        } else if (plain.size() == 4 && isWord(plain.get(2), "for")) {
+            plain.remove(2);
+        } else if (plain.size() == 2 && plain.get(1) instanceof Term.Untyped untyped && untyped.text() != null) {
+            throw SqlException.notSupported("substring with a pattern");
+        }
+        return Signatures.call("substring", plain);
+    }
+
+    private static boolean isWord(Term term, String... words) {
+        return term instanceof Term.Untyped untyped && Arrays.asList(words).contains(untyped.text());
+    }
+
+    private Term truncate(Term unit, Term time) {
+        return Term.of(byUnit(Function.DATE_TRUNC, unit(unit, Set.of()), time("date_trunc", time), Type.TIMESTAMP));
+    }
+
+    private Term extract(Term field, Term source) {
+        String unit = unit(field, OTHER_FIELDS);
+        if (source instanceof Term.Interval interval) {
+            if (!"epoch".equals(unit)) {
+                throw SqlException.notSupported("Extracting anything but the epoch from an interval");
+            }
+            return Intervals.seconds(interval);
+        }
+        Type type = switch (String.valueOf(unit)) {
+            case "epoch" -> Type.decimal(Type.MAX_LONG_PRECISION, 6);
+            case "second" -> Type.decimal(8, 6);
+            case "millisecond" -> Type.decimal(8, 3);
+            default -> Type.decimal(8, 0);
+        };
+        return Term.of(byUnit(Function.EXTRACT, unit, time("extract", source), type));
+    }
+
+    private static Expression byUnit(Function function, String unit, Expression time, Type type) {
+        return unit == null ? new Literal(null, type) : new Call(function, List.of(Literals.text(unit), time), type);
+    }
+
+    private String unit(Term term, Set<String> alsoAllowed) {
+        if (!(literal(term, "a unit of time").value() instanceof String written)) {
+            return null;
+        }
+        String unit = Units.canonical(written);
+        if (!TRUNCATION_UNITS.contains(unit) && !alsoAllowed.contains(unit)) {
+            throw SqlException.notSupported("The unit \"" + written + "\"");
+        }
+        return unit;
+    }
+
+    private Literal literal(Term term, String purpose) {
+        if (folder.apply(asText(term)) instanceof Literal literal) {
+            return literal;
+        }
+        throw SqlException.notSupported("Anything but a constant for " + purpose);
+    }
+
+    private static Expression time(String function, Term term) {
+        return Coercions.implicit(term, Type.TIMESTAMP).orElseThrow(() -> Coercions.undefined(function, List.of(term)));
+    }
+
+    private static Expression asText(Term term) {
+        return Coercions.cast(term.value(), Type.TEXT);
+    }
+
+    private static Term text(String value) {
+        return Term.of(Literals.text(value));
+    }
+
+    private static Term number(double value) {
+        return Term.of(new Literal(value, Type.DOUBLE));
+    }
+}

@@ -1,0 +1,59 @@
+package dev.tideline.sql.typing;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.ValueText;
+import dev.tideline.plan.Expression.Literal;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+
+/** Constants, typed as PostgreSQL types them. */
+public final class Literals {
+    public static final Literal FALSE = new Literal(0L, Type.BOOLEAN);
+    public static final Literal UNKNOWN = new Literal(null, Type.BOOLEAN);
+
+    private Literals() {}
+
+    public static Literal bigint(long value) {
+        return new Literal(value, Type.BIGINT);
+    }
+
+    public static Literal text(String value) {
+        return new Literal(value, Type.TEXT);
+    }
+
+    /** The narrowest of INTEGER, BIGINT and DECIMAL that holds it; a double if none does. */
+    public static Literal number(BigDecimal value, boolean writtenAsInteger) {
+        int bits = value.unscaledValue().bitLength();
+        if (writtenAsInteger && bits < Long.SIZE) {
+            return new Literal(value.longValue(), bits < Integer.SIZE ? Type.INTEGER : Type.BIGINT);
+        }
+        return fitsDecimal(value)
+                ? decimal(value)
+                : new Literal(ValueText.parse(Type.DOUBLE, value.toString()), Type.DOUBLE);
+    }
+
+    static Literal decimal(String text) {
+        // This raises PostgreSQL's errors for what is no number, or too large.
+        ValueText.parse(Type.decimal(Type.MAX_PRECISION, 0), text);
+        BigDecimal value = new BigDecimal(text.strip());
+        if (!fitsDecimal(value)) {
+            throw SqlException.notSupported("A decimal of more than 38 digits");
+        }
+        return decimal(value);
+    }
+
+    private static boolean fitsDecimal(BigDecimal value) {
+        long wholeDigits = Math.max(0, (long) value.precision() - value.scale());
+        return wholeDigits + Math.max(0, value.scale()) <= Type.MAX_PRECISION;
+    }
+
+    private static Literal decimal(BigDecimal value) {
+        BigDecimal plain = value.scale() < 0 ? value.setScale(0) : value;
+        return exact(plain.unscaledValue(), Type.decimal(Math.max(plain.precision(), plain.scale()), plain.scale()));
+    }
+
+    static Literal exact(BigInteger unscaled, Type type) {
+        return new Literal(type.layout() == Type.Layout.WIDE ? unscaled : (Object) unscaled.longValueExact(), type);
+    }
+}
