@@ -4,6 +4,7 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.QueryId;
@@ -17,8 +18,6 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** One query on its gateway. Stages are decided on the control thread, and operators run on the strand. */
 public final class Query {
-    /** Beyond this, no more work is handed out, so a slow client slows only its own query. */
-    private static final long MOST_WAITING_BYTES = 16 << 20;
 
     private final QueryId id;
     private final Switchboard switchboard;
@@ -68,6 +67,10 @@ public final class Query {
 
     public QueryOptions options() {
         return options;
+    }
+
+    public Sizes sizes() {
+        return host().sizes();
     }
 
     public MemoryBudget budget() {
@@ -126,8 +129,9 @@ public final class Query {
         });
     }
 
+    /** While this holds no more work is handed out, so a slow client slows only its own query. */
     boolean isCongested() {
-        return unmergedBytes.get() + results.waitingBytes() > MOST_WAITING_BYTES;
+        return unmergedBytes.get() + results.waitingBytes() > 4 * sizes().mostBytesUnasked();
     }
 
     boolean isOver() {

@@ -9,8 +9,6 @@ import java.util.stream.Stream;
 
 /** Chooses how many reducers a shuffle gets, from its actual size, and where they run. */
 final class Reducers {
-    /** Fewer rows than this are not worth the messages that another reducer costs. */
-    private static final long LEAST_ROWS = 40_000;
 
     private static final long MOST_ROWS = 2_000_000;
 
@@ -23,7 +21,10 @@ final class Reducers {
         List<Integer> nodes = healthyNodes(query);
         int self = query.host().self();
         long wanted = Math.max(
-                Math.min(rows / LEAST_ROWS, (long) nodes.size() * query.host().cores()), rows / MOST_ROWS);
+                Math.min(
+                        rows / query.sizes().leastReducerRows(),
+                        (long) nodes.size() * query.host().cores()),
+                rows / MOST_ROWS);
         int count = Math.clamp(wanted, 1, Buckets.COUNT);
         List<Unit> units = new ArrayList<>();
         for (int reducer = 0; reducer < count; reducer++) {

@@ -14,6 +14,8 @@ public interface Host {
 
     int cores();
 
+    Sizes sizes();
+
     long nanos();
 
     long random();

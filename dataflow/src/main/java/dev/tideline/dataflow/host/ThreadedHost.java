@@ -55,6 +55,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
     }
 
     @Override
+    public Sizes sizes() {
+        return Sizes.USUAL;
+    }
+
+    @Override
     public long nanos() {
         return System.nanoTime();
     }

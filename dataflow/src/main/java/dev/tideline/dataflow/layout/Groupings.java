@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
  * or can leave early, and otherwise by reducers.
  */
 record Groupings(Layout layout) {
-    private static final double MOST_GATEWAY_GROUPS = 8192;
 
     Placed place(Certificate step, boolean early) {
         Plan.Grouped grouped = (Plan.Grouped) step.plan();
@@ -36,7 +35,8 @@ record Groupings(Layout layout) {
             }
         }
         boolean few = grouped.keys().isEmpty()
-                || layout.estimates.distinct(grouped.input(), grouped.keys()) <= MOST_GATEWAY_GROUPS;
+                || layout.estimates.distinct(grouped.input(), grouped.keys())
+                        <= layout.query.sizes().mostGatewayGroups();
         if (early && step.release() instanceof Release.ByRange range && (few || step.waits() != Wait.BARRIER)) {
             return Placed.onGateway(byRange(grouped, range));
         }

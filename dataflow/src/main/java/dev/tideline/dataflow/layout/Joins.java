@@ -15,16 +15,16 @@ import java.util.stream.IntStream;
 
 /** Where a join runs: on the gateway if it is small, beside the left rows if only the right is, and else shuffled. */
 record Joins(Layout layout) {
-    private static final double MOST_GATEWAY_ROWS = 20_000;
-    private static final double MOST_BROADCAST_ROWS = 500_000;
 
     Placed place(Certificate step, boolean early) {
         Plan.Join join = (Plan.Join) step.plan();
         boolean bothStream = early && step.release() instanceof Release.AtOnce;
         Placed left = layout.place(step.inputs().getFirst(), early);
         Placed right = layout.place(step.inputs().getLast(), bothStream);
-        boolean smallRight = layout.estimates.rows(join.right()) <= MOST_BROADCAST_ROWS;
-        boolean smallLeft = layout.estimates.rows(join.left()) <= MOST_GATEWAY_ROWS;
+        boolean smallRight =
+                layout.estimates.rows(join.right()) <= layout.query.sizes().mostBroadcastRows();
+        boolean smallLeft =
+                layout.estimates.rows(join.left()) <= layout.query.sizes().mostGatewayJoinRows();
         if (left.pipelines().isEmpty()
                 || smallLeft && smallRight
                 || join.kind() == JoinKind.FULL

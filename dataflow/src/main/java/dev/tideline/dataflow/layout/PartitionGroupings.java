@@ -25,7 +25,6 @@ import java.util.function.Consumer;
  * places, is merged on the gateway and sealed there.
  */
 final class PartitionGroupings {
-    private static final long MOST_UNIT_ROWS = 1 << 22;
 
     private final Layout layout;
 
@@ -100,8 +99,8 @@ final class PartitionGroupings {
         return sink;
     }
 
-    private static boolean fitsOneUnit(List<Segment> partition) {
-        return rows(partition) <= MOST_UNIT_ROWS
+    private boolean fitsOneUnit(List<Segment> partition) {
+        return rows(partition) <= layout.query.sizes().mostUnitRows()
                 && partition.stream()
                         .skip(1)
                         .allMatch(segment -> Set.copyOf(segment.replicas())

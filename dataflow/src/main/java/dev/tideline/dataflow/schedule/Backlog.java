@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Unit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,10 +16,6 @@ import java.util.function.IntUnaryOperator;
  * shrinking portions, then takes over from whoever has most left, so all finish together.
  */
 final class Backlog {
-    /** About a millisecond of work: less is not worth a message. */
-    private static final long LEAST_PORTION = 1 << 18;
-
-    private static final long MOST_PORTION_PER_CORE = 1 << 22;
 
     private static final class Share {
         final ArrayDeque<Integer> units = new ArrayDeque<>();
@@ -27,14 +24,16 @@ final class Backlog {
 
     private final List<Unit> units;
     private final long[] weights;
+    private final long leastPortion;
     private final long mostPortion;
     private final Map<Integer, Share> shares = new TreeMap<>();
     private int size;
 
-    Backlog(List<Unit> units, long[] weights, int cores) {
+    Backlog(List<Unit> units, long[] weights, Host host) {
         this.units = units;
         this.weights = weights;
-        this.mostPortion = MOST_PORTION_PER_CORE * cores;
+        this.leastPortion = host.sizes().leastPortionRows();
+        this.mostPortion = host.sizes().mostPortionRows() * host.cores();
     }
 
     /** Adds a unit to the lightest share among its best-ranked replicas. False if none may have it. */
@@ -67,7 +66,7 @@ final class Backlog {
 
     List<Integer> takePortion(int node) {
         Share share = shares.get(node);
-        return share == null ? List.of() : take(share, Math.clamp(share.weight / 2, LEAST_PORTION, mostPortion));
+        return share == null ? List.of() : take(share, Math.clamp(share.weight / 2, leastPortion, mostPortion));
     }
 
     List<Integer> takeWholeShare(int node) {
@@ -80,7 +79,7 @@ final class Backlog {
         List<Share> heaviestFirst = new ArrayList<>(shares.values());
         heaviestFirst.sort(Comparator.comparingLong(share -> -share.weight));
         List<Integer> taken = new ArrayList<>();
-        long wanted = Math.clamp(heaviestFirst.getFirst().weight / 8, LEAST_PORTION, mostPortion);
+        long wanted = Math.clamp(heaviestFirst.getFirst().weight / 8, leastPortion, mostPortion);
         for (Share share : heaviestFirst) {
             for (Iterator<Integer> tail = share.units.descendingIterator(); wanted > 0 && tail.hasNext(); ) {
                 int unit = tail.next();

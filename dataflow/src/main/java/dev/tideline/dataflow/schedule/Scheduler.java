@@ -60,7 +60,7 @@ public final class Scheduler implements Coordinator {
         this.failures = new int[units.size()];
         this.client = client;
         this.ledger = new Ledger(units.size(), job.output().idempotent());
-        this.backlog = new Backlog(this.units, weights, switchboard.host().cores());
+        this.backlog = new Backlog(this.units, weights, switchboard.host());
         this.reachability = new Reachability(switchboard, job);
         this.clock = new AwakeClock(switchboard.host());
     }

@@ -17,8 +17,6 @@ import java.util.Map;
 
 /** This node's queue of tasks for one job. The control thread adds to it, and lanes take from it. */
 final class Assignment {
-    /** Sending more than this unasked could flood a gateway whose client is slow. */
-    private static final long MOST_BYTES_UNASKED = 4 << 20;
 
     private final Post post;
     private final Host host;
@@ -132,7 +130,7 @@ final class Assignment {
 
     private synchronized void countSent(long bytes) {
         bytesSinceAsked += bytes;
-        if (bytesSinceAsked > MOST_BYTES_UNASKED && !queue.isEmpty()) {
+        if (bytesSinceAsked > host.sizes().mostBytesUnasked() && !queue.isEmpty()) {
             post.reply(
                     new Message.Returned(id, queue.stream().mapToInt(Task::unit).toArray(), Reason.NOT_STARTED));
             queue.clear();

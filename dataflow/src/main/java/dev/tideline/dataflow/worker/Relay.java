@@ -21,7 +21,6 @@ import java.util.List;
 
 /** The middle of the merge tree: schedules one cell's units under a ledger of its own, and passes them up merged. */
 final class Relay implements Coordinator.Client {
-    private static final long MOST_BYTES_UNASKED = 4 << 20;
 
     private final Post post;
     private final Host host;
@@ -97,7 +96,7 @@ final class Relay implements Coordinator.Client {
 
     @Override
     public boolean congested() {
-        return bytesSinceAsked > MOST_BYTES_UNASKED;
+        return bytesSinceAsked > host.sizes().mostBytesUnasked();
     }
 
     private void tick() {

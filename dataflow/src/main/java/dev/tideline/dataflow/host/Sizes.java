@@ -1,0 +1,26 @@
+package dev.tideline.dataflow.host;
+
+/**
+ * The sizes at which dataflow changes its ways. None can change an answer, which the simulation
+ * shows by shrinking them until small tables take every path.
+ *
+ * @param leastPortionRows less work than this is not worth a message
+ * @param mostPortionRows the most work that one core is given at a time
+ * @param mostUnitRows a larger partition is not one unit, since redoing it would take too long
+ * @param mostGatewayGroups more groups are merged by reducers
+ * @param mostGatewayJoinRows a larger left side is joined where it lies
+ * @param mostBroadcastRows a larger right side is shuffled
+ * @param leastReducerRows fewer rows are not worth the messages that another reducer costs
+ * @param mostBytesUnasked what a node may send before it is asked for more; a gateway holds four times this
+ */
+public record Sizes(
+        long leastPortionRows,
+        long mostPortionRows,
+        long mostUnitRows,
+        long mostGatewayGroups,
+        long mostGatewayJoinRows,
+        long mostBroadcastRows,
+        long leastReducerRows,
+        long mostBytesUnasked) {
+    public static final Sizes USUAL = new Sizes(1 << 18, 1 << 22, 1 << 22, 8192, 20_000, 500_000, 40_000, 4 << 20);
+}

@@ -1,0 +1,160 @@
+package dev.tideline.dataflow;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.dataflow.simulation.Client;
+import dev.tideline.dataflow.simulation.SimulatedCluster;
+import dev.tideline.dataflow.simulation.SimulatedCluster.Network;
+import dev.tideline.dataflow.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/**
+ * One seed's cluster, faults and three concurrent queries. At most two nodes are lost for good, so every
+ * query must end with the exact answer, unless it is cancelled.
+ */
+final class Scenario {
+    private static final List<Workload> SMALL = List.of(new Workload(1, 7), new Workload(2, 24), new Workload(3, 60));
+    private static final Workload WIDE = new Workload(4, 800);
+
+    private record Run(String sql, QueryOptions options, boolean cancelled, Client client) {}
+
+    private final long seed;
+    private final SplittableRandom random;
+    private final int nodeCount;
+    private final Workload workload;
+    private final Snapshot snapshot;
+    private final SimulatedCluster cluster;
+    private final int gateway;
+    private final List<Run> runs = new ArrayList<>();
+
+    Scenario(long seed) {
+        this.seed = seed;
+        this.random = new SplittableRandom(seed);
+        this.nodeCount = seed % 200 == 0 ? 1000 : seed % 50 == 0 ? 200 : oneOf(5, 5, 8, 16, 33, 70);
+        this.workload = nodeCount >= 200 ? WIDE : SMALL.get(random.nextInt(SMALL.size()));
+        this.snapshot = workload.place(seed, nodeCount, random.nextBoolean());
+        Sizes sizes = new Sizes(
+                oneOf(1, 20, 1000),
+                1000,
+                oneOf(10, 1 << 20),
+                oneOf(0, 8192),
+                oneOf(0, 0, 20_000),
+                oneOf(0, 500_000),
+                nodeCount >= 200 ? 200 : oneOf(5, 50, 40_000),
+                oneOf(200, 1 << 20));
+        Network network = random.nextInt(3) == 0
+                ? Network.RELIABLE
+                : new Network(oneOf(0.0, 0.01, 0.05), oneOf(0.0, 0.1), oneOf(0.0, 0.05));
+        this.cluster = new SimulatedCluster(seed, nodeCount, workload.dataset, snapshot, sizes, network);
+        this.gateway = random.nextInt(nodeCount);
+    }
+
+    /** Plays it out and checks the promises. Returns a digest of all that happened. */
+    long play() {
+        planFaults();
+        for (int query = 0; query < 3; query++) {
+            cluster.after(random.nextLong(query * 40 * MILLISECOND + 1), this::startQuery);
+        }
+        cluster.runUntil(
+                () -> runs.size() == 3
+                        && runs.stream().allMatch(run -> run.client().isOver()),
+                300 * SECOND);
+        runs.forEach(this::check);
+        cluster.runUntil(() -> false, 20 * SECOND);
+        assertThat(cluster.nodes()).as("memory still held, seed %d", seed).allMatch(node -> node.reservedBytes() == 0);
+        return cluster.trace();
+    }
+
+    Counts counts() {
+        return runs.stream().map(run -> run.client().counts()).reduce(Counts.NONE, Counts::plus);
+    }
+
+    static Map<List<Object>, Integer> bag(List<List<Object>> rows) {
+        Map<List<Object>, Integer> bag = new HashMap<>();
+        rows.forEach(row -> bag.merge(row, 1, Integer::sum));
+        return bag;
+    }
+
+    private void startQuery() {
+        String sql = Workload.all().get(random.nextInt(Workload.all().size()));
+        QueryOptions options = new QueryOptions(
+                random.nextInt(8) == 0, random.nextInt(4) > 0, oneOf(0.0, 0.01, 0.3), Duration.ofSeconds(30));
+        Client client = new Client(
+                cluster,
+                gateway,
+                workload.certify(sql, snapshot, options.allBarriers()),
+                options,
+                oneOf(MILLISECOND, MILLISECOND, 100 * MILLISECOND));
+        boolean cancelled = random.nextInt(20) == 0;
+        if (cancelled) {
+            cluster.after(random.nextLong(50 * MILLISECOND), client::cancel);
+        }
+        runs.add(new Run(sql, options, cancelled, client));
+    }
+
+    private void planFaults() {
+        for (int lost = random.nextInt(3); lost > 0; lost--) {
+            SimulatedNode node = otherThanGateway();
+            cluster.after(moment(), random.nextBoolean() ? node::crash : node::loseDisk);
+        }
+        for (int faults = random.nextInt(4 + nodeCount / 10); faults > 0; faults--) {
+            SimulatedNode node = cluster.node(random.nextInt(nodeCount));
+            SimulatedNode other = otherThanGateway();
+            long duration = oneOf(20, 95, 700, 3000) * MILLISECOND;
+            cluster.after(
+                    moment(),
+                    switch (random.nextInt(5)) {
+                        case 0 -> () -> node.pause(duration);
+                        case 1 -> () -> node.slowDown(20);
+                        case 2 -> () -> node.cutIncoming(duration);
+                        case 3 -> () -> node.cutOutgoing(duration);
+                        default ->
+                            () -> {
+                                other.crash();
+                                cluster.after(duration, other::restart);
+                            };
+                    });
+        }
+    }
+
+    private void check(Run run) {
+        Client client = run.client();
+        String what = "seed %d, %d nodes, %s: %s".formatted(seed, nodeCount, run.options(), run.sql());
+        Map<List<Object>, Integer> answer = bag(workload.answer(run.sql()));
+        if (run.cancelled() && client.error() != null) {
+            assertThat(client.error().state()).as(what).isEqualTo(SqlState.CANCELLED);
+            bag(client.rows())
+                    .forEach((row, copies) ->
+                            assertThat(copies).as(what).isLessThanOrEqualTo(answer.getOrDefault(row, 0)));
+        } else {
+            assertThat(client.error()).as(what).isNull();
+            assertThat(client.isFinal()).as("never ended: " + what).isTrue();
+            assertThat(bag(client.rows())).as("wrong rows: " + what).isEqualTo(answer);
+        }
+    }
+
+    private long moment() {
+        return random.nextLong(oneOf(10, 40, 300) * MILLISECOND);
+    }
+
+    private SimulatedNode otherThanGateway() {
+        return cluster.node((gateway + 1 + random.nextInt(nodeCount - 1)) % nodeCount);
+    }
+
+    @SafeVarargs
+    private <T> T oneOf(T... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+}

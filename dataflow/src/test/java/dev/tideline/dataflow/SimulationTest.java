@@ -1,0 +1,45 @@
+package dev.tideline.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.dataflow.protocol.Counts;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** To replay a failure, or to try new seeds: {@code -Dtest=SimulationTest -DfirstSeed=N -Dseeds=1}. */
+class SimulationTest {
+    private static final long FIRST_SEED = Long.getLong("firstSeed", 1);
+    private static final long SEEDS = Long.getLong("seeds", 10_000);
+
+    @Test
+    void faultsNeverChangeAnAnswer() {
+        var failures = new ConcurrentLinkedQueue<String>();
+        Counts counts = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+                .parallel()
+                .mapToObj(seed -> {
+                    Scenario scenario = new Scenario(seed);
+                    try {
+                        scenario.play();
+                    } catch (AssertionError | RuntimeException failure) {
+                        failures.add("Seed %d: %.600s".formatted(seed, failure));
+                    }
+                    return scenario.counts();
+                })
+                .reduce(Counts.NONE, Counts::plus);
+        System.out.printf("%d seeds, %d failed: %s%n", SEEDS, failures.size(), counts);
+        assertThat(failures.stream().limit(10)).isEmpty();
+        if (SEEDS >= 100) {
+            assertThat(List.of(counts.retries(), counts.hedges(), counts.duplicatesDropped()))
+                    .allMatch(count -> count > SEEDS);
+        }
+    }
+
+    @Test
+    void aSeedReplaysExactly() {
+        for (long seed = 1; seed <= 60; seed++) {
+            assertThat(new Scenario(seed).play()).as("seed %d", seed).isEqualTo(new Scenario(seed).play());
+        }
+    }
+}

@@ -1,0 +1,210 @@
+package dev.tideline.dataflow;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Cells;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
+import dev.tideline.dataflow.simulation.Dataset;
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.rewrite.Rewriter;
+import dev.tideline.sql.Planner;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Small, skewed tables with NULLs; a query for every way of laying out a plan; and DuckDB's answers. */
+final class Workload {
+    private static final String REACH = """
+            WITH RECURSIVE reach(n) AS (SELECT CAST(1 AS BIGINT) UNION SELECT dst FROM reach JOIN edges ON src = n)
+            """;
+
+    /** No row of these waits for any partition but its own. */
+    static final List<String> STREAMING = List.of(
+            "SELECT k, v FROM facts WHERE v > 10",
+            "SELECT g FROM facts",
+            "SELECT DISTINCT g, day FROM facts WHERE v < 20",
+            "SELECT g FROM facts GROUP BY g HAVING count(*) > 12",
+            "SELECT g FROM facts GROUP BY g HAVING sum(day) >= 30 AND max(v) > 5",
+            "SELECT k FROM facts GROUP BY k HAVING count(*) > 2",
+            "SELECT k, sum(v), count(*) FROM facts GROUP BY k",
+            "SELECT k, max(s) FROM (SELECT k, day, sum(v) AS s FROM facts GROUP BY k, day) a GROUP BY k",
+            "SELECT f.k, d.w FROM facts f JOIN dimensions d ON d.g = f.g WHERE f.v > 30",
+            "SELECT f.v, d.w, e.dst FROM facts f JOIN dimensions d ON d.g = f.g JOIN edges e ON e.src = f.k",
+            "SELECT k, v FROM facts WHERE g IN (SELECT dst FROM edges)",
+            "SELECT DISTINCT d.w FROM dimensions d JOIN facts f ON f.g = d.g"
+                    + " JOIN (SELECT dst FROM edges GROUP BY dst HAVING count(*) > 1) e ON e.dst = f.k",
+            "SELECT g FROM facts WHERE v > 40 UNION SELECT dst FROM edges",
+            "SELECT g FROM facts INTERSECT ALL SELECT dst FROM edges",
+            REACH + "SELECT n FROM reach",
+            REACH + "SELECT k, v FROM facts JOIN reach ON n = g");
+
+    static final List<String> WAITING = List.of(
+            "SELECT count(*), sum(v), min(v) FROM facts",
+            "SELECT count(*), max(v) FROM facts WHERE v > 1000",
+            "SELECT g, sum(v), count(v) FROM facts GROUP BY g",
+            "SELECT g, max(v) FROM facts GROUP BY g",
+            "SELECT day, sum(v), max(v) FROM facts GROUP BY day",
+            "SELECT day, max(v) FROM facts GROUP BY day",
+            "SELECT day, count(DISTINCT g) FROM facts GROUP BY day",
+            "SELECT g FROM facts GROUP BY g HAVING sum(v) > 20",
+            "SELECT g, sum(v) AS s FROM facts WHERE g IS NOT NULL GROUP BY g ORDER BY s DESC NULLS LAST, g LIMIT 7",
+            "SELECT c, count(*) FROM (SELECT g, day, count(*) AS c FROM facts GROUP BY g, day) a GROUP BY c",
+            "SELECT c, count(*) FROM (SELECT k, count(*) AS c FROM facts GROUP BY k) a GROUP BY c",
+            "SELECT d.w, sum(f.v) FROM facts f JOIN dimensions d ON d.g = f.g GROUP BY d.w",
+            "SELECT f.k, f.v, d.w FROM facts f LEFT JOIN dimensions d ON d.g = f.g",
+            "SELECT d.w, e.src FROM dimensions d FULL JOIN edges e ON e.dst = d.g",
+            "SELECT k FROM facts f WHERE NOT EXISTS (SELECT 1 FROM edges e WHERE e.dst = f.g)",
+            "SELECT k FROM facts WHERE g NOT IN (SELECT dst FROM edges)",
+            "SELECT k FROM facts WHERE v > (SELECT max(w) FROM dimensions)",
+            "SELECT g FROM facts EXCEPT ALL SELECT dst FROM edges",
+            "SELECT count(*) FROM (SELECT k FROM facts LIMIT 40) a",
+            "SELECT x, count(*) FROM (SELECT g AS x FROM facts UNION ALL SELECT dst FROM edges UNION ALL SELECT 3) a GROUP BY x",
+            "SELECT a.k, a.c, d.w FROM (SELECT k, count(*) AS c FROM facts GROUP BY k) a LEFT JOIN dimensions d ON d.g = a.c",
+            REACH + "SELECT g FROM dimensions WHERE g NOT IN (SELECT n FROM reach)");
+
+    final Dataset dataset = new Dataset();
+    private final Map<Table, List<List<Long>>> rows = new HashMap<>();
+    private final Map<String, Plan> plans = new HashMap<>();
+    private final Map<String, List<List<Object>>> answers = new HashMap<>();
+
+    Workload(long seed, int partitions) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Table facts = table(1, "facts", partitions, "k", "g", "day", "v");
+        int rowsEachDay = 100 + 2 * partitions;
+        for (long day = 0; day < 3; day++) {
+            long today = day;
+            load(
+                    facts,
+                    rowsEachDay,
+                    _ -> Arrays.asList(
+                            skewed(random, 4 * partitions + 60),
+                            random.nextInt(20) == 0 ? null : skewed(random, 90),
+                            today,
+                            random.nextInt(10) == 0 ? null : random.nextLong(-30, 50)));
+        }
+        load(table(2, "dimensions", 3, "g", "w"), 70, _ -> List.of(random.nextLong(90), random.nextLong(40)));
+        load(table(3, "edges", partitions, "src", "dst"), 160, row -> List.of(row / 2L, random.nextLong(85)));
+    }
+
+    /** Three replicas in one cell. The same partition always has the same ones, unless it is sharded. */
+    Snapshot place(long seed, int nodeCount, boolean sharded) {
+        return dataset.place(segment -> {
+            SplittableRandom random = new SplittableRandom(
+                    seed * 100_003 + (sharded && segment.partition() % 4 == 0 ? -segment.id() : segment.partition()));
+            int cell = Cells.of(random.nextInt(nodeCount), nodeCount);
+            int first = cell * Cells.NODES_PER_CELL;
+            int end = cell == Cells.count(nodeCount) - 1 ? nodeCount : first + Cells.NODES_PER_CELL;
+            return random.ints(first, end).distinct().limit(3).boxed().toList();
+        });
+    }
+
+    Certificate certify(String sql, Snapshot snapshot, boolean allBarriers) {
+        return Certifier.certify(Rewriter.rewrite(plan(sql), snapshot), snapshot, allBarriers);
+    }
+
+    synchronized List<List<Object>> answer(String sql) {
+        if (answers.isEmpty()) {
+            answers.putAll(evaluate(rows));
+        }
+        return answers.get(sql);
+    }
+
+    /** DuckDB's answers over just the rows that the snapshot holds outside one partition of each large table. */
+    Map<String, List<List<Object>>> answersWithout(int partition) {
+        Map<Table, List<List<Long>>> remaining = new HashMap<>();
+        rows.forEach((table, all) -> remaining.put(
+                table,
+                all.stream()
+                        .filter(row -> Dataset.partitionOf(table, row) != partition)
+                        .toList()));
+        return evaluate(remaining);
+    }
+
+    private synchronized Plan plan(String sql) {
+        return plans.computeIfAbsent(
+                sql,
+                _ -> new Planner(Evaluator::fold)
+                        .plan(
+                                (Statement.Query) Statements.parse(sql),
+                                new Planner.Context(dataset::table, List.of(), Instant.EPOCH)));
+    }
+
+    private static Map<String, List<List<Object>>> evaluate(Map<Table, List<List<Long>>> tables) {
+        try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:");
+                var statement = duckdb.createStatement()) {
+            for (var entry : tables.entrySet()) {
+                String columns = entry.getKey().columns().stream()
+                        .map(column -> column.name() + " BIGINT")
+                        .collect(Collectors.joining(", "));
+                String values = entry.getValue().toString().replace('[', '(').replace(']', ')');
+                statement.execute(
+                        "CREATE TABLE %s (%s)".formatted(entry.getKey().name(), columns));
+                statement.execute("INSERT INTO %s VALUES %s"
+                        .formatted(entry.getKey().name(), values.substring(1, values.length() - 1)));
+            }
+            Map<String, List<List<Object>>> answers = new HashMap<>();
+            for (String sql : all()) {
+                answers.put(sql, read(statement.executeQuery(sql)));
+            }
+            return answers;
+        } catch (SQLException failure) {
+            throw new IllegalStateException(failure);
+        }
+    }
+
+    static List<String> all() {
+        List<String> all = new ArrayList<>(STREAMING);
+        all.addAll(WAITING);
+        return all;
+    }
+
+    private static List<List<Object>> read(ResultSet result) throws SQLException {
+        List<List<Object>> rows = new ArrayList<>();
+        while (result.next()) {
+            List<Object> row = new ArrayList<>();
+            for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+                row.add(result.getObject(column) instanceof Number number ? (Object) number.longValue() : null);
+            }
+            rows.add(row);
+        }
+        return rows;
+    }
+
+    private void load(Table table, int count, Function<Integer, List<Long>> row) {
+        List<List<Long>> loaded = IntStream.range(0, count).boxed().map(row).toList();
+        rows.computeIfAbsent(table, _ -> new ArrayList<>()).addAll(loaded);
+        dataset.load(table, loaded);
+    }
+
+    private static Long skewed(SplittableRandom random, int bound) {
+        return (long) (bound * Math.pow(random.nextDouble(), 2));
+    }
+
+    private static Table table(long id, String name, int partitions, String... columns) {
+        return new Table(
+                id,
+                name,
+                Arrays.stream(columns)
+                        .map(column -> new Column(column, Type.BIGINT, true))
+                        .toList(),
+                List.of(0),
+                partitions);
+    }
+}

@@ -1,0 +1,69 @@
+package dev.tideline.dataflow.simulation;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.SqlException;
+import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.gateway.RunningQuery;
+import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.plan.certify.Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Runs one query on a simulated cluster, and records what comes back. */
+public final class Client {
+    private final SimulatedCluster cluster;
+    private final RunningQuery query;
+    private final List<List<Object>> rows = new ArrayList<>();
+    private boolean isFinal;
+    private SqlException error;
+
+    /** The client looks for rows only so often, which holds the query back if they pile up. */
+    public Client(
+            SimulatedCluster cluster, int gateway, Certificate certificate, QueryOptions options, long readEveryNanos) {
+        this.cluster = cluster;
+        this.query = cluster.node(gateway).engine().start(certificate, cluster.snapshot, options);
+        read(readEveryNanos);
+    }
+
+    public boolean isOver() {
+        return isFinal || error != null;
+    }
+
+    public boolean isFinal() {
+        return isFinal;
+    }
+
+    public SqlException error() {
+        return error;
+    }
+
+    public List<List<Object>> rows() {
+        return rows;
+    }
+
+    public Counts counts() {
+        return query.counts();
+    }
+
+    public void cancel() {
+        query.close();
+    }
+
+    private void read(long everyNanos) {
+        try {
+            while (!isFinal && query.isReady()) {
+                Optional<Batch> batch = query.next();
+                isFinal = batch.isEmpty();
+                for (int row = 0; !isFinal && row < batch.get().size(); row++) {
+                    rows.add(batch.get().row(row));
+                }
+            }
+        } catch (SqlException failure) {
+            error = failure;
+        }
+        if (!isOver()) {
+            cluster.after(everyNanos, () -> read(everyNanos));
+        }
+    }
+}

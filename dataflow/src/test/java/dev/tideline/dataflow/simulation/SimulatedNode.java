@@ -1,0 +1,203 @@
+package dev.tideline.dataflow.simulation;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.dataflow.Engine;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Sizes;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+
+/** One machine, and the faults that it can suffer. */
+public final class SimulatedNode {
+    private final SimulatedCluster cluster;
+    private final int number;
+    private final int cores;
+    private final Map<Integer, Long> lastArrivalAt = new HashMap<>();
+    private Process process;
+    private long pausedUntil;
+    private long muteUntil;
+    private long deafUntil;
+    private int slowness = 1;
+    private boolean diskLost;
+    private long messages;
+
+    SimulatedNode(SimulatedCluster cluster, int number, int cores) {
+        this.cluster = cluster;
+        this.number = number;
+        this.cores = cores;
+        restart();
+    }
+
+    public Engine engine() {
+        return process.engine;
+    }
+
+    public long reservedBytes() {
+        return process == null ? 0 : process.budget.usedBytes();
+    }
+
+    /** How many messages it has sent and received. */
+    public long messages() {
+        return messages;
+    }
+
+    public void crash() {
+        process = null;
+    }
+
+    public void restart() {
+        process = new Process();
+    }
+
+    public void pause(long nanos) {
+        pausedUntil = Math.max(pausedUntil, cluster.now() + nanos);
+    }
+
+    public void cutOutgoing(long nanos) {
+        muteUntil = cluster.now() + nanos;
+    }
+
+    public void cutIncoming(long nanos) {
+        deafUntil = cluster.now() + nanos;
+    }
+
+    public void slowDown(int factor) {
+        slowness = factor;
+    }
+
+    public void loseDisk() {
+        diskLost = true;
+    }
+
+    boolean isMute() {
+        return cluster.now() < muteUntil;
+    }
+
+    boolean isDeaf() {
+        return cluster.now() < deafUntil;
+    }
+
+    /** Like a connection, which keeps its messages in order. */
+    long inOrderDelay(int to, long delay) {
+        return lastArrivalAt.merge(to, cluster.now() + delay, Math::max) - cluster.now();
+    }
+
+    void arrive(SimulatedNode from, byte[] message) {
+        Process receiver = process;
+        Process sender = from.process;
+        if (receiver != null) {
+            messages++;
+            receiver.control(() -> receiver.engine.receive(from.number, message));
+        } else if (sender != null && number % 2 == 0) {
+            // A killed process refuses connections; a machine without power says nothing.
+            sender.control(() -> sender.engine.peerLost(number));
+        }
+    }
+
+    private final class Process implements Host {
+        final MemoryBudget budget = new MemoryBudget(1L << 30);
+        final Engine engine = new Engine(this, this::open, budget);
+        private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+        private final ArrayDeque<Runnable> due = new ArrayDeque<>();
+        private int busyCores;
+
+        @Override
+        public int self() {
+            return number;
+        }
+
+        @Override
+        public int nodeCount() {
+            return cluster.nodes().size();
+        }
+
+        @Override
+        public int cores() {
+            return cores;
+        }
+
+        @Override
+        public Sizes sizes() {
+            return cluster.sizes;
+        }
+
+        @Override
+        public long nanos() {
+            return cluster.now();
+        }
+
+        @Override
+        public long random() {
+            return cluster.random.nextLong();
+        }
+
+        @Override
+        public void send(int node, byte[] message) {
+            messages++;
+            cluster.transmit(SimulatedNode.this, node, message);
+        }
+
+        @Override
+        public void control(Runnable task) {
+            controlAfter(0, task);
+        }
+
+        @Override
+        public void controlAfter(long delayNanos, Runnable task) {
+            cluster.after(delayNanos, () -> {
+                due.add(task);
+                runDue();
+            });
+        }
+
+        @Override
+        public void compute(Runnable task) {
+            waiting.addLast(task);
+            useFreeCores();
+        }
+
+        @Override
+        public void computeFirst(Runnable task) {
+            waiting.addFirst(task);
+            useFreeCores();
+        }
+
+        @Override
+        public Snapshot latestSnapshot() {
+            return cluster.snapshot;
+        }
+
+        private void runDue() {
+            if (cluster.now() < pausedUntil) {
+                cluster.after(pausedUntil - cluster.now(), this::runDue);
+            } else if (process == this) {
+                due.poll().run();
+            }
+        }
+
+        private void useFreeCores() {
+            while (busyCores < cores && !waiting.isEmpty()) {
+                Runnable task = waiting.poll();
+                busyCores++;
+                controlAfter(slowness * cluster.random.nextLong(MILLISECOND / 2, MILLISECOND), () -> {
+                    task.run();
+                    busyCores--;
+                    useFreeCores();
+                });
+            }
+        }
+
+        private SegmentReader open(long id, long checksum) {
+            if (diskLost) {
+                throw new SegmentUnavailableException("The disk is gone");
+            }
+            return cluster.dataset.reader(id);
+        }
+    }
+}
