@@ -1,0 +1,37 @@
+package dev.tideline.bench.check;
+
+import java.util.Locale;
+
+/** A result boiled down to two numbers, so that thousands can be checked after the clock has stopped. */
+public final class Digest {
+    private final boolean ordered;
+    private long rows;
+    private long hash;
+
+    /** The order of the rows counts only if the query ends by asking for one. */
+    public Digest(String sql) {
+        String upper = sql.toUpperCase(Locale.ROOT);
+        this.ordered = upper.lastIndexOf("ORDER BY") > upper.lastIndexOf(')');
+    }
+
+    /** Takes PostgreSQL's text forms. */
+    public void add(String[] values) {
+        long row = ordered ? rows : 0;
+        for (String value : values) {
+            for (int i = 0; value != null && i < value.length(); i++) {
+                row = (row ^ value.charAt(i)) * 0x100000001B3L;
+            }
+            row = (row ^ row >>> 29 ^ (value == null ? 1 : 2)) * 0xBF58476D1CE4E5B9L;
+        }
+        hash += row ^ row >>> 32;
+        rows++;
+    }
+
+    public long rows() {
+        return rows;
+    }
+
+    public boolean matches(Digest other) {
+        return rows == other.rows && hash == other.hash;
+    }
+}

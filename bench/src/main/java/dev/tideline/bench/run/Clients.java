@@ -1,0 +1,31 @@
+package dev.tideline.bench.run;
+
+import dev.tideline.bench.workload.Template;
+import dev.tideline.cli.StreamingClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** Analysts, each of whom starts a query as soon as their last has ended. They spread over the gateways. */
+public record Clients(int count, List<String> gateways) {
+    public List<Timing> run(List<Template.Instance> queries, String settings) {
+        Queue<Template.Instance> waiting = new ConcurrentLinkedQueue<>(queries);
+        List<Callable<List<Timing>>> clients = new ArrayList<>();
+        for (int number = 0; number < count; number++) {
+            String url = gateways.get(number % gateways.size());
+            clients.add(() -> {
+                List<Timing> timings = new ArrayList<>();
+                try (StreamingClient client = new StreamingClient(url)) {
+                    client.run(settings);
+                    for (var query = waiting.poll(); query != null; query = waiting.poll()) {
+                        timings.add(Timing.of(query, client));
+                    }
+                }
+                return timings;
+            });
+        }
+        return Parallel.all(clients).stream().flatMap(List::stream).toList();
+    }
+}

@@ -1,0 +1,61 @@
+package dev.tideline.bench.run;
+
+import dev.tideline.bench.workload.GeneratedTable;
+import dev.tideline.bench.workload.Workload;
+import dev.tideline.cli.Loader;
+import dev.tideline.cli.StreamingClient;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+
+/** Puts a workload's data into a cluster. Every slice has its own load id, so repeating any of this is harmless. */
+public record Loading(Workload workload, List<String> urls) {
+    private static final long LEAST_SLICE_ROWS = 1_000_000;
+
+    public void createTables() throws SQLException {
+        try (StreamingClient client = new StreamingClient(urls.getFirst())) {
+            client.run(workload.schema().replace("CREATE TABLE", "CREATE TABLE IF NOT EXISTS"));
+        }
+    }
+
+    public boolean isLoaded() throws SQLException {
+        for (GeneratedTable table : workload.tables()) {
+            if (number("SELECT count(*) FROM " + table.name()) != table.rows()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Loads one machine's part of each table, a slice through each of the nodes at once. */
+    public void load(int machine, int machines) {
+        for (GeneratedTable table : workload.tables()) {
+            int slices = Math.clamp(table.rows() / LEAST_SLICE_ROWS, 1, machines * urls.size());
+            List<Callable<Long>> loads = new ArrayList<>();
+            for (int slice = machine; slice < slices; slice += machines) {
+                int number = slice;
+                Loader loader = new Loader(urls.get(loads.size()));
+                String id = "bench %s %d of %d".formatted(table.name(), slice, slices);
+                loads.add(() -> loader.load(table.name(), id, out -> table.generate(number, slices, out)));
+            }
+            Parallel.all(loads);
+        }
+    }
+
+    /** Waits until compaction and repair have nothing left to do. */
+    public void settle() throws SQLException, InterruptedException {
+        while (number("SELECT count(*) FROM system.storage WHERE to_compact + to_move + under_replicated > 0") > 0) {
+            Thread.sleep(Duration.ofMillis(500));
+        }
+    }
+
+    public long number(String sql) throws SQLException {
+        long[] value = {-1};
+        try (StreamingClient client = new StreamingClient(urls.getFirst())) {
+            client.run(sql, row -> value[0] = Long.parseLong(row[0]));
+        }
+        return value[0];
+    }
+}

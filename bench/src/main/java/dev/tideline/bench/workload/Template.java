@@ -1,0 +1,40 @@
+package dev.tideline.bench.workload;
+
+import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+
+/**
+ * A query of the mix, whose parameters are drawn afresh for every run.
+ *
+ * @param waits the most waiting that it may do: streams, sealed or barrier
+ */
+public record Template(String name, int weight, String waits, String kind, String text) {
+    private static final Pattern PARAMETER = Pattern.compile("\\$\\{([^}]*)}");
+
+    public record Instance(Template template, String sql) {}
+
+    /** A parameter that is written the same way twice gets the same value. */
+    public Instance draw(RandomGenerator random, long rows) {
+        Map<String, String> drawn = new HashMap<>();
+        return new Instance(
+                this,
+                PARAMETER
+                        .matcher(text)
+                        .replaceAll(match ->
+                                drawn.computeIfAbsent(match.group(1), parameter -> value(parameter, random, rows))));
+    }
+
+    private static String value(String parameter, RandomGenerator random, long rows) {
+        return switch (parameter) {
+            case "date" -> LocalDate.of(2026, 1, 1).plusDays(random.nextInt(83)).toString();
+            case "shipment" -> Long.toString(random.nextLong(rows / 32, rows / 8 + 1));
+            default -> {
+                String[] bounds = parameter.split("\\.\\.");
+                yield Long.toString(random.nextLong(Long.parseLong(bounds[0]), Long.parseLong(bounds[1]) + 1));
+            }
+        };
+    }
+}
