@@ -20,4 +20,16 @@
       <artifactId>archunit</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- One test class at a time for every six cores, since each runs a cluster. At least one. -->
+          <forkCount>0.17C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -251,7 +251,7 @@ public final class LocalCluster {
 
     private boolean answers(int node, String question) {
         try {
-            URI uri = URI.create("http://" + HOST + ":" + (sqlPort(node) + 1) + "/" + question);
+            URI uri = URI.create("http://" + HOST + ":" + (sqlPort(node) + NodeOptions.HTTP_OFFSET) + "/" + question);
             HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
             connection.setConnectTimeout(1000);
             connection.setReadTimeout(2000);

@@ -1,5 +1,6 @@
 package dev.tideline.cli;
 
+import dev.tideline.server.Node;
 import dev.tideline.server.NodeOptions;
 import java.io.File;
 import java.nio.file.Path;
@@ -62,7 +63,7 @@ record NodeResources(long memoryBytes, int cores) {
         if (extra != null && !extra.isBlank()) {
             command.addAll(List.of(extra.strip().split("\\s+")));
         }
-        command.addAll(List.of("-cp", absoluteClassPath(), "dev.tideline.server.Node"));
+        command.addAll(List.of("-cp", absoluteClassPath(), Node.class.getName()));
         command.addAll(options.toArguments());
         return command;
     }

@@ -1,5 +1,7 @@
 package dev.tideline.server;
 
+import dev.tideline.transport.Address;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -19,6 +21,34 @@ public record NodeOptions(
         long cacheBytes,
         boolean insecure,
         boolean trustDisk) {
+
+    public static final int HTTP_OFFSET = 1;
+    public static final int TRANSPORT_OFFSET = 2;
+
+    InetSocketAddress sqlAddress() {
+        return listening(port);
+    }
+
+    InetSocketAddress httpAddress() {
+        return listening(port + HTTP_OFFSET);
+    }
+
+    Address transportAddress() {
+        return new Address(host, port + TRANSPORT_OFFSET);
+    }
+
+    List<Address> seedTransportAddresses() {
+        return seeds.stream()
+                .map(Address::parse)
+                .map(seed -> new Address(seed.host(), seed.port() + TRANSPORT_OFFSET))
+                .toList();
+    }
+
+    /** A node on loopback is for this machine alone. Any other listens everywhere, so that loopback still reaches it. */
+    private InetSocketAddress listening(int number) {
+        boolean isLocal = host.startsWith("127.") || host.equals("localhost");
+        return isLocal ? new InetSocketAddress(host, number) : new InetSocketAddress(number);
+    }
 
     public List<String> toArguments() {
         return List.of(

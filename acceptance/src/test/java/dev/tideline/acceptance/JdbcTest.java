@@ -1,0 +1,176 @@
+package dev.tideline.acceptance;
+
+import static dev.tideline.acceptance.TestCluster.query;
+import static dev.tideline.acceptance.TestCluster.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.cli.Connections;
+import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.ParameterMetaData;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Timestamp;
+import java.sql.Types;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The extended protocol, as PostgreSQL's own driver speaks it. */
+class JdbcTest extends SharedCluster {
+    private static final List<Object> ONE_OF_EACH = List.of(
+            true,
+            Short.MIN_VALUE,
+            Integer.MAX_VALUE,
+            Long.MIN_VALUE,
+            new BigDecimal("-0.05"),
+            new BigDecimal("1234567890123456789012345678.0000000001"),
+            1e-300,
+            "naïve 'ship' 🚢",
+            LocalDate.of(1969, 12, 31),
+            LocalDateTime.of(2026, 3, 1, 23, 59, 58, 120_000));
+
+    @ParameterizedTest
+    @CsvSource({"as_text, binaryTransfer=false", "as_binary, prepareThreshold=-1", "as_usual, prepareThreshold=2"})
+    void everyTypeSurvivesTheTrip(String table, String options) throws SQLException {
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE " + table
+                        + " (a BOOLEAN, b SMALLINT, c INTEGER, d BIGINT, e DECIMAL(12,2), f DECIMAL(38,10), g DOUBLE PRECISION, h TEXT, i DATE, j TIMESTAMP)");
+        try (Connection connection = Connections.open(CLUSTER.url(1) + "?" + options);
+                PreparedStatement insert =
+                        connection.prepareStatement("INSERT INTO " + table + " VALUES (?,?,?,?,?,?,?,?,?,?)");
+                PreparedStatement select = connection.prepareStatement("SELECT * FROM " + table + " ORDER BY a")) {
+            for (List<Object> row : List.of(ONE_OF_EACH, Collections.nCopies(ONE_OF_EACH.size(), null))) {
+                for (int i = 0; i < row.size(); i++) {
+                    insert.setObject(i + 1, row.get(i));
+                }
+                assertThat(insert.executeUpdate()).isOne();
+            }
+            for (int run = 0; run < 4; run++) {
+                ResultSet results = select.executeQuery();
+                assertThat(results.getMetaData().getScale(6)).isEqualTo(10);
+                assertThat(results.getMetaData().getColumnTypeName(10)).isEqualTo("timestamp");
+                assertThat(nextRow(results)).isEqualTo(ONE_OF_EACH);
+                assertThat(nextRow(results)).containsOnlyNulls();
+                assertThat(results.next()).isFalse();
+            }
+        }
+    }
+
+    @Test
+    void parametersTakeTheirTypesFromTheQuery() throws SQLException {
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE visits (id INTEGER, seen TIMESTAMP)",
+                "INSERT INTO visits VALUES (1, '2026-01-01 10:00'), (2, '2026-02-01')");
+        try (Connection connection = CLUSTER.connect(2);
+                PreparedStatement select =
+                        connection.prepareStatement("SELECT id FROM visits WHERE seen > ? AND id < ?")) {
+            ParameterMetaData parameters = select.getParameterMetaData();
+            assertThat(parameters.getParameterType(1)).isEqualTo(Types.TIMESTAMP);
+            assertThat(parameters.getParameterType(2)).isEqualTo(Types.INTEGER);
+            select.setTimestamp(1, Timestamp.valueOf("2026-01-15 00:00:00"));
+            select.setLong(2, 10);
+            assertThat(rows(select.executeQuery())).containsExactly("2");
+        }
+    }
+
+    @Test
+    void twoResultsCanBeFetchedInTurns() throws SQLException {
+        try (Connection connection = CLUSTER.connect(3);
+                Statement first = connection.createStatement();
+                Statement second = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            first.setFetchSize(2);
+            second.setFetchSize(3);
+            String sql = "SELECT x FROM (VALUES (1), (2), (3), (4), (5), (6)) v(x) ORDER BY x";
+            ResultSet rising = first.executeQuery(sql);
+            ResultSet falling = second.executeQuery(sql + " DESC");
+            for (int x = 1; x <= 6; x++) {
+                assertThat(rising.next() && falling.next()).isTrue();
+                assertThat(List.of(rising.getInt(1), falling.getInt(1))).containsExactly(x, 7 - x);
+            }
+            assertThat(rising.next() || falling.next()).isFalse();
+            connection.commit();
+        }
+    }
+
+    @Test
+    void aRollbackAfterAWriteDoesNotPretend() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE kept (x INTEGER)");
+        try (Connection connection = CLUSTER.connect(4);
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            assertFails("22012", () -> statement.execute("SELECT 1 / 0"));
+            assertFails("25P02", () -> statement.execute("INSERT INTO kept VALUES (1)"));
+            connection.rollback();
+            statement.execute("INSERT INTO kept VALUES (2)");
+            assertFails("0A000", connection::rollback);
+            assertThat(query(connection, "SELECT x FROM kept")).containsExactly("2");
+        }
+    }
+
+    @Test
+    void aBatchStopsAtItsFirstErrorAndTheConnectionCarriesOn() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE batched (x SMALLINT)");
+        try (Connection connection = CLUSTER.connect(0);
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO batched VALUES (?)")) {
+            for (int value : List.of(1, 100_000, 3)) {
+                insert.setInt(1, value);
+                insert.addBatch();
+            }
+            assertFails("22003", insert::executeBatch);
+            assertThat(query(connection, "SELECT x FROM batched")).containsExactly("1");
+        }
+    }
+
+    @Test
+    void aPreparedQueryRefusesATableOfOtherTypes() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE reborn (x BIGINT)");
+        try (Connection connection = Connections.open(CLUSTER.url(1) + "?prepareThreshold=-1");
+                PreparedStatement select = connection.prepareStatement("SELECT x FROM reborn")) {
+            select.executeQuery();
+            CLUSTER.execute(0, "DROP TABLE reborn", "CREATE TABLE reborn AS SELECT CAST(1.5 AS DOUBLE PRECISION) AS x");
+            assertFails("0A000", select::executeQuery);
+        }
+    }
+
+    @Test
+    void settingsAreCheckedAndShown() throws SQLException {
+        try (Connection connection = Connections.open(CLUSTER.url(2) + "?options=-c%20tideline.barriers=all");
+                Statement statement = connection.createStatement()) {
+            assertThat(query(connection, "SHOW tideline.barriers")).containsExactly("all");
+            statement.execute(
+                    "SET tideline.hedging = off; SET tideline.task_failure_rate = 0.01; SET tideline.partition_deadline = '2min'");
+            assertThat(query(connection, "SHOW ALL"))
+                    .contains(
+                            "tideline.hedging|off",
+                            "tideline.task_failure_rate|0.01",
+                            "tideline.partition_deadline|2min");
+            assertFails("22023", () -> statement.execute("SET tideline.barriers = 'some'"));
+            assertFails("22023", () -> statement.execute("SET tideline.task_failure_rate = 1.5"));
+            assertFails("42704", () -> statement.execute("SET tideline.hegding = on"));
+            statement.execute("RESET tideline.hedging");
+            assertThat(query(connection, "SHOW tideline.hedging")).containsExactly("on");
+            assertThat(connection.getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
+            assertThat(connection.isValid(10)).isTrue();
+        }
+    }
+
+    private static List<Object> nextRow(ResultSet results) throws SQLException {
+        assertThat(results.next()).isTrue();
+        Object[] row = new Object[ONE_OF_EACH.size()];
+        for (int i = 0; i < row.length; i++) {
+            row[i] = results.getObject(i + 1, ONE_OF_EACH.get(i).getClass());
+        }
+        return Arrays.asList(row);
+    }
+}

@@ -1,0 +1,102 @@
+package dev.tideline.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code ./tideline load}, on files that DuckDB wrote. */
+class LoadCommandTest extends SharedCluster {
+    private static final String ROWS = """
+            SELECT i AS id, i % 3 = 0 AS flag, CAST(i % 100 - 50 AS TINYINT) AS small, CAST(i / 8 - 9 AS DECIMAL(12,3)) AS price,
+                CAST(i AS DECIMAL(30,2)) * -1000000000000000 AS huge, nullif(i, 5) / 4 AS ratio, 'é, "' || i % 7 || '"' AS label,
+                DATE '1969-12-01' + CAST(i % 90 AS INTEGER) AS due, TIMESTAMP '2026-01-01' + to_microseconds(i * 1001) AS seen
+            FROM range(40000) r(i)""";
+    private static final String SUMMARY = """
+            SELECT count(*), sum(id), count(*) FILTER (WHERE flag), sum(small), sum(price), sum(huge), count(ratio), max(ratio),
+                max(label), min(due), max(seen) FROM\s""";
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void parquetAndCsvLoadTogetherByNameOrPosition() throws Exception {
+        CLUSTER.execute(0, """
+                CREATE TABLE mixed (id BIGINT NOT NULL, flag BOOLEAN, small SMALLINT, price DECIMAL(12,3), huge DECIMAL(38,2),
+                    ratio DOUBLE PRECISION, label TEXT, due DATE, seen TIMESTAMP) PARTITION BY HASH (id) PARTITIONS 16""");
+        String reordered = "SELECT seen, * EXCLUDE (seen) FROM (" + ROWS + ") WHERE id % 5 = ";
+        Finished load = load(
+                "mixed",
+                write(reordered + 0, "a.parquet", "COMPRESSION zstd"),
+                write(reordered + 1, "b.parquet", "COMPRESSION snappy"),
+                write(reordered + 2, "c.parquet", "COMPRESSION lz4_raw"),
+                write(reordered + 3, "header.csv.gz", "HEADER"),
+                write(ROWS + " WHERE i % 5 = 4", "bare.csv", "HEADER false"));
+        assertThat(load.exitCode()).as(load.errors()).isZero();
+        try (Connection duck = DriverManager.getConnection("jdbc:duckdb:")) {
+            assertThat(CLUSTER.query(1, SUMMARY + "mixed"))
+                    .isEqualTo(TestCluster.query(duck, SUMMARY + "(" + ROWS + ")"));
+        }
+    }
+
+    @Test
+    void aBadRowInAnyFileSavesNothingAndIsNamed() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE strict (id SMALLINT NOT NULL, note TEXT)");
+        Path good = write("SELECT 1 AS id", "good.parquet", "FORMAT parquet");
+        assertRefused(good, csv("id,note\n1,\"two\nlines\"\nx,y\n"), "bad.csv, line 4, column id");
+        assertRefused(good, csv("1,a\n,b\n"), "bad.csv, line 2, column id");
+        assertRefused(good, csv("1,a\n2\n"), "bad.csv, line 2, column note");
+        assertRefused(
+                good,
+                write("SELECT i AS id FROM range(40000) r(i)", "big.parquet", "FORMAT parquet"),
+                "big.parquet, row 32769, column id");
+        assertRefused(
+                good, write("SELECT 1 AS id, 2 AS other", "wide.parquet", "FORMAT parquet"), "no column \"other\"");
+        assertRefused(good, Files.writeString(folder.resolve("torn.parquet"), "PAR1 and nothing more"), "torn.parquet");
+        assertThat(CLUSTER.query(2, "SELECT count(*) FROM strict")).containsExactly("0");
+    }
+
+    @Test
+    void aRepeatedLoadIdAddsNothing() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE repeated (id INTEGER)");
+        String file = csv("1\n2\n").toString();
+        for (int node = 0; node < 2; node++) {
+            assertThat(Finished.tideline("load", "--url", CLUSTER.url(node), "--load-id", "it's", "repeated", file)
+                            .exitCode())
+                    .isZero();
+        }
+        assertThat(CLUSTER.query(2, "SELECT id FROM repeated")).containsExactlyInAnyOrder("1", "2");
+    }
+
+    private void assertRefused(Path good, Path bad, String message) {
+        Finished load = load("strict", good, bad);
+        assertThat(load.errors()).contains(message).hasLineCount(1);
+        assertThat(load.exitCode()).isOne();
+    }
+
+    private static Finished load(String table, Path... files) {
+        List<String> command = List.of("load", "--url", CLUSTER.url(3), table);
+        return Finished.tideline(
+                Stream.concat(command.stream(), Stream.of(files).map(Path::toString))
+                        .toArray(String[]::new));
+    }
+
+    private Path csv(String content) throws IOException {
+        return Files.writeString(folder.resolve("bad.csv"), content);
+    }
+
+    private Path write(String query, String name, String options) throws SQLException {
+        try (Connection duck = DriverManager.getConnection("jdbc:duckdb:")) {
+            duck.createStatement().execute("COPY (%s) TO '%s' (%s)".formatted(query, folder.resolve(name), options));
+        }
+        return folder.resolve(name);
+    }
+}

@@ -1,0 +1,86 @@
+package dev.tideline.acceptance;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A query passes through the modules once, and each knows only what it must. */
+class ModuleOrderTest {
+    private static final List<String> MODULES = List.of(
+            "columns",
+            "algebra",
+            "plan",
+            "sql",
+            "operators",
+            "transport",
+            "catalog",
+            "storage",
+            "dataflow",
+            "server",
+            "cli",
+            "bench");
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("dev.tideline");
+
+    @Test
+    void noModuleUsesALaterOne() {
+        for (int i = 0; i < MODULES.size() - 1; i++) {
+            forbid(
+                    MODULES.get(i),
+                    MODULES.subList(i + 1, MODULES.size()).stream()
+                            .map(ModuleOrderTest::module)
+                            .toArray(String[]::new));
+        }
+    }
+
+    @Test
+    void keepingDataKnowsNothingOfQueries() {
+        for (String name : List.of("transport", "catalog", "storage")) {
+            forbid(name, module("plan"), module("sql"), module("operators"));
+        }
+    }
+
+    @Test
+    void runningPlansKnowsNothingOfSqlOrSockets() {
+        for (String name : List.of("algebra", "plan", "operators", "dataflow")) {
+            forbid(name, module("sql"), module("transport"), module("catalog"), "java.net..", "io.netty..");
+        }
+    }
+
+    @Test
+    void bigLibrariesStayInTheirModules() {
+        confine("org.apache.calcite..", "sql");
+        confine("org.apache.ratis..", "catalog");
+        confine("io.netty..", "transport");
+        confine("org.duckdb..", "bench");
+    }
+
+    private static void forbid(String name, String... packages) {
+        noClasses()
+                .that()
+                .resideInAPackage(module(name))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(packages)
+                .check(CLASSES);
+    }
+
+    private static void confine(String library, String name) {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage(module(name))
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage(library)
+                .check(CLASSES);
+    }
+
+    private static String module(String name) {
+        return "dev.tideline." + name + "..";
+    }
+}

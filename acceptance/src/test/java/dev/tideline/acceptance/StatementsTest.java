@@ -1,0 +1,157 @@
+package dev.tideline.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.cli.StreamingClient;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+/** What statements promise: all or nothing, at most once, and an honest end when they are stopped. */
+class StatementsTest extends SharedCluster {
+    /** Its first rows come at once, and its last never. */
+    private static final String ENDLESS =
+            "SELECT a.x AS %s FROM numbers a, numbers b, numbers c, numbers d WHERE a.x + b.x + c.x + d.x > 0";
+
+    @BeforeAll
+    static void createNumbers() throws SQLException {
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE numbers (x INTEGER NOT NULL) PARTITION BY HASH (x) PARTITIONS 8",
+                "INSERT INTO numbers WITH RECURSIVE n(x) AS (SELECT 1 UNION SELECT x + 1 FROM n WHERE x < 500) SELECT x FROM n");
+    }
+
+    @Test
+    void aWriteIsAllOrNothing() throws SQLException {
+        CLUSTER.execute(1, "CREATE TABLE halves (x INTEGER NOT NULL)");
+        assertFails("23502", () -> CLUSTER.execute(1, "INSERT INTO halves VALUES (1), (NULL)"));
+        assertFails("22012", () -> CLUSTER.execute(1, "INSERT INTO halves SELECT 1 / (x - 400) FROM numbers"));
+        assertFails("22012", () -> CLUSTER.execute(1, "CREATE TABLE never AS SELECT 1 / (x - 400) AS x FROM numbers"));
+        assertFails("42P01", () -> CLUSTER.execute(1, "DROP TABLE halves, never"));
+        assertThat(CLUSTER.query(2, "SELECT count(*) FROM halves")).containsExactly("0");
+    }
+
+    @Test
+    void aClientThatLeavesDuringCopySavesNothing() throws SQLException {
+        CLUSTER.execute(1, "CREATE TABLE abandoned (x INTEGER)");
+        try (Connection connection = CLUSTER.connect(1)) {
+            CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY abandoned FROM STDIN");
+            copy.writeToCopy(new byte[] {'1', '\n'}, 0, 2);
+            copy.flushCopy();
+            connection.abort(Runnable::run);
+        }
+        CLUSTER.execute(1, "INSERT INTO abandoned VALUES (2)");
+        assertThat(CLUSTER.query(2, "SELECT x FROM abandoned")).containsExactly("2");
+    }
+
+    @Test
+    void aLoadIdCoversOneWriteThroughAnyNode() throws SQLException {
+        String create = "CREATE TABLE once AS SELECT x FROM numbers WHERE x = 1";
+        CLUSTER.execute(0, "SET tideline.load_id = 'create'", create, "SET tideline.load_id = 'create'", create);
+        CLUSTER.execute(1, "SET tideline.load_id = 'two'", "INSERT INTO once VALUES (2)");
+        CLUSTER.execute(
+                2, "SET tideline.load_id = 'two'", "INSERT INTO once VALUES (2)", "INSERT INTO once VALUES (3)");
+        assertThat(CLUSTER.query(3, "SELECT x FROM once")).containsExactlyInAnyOrder("1", "2", "3");
+        assertFails("42P07", () -> CLUSTER.execute(0, create));
+    }
+
+    @Test
+    void aCursorOutlivesItsTable() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE doomed AS SELECT x FROM numbers");
+        try (Connection connection = CLUSTER.connect(1);
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN; DECLARE reader CURSOR FOR SELECT x FROM doomed");
+            assertThat(TestCluster.query(connection, "FETCH 10 FROM reader")).hasSize(10);
+            CLUSTER.execute(2, "DROP TABLE doomed");
+            assertThat(TestCluster.query(connection, "FETCH ALL FROM reader")).hasSize(490);
+        }
+    }
+
+    @Test
+    void cancelAndTimeoutStopAQueryAndKeepTheConnection() throws Exception {
+        try (StreamingClient client = new StreamingClient(CLUSTER.url(2))) {
+            CompletableFuture<Void> started = new CompletableFuture<>();
+            started.thenRunAsync(() -> cancel(client));
+            assertFails("57014", () -> client.run(ENDLESS.formatted("cancelled"), _ -> started.complete(null)));
+            client.run("SET statement_timeout = '300ms'");
+            assertThat(assertFails(
+                            "57014", () -> client.run("SELECT max(late) FROM (" + ENDLESS.formatted("late") + ") q")))
+                    .contains("timeout");
+            client.run(
+                    "RESET statement_timeout; SELECT count(*) FROM numbers",
+                    row -> assertThat(row).containsExactly("500"));
+        }
+    }
+
+    @Test
+    void aClientThatLeavesCancelsItsQuery() throws Exception {
+        String state = "SELECT state FROM system.queries WHERE text LIKE 'SELECT max(orphan)%'";
+        Connection connection = CLUSTER.connect(3);
+        Thread.ofVirtual()
+                .start(() -> assertFails(
+                        "08006",
+                        () -> TestCluster.query(
+                                connection, "SELECT max(orphan) FROM (" + ENDLESS.formatted("orphan") + ") q")));
+        awaitRows(state, "running");
+        connection.abort(Runnable::run);
+        awaitRows(state, "cancelled");
+    }
+
+    @Test
+    void systemTablesTakeOrdinarySql() throws SQLException {
+        awaitRows(
+                "SELECT count(*), count(*) FILTER (WHERE leader) FROM system.nodes WHERE state = 'up' AND voter",
+                "5|1");
+        assertThat(CLUSTER.query(1, "SELECT port FROM system.nodes WHERE node = 3"))
+                .containsExactly("" + CLUSTER.local().sqlPort(3));
+        assertThat(CLUSTER.query(2, """
+                SELECT count(DISTINCT n.node) FROM system.replicas r JOIN system.nodes n ON n.node = r.node
+                WHERE table_name = 'numbers' GROUP BY partition_id, segment""")).hasSize(8).containsOnly("3");
+        CLUSTER.query(4, "SELECT sum(x) AS logged FROM numbers");
+        assertThat(
+                        CLUSTER.query(
+                                0,
+                                "SELECT node, state, tasks >= 8, snapshot > 0 FROM system.queries WHERE text LIKE 'SELECT sum(x) AS logged%'"))
+                .containsExactly("4|final|t|t");
+    }
+
+    @Test
+    void explainSaysWhatWaits() throws SQLException {
+        assertThat(CLUSTER.query(0, "EXPLAIN (FORMAT JSON) SELECT x FROM numbers WHERE x > 7"))
+                .singleElement()
+                .asString()
+                .containsPattern("\"waits\": ?\"streams\"")
+                .containsPattern("\"barriers\": ?0");
+        assertThat(CLUSTER.query(0, "EXPLAIN (FORMAT JSON) SELECT sum(x) FROM numbers")
+                        .getFirst())
+                .containsPattern("\"waits\": ?\"barrier\"");
+        assertThat(CLUSTER.query(0, "EXPLAIN ANALYZE SELECT x FROM numbers").getLast())
+                .startsWith("500 rows");
+    }
+
+    @Test
+    void garbageOnThePortHarmsNobody() throws Exception {
+        try (Socket socket =
+                new Socket(InetAddress.getLoopbackAddress(), CLUSTER.local().sqlPort(0))) {
+            socket.getOutputStream().write(new byte[] {0x7F, -1, -1, -1});
+            assertThat(new String(socket.getInputStream().readAllBytes())).contains("08P01");
+        }
+        assertThat(CLUSTER.query(0, "SELECT 1")).containsExactly("1");
+    }
+
+    private static void cancel(StreamingClient client) {
+        try {
+            client.cancel();
+        } catch (IOException e) {
+            client.close();
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package dev.tideline.server;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.CatalogSettings;
+import dev.tideline.catalog.ReplicatedCatalog;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.dataflow.Engine;
+import dev.tideline.dataflow.host.ThreadedHost;
+import dev.tideline.server.gateway.Gateway;
+import dev.tideline.server.gateway.WarmUp;
+import dev.tideline.server.system.QueryLog;
+import dev.tideline.server.system.SystemTables;
+import dev.tideline.server.wire.Admission;
+import dev.tideline.server.wire.SqlListener;
+import dev.tideline.storage.Storage;
+import dev.tideline.storage.StorageOptions;
+import dev.tideline.transport.Channel;
+import dev.tideline.transport.Transport;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One Tideline process: the catalog, storage and the engine, wired together behind the PostgreSQL
+ * protocol. It has no orderly shutdown. Stopping is crashing, so there is only one way back up, and
+ * every restart tests it.
+ */
+public final class Node {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final Channel DATAFLOW = Channel.urgent(0);
+
+    private Node() {}
+
+    public static void main(String[] arguments) {
+        try {
+            start(NodeOptions.fromArguments(arguments));
+        } catch (Exception | Error e) {
+            LOG.error("The node could not start", e);
+            System.exit(1);
+        }
+    }
+
+    private static void start(NodeOptions options) throws Exception {
+        // Both ports open first, so that a second copy of this node fails before it touches the folder.
+        Optional<String> password =
+                Optional.ofNullable(System.getenv("TIDELINE_PASSWORD")).filter(text -> !text.isEmpty());
+        SqlListener listener = new SqlListener(options.sqlAddress(), new Admission(password, options.insecure()));
+        HealthEndpoint.start(options.httpAddress(), listener::isServing);
+
+        ReplicatedCatalog catalog = ReplicatedCatalog.start(new CatalogSettings(
+                options.directory().resolve("catalog"),
+                options.transportAddress(),
+                options.seedTransportAddresses(),
+                options.trustDisk()));
+        Transport transport = catalog.transport();
+        long workingBytes = Runtime.getRuntime().maxMemory() - options.cacheBytes();
+        Storage storage = new Storage(
+                options.directory().resolve("storage"),
+                transport,
+                catalog,
+                new ChunkCache(options.cacheBytes()),
+                StorageOptions.forHeap(workingBytes));
+        Engine engine = startEngine(catalog, transport, storage, new MemoryBudget(workingBytes / 2));
+        QueryLog log = new QueryLog(catalog, transport);
+        Thread.ofPlatform().name("warm-up").daemon().start(WarmUp::run);
+
+        LOG.info("Node {} is catching up with its cluster", catalog.self());
+        catalog.awaitReady();
+        try {
+            storage.reconcile();
+        } catch (SqlException e) {
+            LOG.warn("The catalog will hear later what this disk holds: {}", e.getMessage());
+        }
+        listener.serve(new Gateway(catalog, storage, engine, new SystemTables(catalog, storage, log), log));
+        LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());
+    }
+
+    private static Engine startEngine(Catalog catalog, Transport transport, Storage storage, MemoryBudget budget) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        Engine engine = new Engine(
+                new ThreadedHost(new EngineCluster(catalog, transport), transport.loop(), cores), storage, budget);
+        transport.listen(DATAFLOW, engine::receive);
+        transport.onPeerLost(engine::peerLost);
+        return engine;
+    }
+
+    private record EngineCluster(Catalog catalog, Transport transport) implements ThreadedHost.Cluster {
+        @Override
+        public int self() {
+            return catalog.self();
+        }
+
+        @Override
+        public int nodeCount() {
+            return catalog.local().members().size();
+        }
+
+        @Override
+        public void send(int node, byte[] message) {
+            transport.send(node, DATAFLOW, message);
+        }
+
+        @Override
+        public Snapshot latestSnapshot() {
+            return catalog.local().snapshot();
+        }
+    }
+}

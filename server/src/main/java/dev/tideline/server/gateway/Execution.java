@@ -1,0 +1,124 @@
+package dev.tideline.server.gateway;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.dataflow.gateway.RunningQuery;
+import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.server.session.Interruption;
+import dev.tideline.server.session.Rows;
+import dev.tideline.server.system.QueryLog;
+import dev.tideline.server.system.QuerySummary;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+
+/** One query from its planning to its end. The session's thread drives it; the query log reads it from others. */
+final class Execution {
+    private static final int MAX_LOGGED_CHARACTERS = 2000;
+
+    private final String text;
+    private final View view;
+    private final Interruption interruption;
+    private final QueryLog log;
+    private final long id;
+    private final long startedMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    private final long startedNanos = System.nanoTime();
+
+    private Rows rows;
+    private QuerySummary outcome;
+    private volatile RunningQuery running;
+    private volatile long snapshot;
+    private volatile Double planningMillis;
+    private volatile Double firstRowMillis;
+    private volatile long rowCount;
+
+    Execution(String text, View view, Interruption interruption, QueryLog log) {
+        this.text = shortened(text.strip());
+        this.view = view;
+        this.interruption = interruption;
+        this.log = log;
+        this.id = log.nextId();
+        log.started(id, () -> summarize("running", null));
+    }
+
+    void follow(List<Column> columns, RunningQuery query) {
+        snapshot = view.taken().version();
+        planningMillis = elapsedMillis();
+        running = query;
+        rows = new Rows(columns, this::next, () -> end("cancelled", null));
+    }
+
+    Rows rows() {
+        return rows;
+    }
+
+    /** Once it has ended. */
+    QuerySummary summary() {
+        return outcome;
+    }
+
+    void fail(Throwable failure) {
+        SqlState state = failure instanceof SqlException error ? error.state() : SqlState.INTERNAL;
+        end(
+                state == SqlState.CANCELLED ? "cancelled" : "failed",
+                shortened(state.code() + ": " + failure.getMessage()));
+    }
+
+    private Batch next() {
+        try {
+            interruption.check();
+            while (!running.isReady()) {
+                running.awaitReady(interruption.beforeWaiting());
+            }
+            Batch batch = running.next().orElse(null);
+            if (batch == null) {
+                end("final", null);
+            } else {
+                firstRowMillis = rowCount == 0 ? elapsedMillis() : firstRowMillis;
+                rowCount += batch.size();
+            }
+            return batch;
+        } catch (SqlException e) {
+            fail(e);
+            throw e;
+        }
+    }
+
+    private void end(String state, String error) {
+        if (outcome == null) {
+            if (running != null) {
+                running.close();
+            }
+            view.close();
+            outcome = summarize(state, error);
+            log.ended(outcome);
+        }
+    }
+
+    private QuerySummary summarize(String state, String error) {
+        Counts counts = running == null ? Counts.NONE : running.counts();
+        return new QuerySummary(
+                id,
+                log.node(),
+                text,
+                state,
+                snapshot,
+                startedMicros,
+                planningMillis,
+                firstRowMillis,
+                elapsedMillis(),
+                rowCount,
+                counts,
+                error);
+    }
+
+    private Double elapsedMillis() {
+        return (System.nanoTime() - startedNanos) / 1000 / 1000.0;
+    }
+
+    private static String shortened(String text) {
+        return text.length() <= MAX_LOGGED_CHARACTERS ? text : text.substring(0, MAX_LOGGED_CHARACTERS) + "...";
+    }
+}

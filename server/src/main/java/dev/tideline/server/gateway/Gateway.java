@@ -1,0 +1,95 @@
+package dev.tideline.server.gateway;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.dataflow.Engine;
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.explain.Explain;
+import dev.tideline.server.session.Database;
+import dev.tideline.server.session.Request;
+import dev.tideline.server.session.Rows;
+import dev.tideline.server.session.Shape;
+import dev.tideline.server.system.QueryLog;
+import dev.tideline.server.system.SystemTables;
+import dev.tideline.sql.Planner;
+import dev.tideline.sql.Statement;
+import dev.tideline.storage.Storage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The path of a statement on the node that its client chose: snapshot, plan, certificate, engine. */
+public final class Gateway implements Database {
+    private static final List<Column> PLAN_COLUMNS = List.of(new Column("QUERY PLAN", Type.TEXT, false));
+
+    private final Planner planner = new Planner(Evaluator::fold);
+    private final Storage storage;
+    private final Queries queries;
+    private final Writes writes;
+
+    public Gateway(Catalog catalog, Storage storage, Engine engine, SystemTables system, QueryLog log) {
+        this.storage = storage;
+        this.queries = new Queries(engine, system, log);
+        this.writes = new Writes(catalog, storage, planner, queries);
+    }
+
+    @Override
+    public Shape describe(Request request, Caller caller) {
+        if (request.statement() instanceof Statement.Explain explain) {
+            return new Shape(
+                    describe(request.part(explain.query()), caller).parameterTypes(), Optional.of(PLAN_COLUMNS));
+        }
+        try (View view = new View(storage)) {
+            if (request.statement() instanceof Statement.Insert insert) {
+                return new Shape(planner.describe(insert, view.context(request)).parameterTypes(), Optional.empty());
+            }
+            Planner.Description query = planner.describe((Statement.Query) request.statement(), view.context(request));
+            return new Shape(query.parameterTypes(), Optional.of(query.columns()));
+        }
+    }
+
+    @Override
+    public Rows read(Request request, Caller caller) {
+        View view = new View(storage);
+        if (request.statement() instanceof Statement.Explain explain) {
+            try (view) {
+                return explain(explain, request, view, caller);
+            }
+        }
+        Statement.Query query = (Statement.Query) request.statement();
+        return queries.start(request.text(), () -> planner.plan(query, view.context(request)), view, caller)
+                .rows();
+    }
+
+    @Override
+    public String write(Request request, Optional<String> loadId, Caller caller) throws IOException {
+        try (View view = new View(storage)) {
+            return writes.run(request, view, loadId, caller);
+        }
+    }
+
+    private Rows explain(Statement.Explain explain, Request request, View view, Caller caller) {
+        Plan plan = planner.plan(explain.query(), view.context(request));
+        Certificate certificate = queries.certify(plan, view, caller.settings());
+        List<String> lines =
+                new ArrayList<>(explain.json() ? List.of(Explain.json(certificate)) : Explain.text(certificate));
+        if (explain.analyze()) {
+            if (explain.json()) {
+                throw SqlException.notSupported("EXPLAIN ANALYZE in JSON");
+            }
+            Execution execution = queries.start(request.text(), () -> plan, view, caller);
+            try (Rows rows = execution.rows()) {
+                while (rows.next(Long.MAX_VALUE) != null) {
+                    // Only the figures are wanted.
+                }
+            }
+            lines.add(execution.summary().sentence());
+        }
+        return Rows.of(PLAN_COLUMNS, lines.stream().map(List::of).toList());
+    }
+}

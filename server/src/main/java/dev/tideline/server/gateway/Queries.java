@@ -1,0 +1,51 @@
+package dev.tideline.server.gateway;
+
+import dev.tideline.dataflow.Engine;
+import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.rewrite.Rewriter;
+import dev.tideline.server.session.Database.Caller;
+import dev.tideline.server.session.Settings;
+import dev.tideline.server.system.QueryLog;
+import dev.tideline.server.system.SystemTables;
+import java.util.function.Supplier;
+
+/** Takes plans through the rewriter and the certifier to the engine. */
+final class Queries {
+    private final Engine engine;
+    private final SystemTables system;
+    private final QueryLog log;
+
+    Queries(Engine engine, SystemTables system, QueryLog log) {
+        this.engine = engine;
+        this.system = system;
+        this.log = log;
+    }
+
+    Certificate certify(Plan plan, View view, Settings settings) {
+        Plan filledIn = system.fillIn(plan, view::take);
+        return Certifier.certify(Rewriter.rewrite(filledIn, view.taken()), view.taken(), settings.allBarriers());
+    }
+
+    /** The execution takes over the view, and closes it however the query ends. */
+    Execution start(String text, Supplier<Plan> planning, View view, Caller caller) {
+        Settings settings = caller.settings();
+        Execution execution = new Execution(text, view, caller.interruption(), log);
+        try {
+            Plan plan = planning.get();
+            Certificate certificate = certify(plan, view, settings);
+            QueryOptions options = new QueryOptions(
+                    settings.allBarriers(),
+                    settings.hedging(),
+                    settings.taskFailureRate(),
+                    settings.partitionDeadline());
+            execution.follow(plan.columns(), engine.start(certificate, view.taken(), options));
+            return execution;
+        } catch (RuntimeException | Error e) {
+            execution.fail(e);
+            throw e;
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package dev.tideline.server.gateway;
+
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.server.session.Request;
+import dev.tideline.server.system.SystemTables;
+import dev.tideline.sql.Planner;
+import dev.tideline.storage.PinnedSnapshot;
+import dev.tideline.storage.Storage;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The one snapshot that a statement sees. It is taken when the first table is named, so a statement
+ * that names none, or only asks which nodes are up, works even while the catalog cannot be reached.
+ */
+final class View implements AutoCloseable {
+    private static final Snapshot NO_TABLES = new Snapshot(0, Map.of());
+
+    private final Storage storage;
+    private PinnedSnapshot pinned;
+
+    View(Storage storage) {
+        this.storage = storage;
+    }
+
+    Planner.Context context(Request request) {
+        return new Planner.Context(
+                name -> SystemTables.find(name).or(() -> table(name)), request.parameters(), Instant.now());
+    }
+
+    Optional<Table> table(String name) {
+        return Optional.ofNullable(take().tables().get(name)).map(TableSnapshot::table);
+    }
+
+    Snapshot take() {
+        if (pinned == null) {
+            pinned = storage.pinSnapshot();
+        }
+        return pinned.snapshot();
+    }
+
+    /** The snapshot if it has been taken, and otherwise an empty one. */
+    Snapshot taken() {
+        return pinned == null ? NO_TABLES : pinned.snapshot();
+    }
+
+    @Override
+    public void close() {
+        if (pinned != null) {
+            pinned.close();
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package dev.tideline.server.gateway;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Outcome;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Table;
+import dev.tideline.plan.Plan;
+import dev.tideline.server.copy.BatchFrames;
+import dev.tideline.server.copy.ColumnMapping;
+import dev.tideline.server.copy.RecordBatches;
+import dev.tideline.server.copy.RecordReader;
+import dev.tideline.server.session.Database.Caller;
+import dev.tideline.server.session.Request;
+import dev.tideline.server.session.Rows;
+import dev.tideline.server.system.SystemTables;
+import dev.tideline.sql.Planner;
+import dev.tideline.sql.Statement;
+import dev.tideline.storage.Storage;
+import dev.tideline.storage.Write;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The statements that change something. Each is one commit in the catalog, or none. */
+final class Writes {
+    private static final int KEYLESS_PARTITIONS_PER_NODE = 4;
+
+    private interface Source {
+        void writeTo(Consumer<Batch> out) throws IOException;
+    }
+
+    private final Catalog catalog;
+    private final Storage storage;
+    private final Planner planner;
+    private final Queries queries;
+
+    Writes(Catalog catalog, Storage storage, Planner planner, Queries queries) {
+        this.catalog = catalog;
+        this.storage = storage;
+        this.planner = planner;
+        this.queries = queries;
+    }
+
+    /** Returns the command tag. */
+    String run(Request request, View view, Optional<String> loadId, Caller caller) throws IOException {
+        return switch (request.statement()) {
+            case Statement.CreateTable create -> createTable(create);
+            case Statement.CreateTableAs create -> createTableAs(create, request, view, loadId, caller);
+            case Statement.DropTable(List<String> names, boolean ifExists) -> {
+                catalog.submit(new Command.DropTable(names, ifExists)).orThrow();
+                yield "DROP TABLE";
+            }
+            case Statement.Insert insert -> {
+                Table table = target(insert.table(), view);
+                Source rows = result(request, planner.plan(insert, view.context(request)), view, caller);
+                yield "INSERT 0 " + save(storage.beginWrite(table, loadId), rows, caller);
+            }
+            case Statement.CopyFrom copy -> {
+                Table table = target(copy.table(), view);
+                ColumnMapping mapping = ColumnMapping.of(table.columns(), copy.columns());
+                yield copy(table, view, loadId, caller, out -> {
+                    InputStream data = caller.client().copyIn(mapping.given().size(), false, caller.interruption());
+                    new RecordBatches(new RecordReader(data, copy.format()), mapping, "COPY " + table.name())
+                            .readAll(copy.format().header(), out);
+                });
+            }
+            case Statement.CopyBatches(String name) -> {
+                Table table = target(name, view);
+                yield copy(table, view, loadId, caller, out -> {
+                    InputStream data = caller.client().copyIn(table.columns().size(), true, caller.interruption());
+                    BatchFrames.read(data, table.columns(), out);
+                });
+            }
+            default -> throw SqlException.notSupported("This statement");
+        };
+    }
+
+    private String createTable(Statement.CreateTable create) {
+        Outcome outcome =
+                catalog.submit(definition(create.name(), create.columns(), create.partitionKey(), create.partitions()));
+        boolean existed = outcome instanceof Outcome.Refused refused && refused.state() == SqlState.DUPLICATE_TABLE;
+        if (!(existed && create.ifNotExists())) {
+            outcome.orThrow();
+        }
+        return "CREATE TABLE";
+    }
+
+    private String createTableAs(
+            Statement.CreateTableAs create, Request request, View view, Optional<String> loadId, Caller caller)
+            throws IOException {
+        try {
+            // Under a load id, the table may be this very statement's work. The commit can tell.
+            if (view.table(create.name()).isPresent() && loadId.isEmpty()) {
+                throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
+            }
+            Plan plan = planner.plan(create.query(), view.context(request));
+            List<Column> columns = plan.columns().stream().map(Column::orNull).toList();
+            if (new HashSet<>(columns.stream().map(Column::name).toList()).size() < columns.size()) {
+                throw new SqlException(SqlState.DUPLICATE_COLUMN, "the query has two columns of the same name");
+            }
+            List<Integer> key = create.partitionKey().isEmpty()
+                    ? List.of()
+                    : ColumnMapping.of(columns, create.partitionKey()).given().stream()
+                            .map(columns::indexOf)
+                            .toList();
+            Command.CreateTable table = definition(create.name(), columns, key, create.partitions());
+            return "SELECT " + save(storage.beginCreate(table, loadId), result(request, plan, view, caller), caller);
+        } catch (SqlException e) {
+            if (e.state() == SqlState.DUPLICATE_TABLE && create.ifNotExists()) {
+                return "CREATE TABLE AS";
+            }
+            throw e;
+        }
+    }
+
+    private Command.CreateTable definition(String name, List<Column> columns, List<Integer> key, int partitions) {
+        if (name.contains(".")) {
+            throw SqlException.notSupported("A table outside the schema public, or with a dot in its name,");
+        }
+        int spread = KEYLESS_PARTITIONS_PER_NODE * catalog.local().members().size();
+        return new Command.CreateTable(name, columns, key, key.isEmpty() ? spread : partitions);
+    }
+
+    private String copy(Table table, View view, Optional<String> loadId, Caller caller, Source rows)
+            throws IOException {
+        // A load reads nothing, and may take hours. It should not keep old files from deletion.
+        view.close();
+        return "COPY " + save(storage.beginWrite(table, loadId), rows, caller);
+    }
+
+    private Source result(Request request, Plan plan, View view, Caller caller) {
+        return out -> {
+            try (Rows rows =
+                    queries.start(request.text(), () -> plan, view, caller).rows()) {
+                for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
+                    out.accept(batch);
+                }
+            }
+        };
+    }
+
+    private static long save(Write write, Source rows, Caller caller) throws IOException {
+        try (write) {
+            rows.writeTo(write::add);
+            // The last chance to cancel. From here on, the client must hear the true outcome.
+            caller.interruption().check();
+            return write.commit();
+        }
+    }
+
+    private static Table target(String name, View view) {
+        if (SystemTables.find(name).isPresent()) {
+            throw SqlException.notSupported("Writing to a system table");
+        }
+        return view.table(name)
+                .orElseThrow(
+                        () -> new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+    }
+}

@@ -1,0 +1,19 @@
+package dev.tideline.server.session;
+
+import dev.tideline.sql.Statement.CopyFormat;
+import java.io.InputStream;
+
+/** What a session needs of its connection. */
+public interface Client {
+    /** No more rows are ready, so those that are buffered should leave. */
+    void flushRows();
+
+    /** May take a millisecond. */
+    boolean hasGone();
+
+    /** Asks for the data of a COPY FROM. The stream ends only if the client says that it has sent everything. */
+    InputStream copyIn(int columns, boolean binary, Interruption interruption);
+
+    /** Sends the rows as a COPY TO, and returns their number. */
+    long copyOut(Rows rows, CopyFormat format);
+}

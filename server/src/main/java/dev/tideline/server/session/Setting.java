@@ -1,0 +1,132 @@
+package dev.tideline.server.session;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Every setting, with its first value, and a check that returns a new value's proper form or refuses it. */
+enum Setting {
+    PARTITION_DEADLINE("tideline.partition_deadline", "30s", Setting::checkDeadline),
+    LOAD_ID("tideline.load_id", "", Setting::checkLoadId),
+    BARRIERS("tideline.barriers", "needed", oneOf("needed", "all")),
+    HEDGING("tideline.hedging", "on", Setting::checkSwitch),
+    TASK_FAILURE_RATE("tideline.task_failure_rate", "0", Setting::checkRate),
+    STATEMENT_TIMEOUT("statement_timeout", "0", Setting::checkDuration),
+
+    // Drivers set or read these. Each either changes nothing here, or is held to the one value that is true.
+    CLIENT_MIN_MESSAGES("client_min_messages", "notice", UnaryOperator.identity()),
+    EXTRA_FLOAT_DIGITS("extra_float_digits", "1", oneOf("1", "2", "3")),
+    SEARCH_PATH("search_path", "public", UnaryOperator.identity()),
+    LOCK_TIMEOUT("lock_timeout", "0", Setting::checkDuration),
+    TRANSACTION_ISOLATION("transaction_isolation", "read committed", oneOf("read committed")),
+    DEFAULT_ISOLATION("default_transaction_isolation", "read committed", oneOf("read committed")),
+    TRANSACTION_READ_ONLY("transaction_read_only", "off", oneOf("off")),
+    MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", oneOf("63")),
+    SERVER_VERSION_NUMBER("server_version_num", "150000", oneOf("150000")),
+    SERVER_VERSION("server_version", "15.0 (Tideline)", oneOf("15.0 (Tideline)")),
+    SERVER_ENCODING("server_encoding", "UTF8", oneOf("UTF8")),
+    CLIENT_ENCODING("client_encoding", "UTF8", Setting::checkEncoding),
+    DATE_STYLE("DateStyle", "ISO, MDY", Setting::checkDateStyle),
+    INTERVAL_STYLE("IntervalStyle", "postgres", UnaryOperator.identity()),
+    TIME_ZONE("TimeZone", "UTC", _ -> "UTC"),
+    INTEGER_DATETIMES("integer_datetimes", "on", oneOf("on")),
+    STANDARD_STRINGS("standard_conforming_strings", "on", oneOf("on")),
+    APPLICATION_NAME("application_name", "", UnaryOperator.identity());
+
+    static final Set<Setting> REPORTED = EnumSet.range(SERVER_VERSION, APPLICATION_NAME);
+
+    private static final int MAX_LOAD_ID_LENGTH = 256;
+    private static final Pattern DURATION = Pattern.compile("\\s*(\\d+(?:\\.\\d*)?|\\.\\d+)\\s*(us|ms|s|min|h|d|)\\s*");
+    private static final Map<String, Double> MILLIS_PER_UNIT =
+            Map.of("us", 1e-3, "", 1.0, "ms", 1.0, "s", 1e3, "min", 6e4, "h", 3.6e6, "d", 8.64e7);
+
+    final String label;
+    final String initial;
+    final UnaryOperator<String> check;
+
+    Setting(String label, String initial, UnaryOperator<String> check) {
+        this.label = label;
+        this.initial = initial;
+        this.check = check;
+    }
+
+    static Setting named(String name) {
+        for (Setting setting : values()) {
+            if (setting.label.equalsIgnoreCase(name)) {
+                return setting;
+            }
+        }
+        throw new SqlException(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+    }
+
+    /** As in PostgreSQL, a bare number is milliseconds. */
+    static Duration duration(String text) {
+        Matcher matcher = DURATION.matcher(text);
+        require(matcher.matches(), "expected a time such as 500ms, 30s or 2min");
+        double millis = Double.parseDouble(matcher.group(1)) * MILLIS_PER_UNIT.get(matcher.group(2));
+        require(millis <= Integer.MAX_VALUE, "the most is 24d");
+        return Duration.ofNanos(Math.round(millis * 1e6));
+    }
+
+    private static UnaryOperator<String> oneOf(String... allowed) {
+        return value -> List.of(allowed).stream()
+                .filter(value::equalsIgnoreCase)
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("expected " + String.join(" or ", allowed)));
+    }
+
+    private static String checkDuration(String value) {
+        duration(value);
+        return value.strip();
+    }
+
+    private static String checkDeadline(String value) {
+        require(duration(value).isPositive(), "it must be above zero");
+        return value.strip();
+    }
+
+    private static String checkLoadId(String value) {
+        require(value.length() <= MAX_LOAD_ID_LENGTH, "the most is " + MAX_LOAD_ID_LENGTH + " characters");
+        return value;
+    }
+
+    private static String checkSwitch(String value) {
+        return switch (value.toLowerCase(Locale.ROOT)) {
+            case "on", "true", "yes", "1" -> "on";
+            case "off", "false", "no", "0" -> "off";
+            default -> throw new IllegalArgumentException("expected on or off");
+        };
+    }
+
+    private static String checkRate(String value) {
+        double rate = Double.parseDouble(value);
+        require(rate >= 0 && rate <= 1, "expected a share from 0 to 1");
+        return value.strip();
+    }
+
+    /** SQL_ASCII asks for no conversion. psql chooses it when it has no locale. */
+    private static String checkEncoding(String value) {
+        String name = value.toUpperCase(Locale.ROOT).replaceAll("[^A-Z0-9]", "");
+        require(Set.of("UTF8", "UNICODE", "SQLASCII").contains(name), "only UTF8 is supported");
+        return "UTF8";
+    }
+
+    private static String checkDateStyle(String value) {
+        require(value.toUpperCase(Locale.ROOT).startsWith("ISO"), "only ISO is supported");
+        return "ISO, MDY";
+    }
+
+    private static void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw new IllegalArgumentException(otherwise);
+        }
+    }
+}

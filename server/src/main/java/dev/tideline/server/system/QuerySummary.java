@@ -1,0 +1,41 @@
+package dev.tideline.server.system;
+
+import dev.tideline.dataflow.protocol.Counts;
+import java.util.Locale;
+
+/**
+ * A row of {@code system.queries}. Times are in milliseconds from the start, and null until they are known.
+ *
+ * @param state "running", "final", "failed" or "cancelled"
+ * @param error the SQLSTATE and message, if it did not end well
+ */
+public record QuerySummary(
+        long id,
+        int node,
+        String text,
+        String state,
+        long snapshot,
+        long startedMicros,
+        Double planningMillis,
+        Double firstRowMillis,
+        double elapsedMillis,
+        long rows,
+        Counts counts,
+        String error) {
+
+    public String sentence() {
+        return String.format(
+                Locale.ROOT,
+                "%d rows: planned after %.1f ms, %s, final after %.1f ms. %d tasks, %d retries, %d hedges, %d duplicates dropped.",
+                rows,
+                planningMillis,
+                firstRowMillis == null
+                        ? "no first row"
+                        : String.format(Locale.ROOT, "first row after %.1f ms", firstRowMillis),
+                elapsedMillis,
+                counts.tasks(),
+                counts.retries(),
+                counts.hedges(),
+                counts.duplicatesDropped());
+    }
+}

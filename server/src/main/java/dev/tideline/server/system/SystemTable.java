@@ -1,0 +1,53 @@
+package dev.tideline.server.system;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** A table with one row for each of some things. */
+final class SystemTable<T> {
+    private final String name;
+    private final BiFunction<SystemTables, Supplier<Snapshot>, Stream<T>> things;
+    private final List<Column> columns = new ArrayList<>();
+    private final List<Function<T, Object>> values = new ArrayList<>();
+
+    SystemTable(String name, BiFunction<SystemTables, Supplier<Snapshot>, Stream<T>> things) {
+        this.name = name;
+        this.things = things;
+    }
+
+    SystemTable<T> column(String name, Type type, Function<T, Object> value) {
+        columns.add(new Column(name, type, true));
+        values.add(value);
+        return this;
+    }
+
+    String name() {
+        return name;
+    }
+
+    Table definition() {
+        return new Table(-1, name, columns, List.of(), 1);
+    }
+
+    List<List<Object>> rows(SystemTables system, Supplier<Snapshot> snapshot) {
+        return things.apply(system, snapshot)
+                .map(thing ->
+                        values.stream().map(value -> boxed(value.apply(thing))).toList())
+                .toList();
+    }
+
+    private static Object boxed(Object value) {
+        if (value instanceof Boolean truth) {
+            return truth ? 1L : 0L;
+        }
+        return value instanceof Integer number ? (Object) number.longValue() : value;
+    }
+}

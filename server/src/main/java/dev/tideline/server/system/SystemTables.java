@@ -1,0 +1,199 @@
+package dev.tideline.server.system;
+
+import static dev.tideline.columns.Type.BIGINT;
+import static dev.tideline.columns.Type.BOOLEAN;
+import static dev.tideline.columns.Type.DOUBLE;
+import static dev.tideline.columns.Type.INTEGER;
+import static dev.tideline.columns.Type.TEXT;
+import static dev.tideline.columns.Type.TIMESTAMP;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.Member;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.server.NodeOptions;
+import dev.tideline.storage.Storage;
+import dev.tideline.storage.TableHealth;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The cluster, described in tables. A scan of one becomes literal rows, and the engine does the rest. */
+public final class SystemTables {
+    private record Node(Member member, boolean up, boolean leader) {}
+
+    private record Replica(Table table, Segment segment, int node) {}
+
+    private record TableColumn(Table table, int ordinal, Column column) {}
+
+    private static final Map<String, SystemTable<?>> ALL = Stream.<SystemTable<?>>of(
+                    new SystemTable<Node>("system.nodes", (system, _) -> system.nodes())
+                            .column("node", INTEGER, node -> node.member().number())
+                            .column("host", TEXT, node -> node.member().host())
+                            .column("port", INTEGER, node -> node.member().port() - NodeOptions.TRANSPORT_OFFSET)
+                            .column("state", TEXT, node -> node.up() ? "up" : "down")
+                            .column("voter", BOOLEAN, node -> node.member().voter())
+                            .column("leader", BOOLEAN, Node::leader),
+                    new SystemTable<QuerySummary>("system.queries", (system, _) -> system.log.everywhere().stream())
+                            .column("node", INTEGER, QuerySummary::node)
+                            .column("query_id", BIGINT, QuerySummary::id)
+                            .column("text", TEXT, QuerySummary::text)
+                            .column("state", TEXT, QuerySummary::state)
+                            .column("snapshot", BIGINT, QuerySummary::snapshot)
+                            .column("started_at", TIMESTAMP, QuerySummary::startedMicros)
+                            .column("planning_ms", DOUBLE, QuerySummary::planningMillis)
+                            .column("first_row_ms", DOUBLE, QuerySummary::firstRowMillis)
+                            .column("elapsed_ms", DOUBLE, QuerySummary::elapsedMillis)
+                            .column("row_count", BIGINT, QuerySummary::rows)
+                            .column("tasks", BIGINT, query -> query.counts().tasks())
+                            .column("retries", BIGINT, query -> query.counts().retries())
+                            .column("hedges", BIGINT, query -> query.counts().hedges())
+                            .column(
+                                    "duplicates_dropped",
+                                    BIGINT,
+                                    query -> query.counts().duplicatesDropped())
+                            .column("error", TEXT, QuerySummary::error),
+                    new SystemTable<Replica>("system.replicas", (_, snapshot) -> replicas(snapshot.get()))
+                            .column(
+                                    "table_name",
+                                    TEXT,
+                                    replica -> replica.table().name())
+                            .column(
+                                    "partition_id",
+                                    INTEGER,
+                                    replica -> replica.segment().partition())
+                            .column(
+                                    "segment",
+                                    BIGINT,
+                                    replica -> replica.segment().id())
+                            .column("node", INTEGER, Replica::node)
+                            .column(
+                                    "row_count",
+                                    BIGINT,
+                                    replica -> replica.segment().rows())
+                            .column(
+                                    "bytes",
+                                    BIGINT,
+                                    replica -> replica.segment().bytes()),
+                    new SystemTable<TableHealth>("system.storage", (system, _) -> system.storage.health().stream())
+                            .column("table_name", TEXT, TableHealth::table)
+                            .column("segments", INTEGER, TableHealth::segments)
+                            .column("to_compact", INTEGER, TableHealth::toCompact)
+                            .column("to_move", INTEGER, TableHealth::toMove)
+                            .column("under_replicated", INTEGER, TableHealth::underReplicated),
+                    new SystemTable<TableSnapshot>("system.tables", (_, snapshot) -> tables(snapshot.get()))
+                            .column(
+                                    "table_name",
+                                    TEXT,
+                                    content -> content.table().name())
+                            .column("partition_key", TEXT, content -> keyText(content.table()))
+                            .column(
+                                    "partitions",
+                                    INTEGER,
+                                    content -> content.table().partitions())
+                            .column(
+                                    "row_count",
+                                    BIGINT,
+                                    content -> content.segments().stream()
+                                            .mapToLong(Segment::rows)
+                                            .sum())
+                            .column(
+                                    "bytes",
+                                    BIGINT,
+                                    content -> content.segments().stream()
+                                            .mapToLong(Segment::bytes)
+                                            .sum()),
+                    new SystemTable<TableColumn>("system.columns", (_, snapshot) -> columns(snapshot.get()))
+                            .column("table_name", TEXT, entry -> entry.table().name())
+                            .column("ordinal_position", INTEGER, entry -> entry.ordinal() + 1)
+                            .column("column_name", TEXT, entry -> entry.column().name())
+                            .column(
+                                    "kind",
+                                    TEXT,
+                                    entry -> entry.column().type().kind().name())
+                            .column(
+                                    "digits",
+                                    INTEGER,
+                                    entry -> entry.column().type().precision())
+                            .column(
+                                    "decimals",
+                                    INTEGER,
+                                    entry -> entry.column().type().scale())
+                            .column("nullable", BOOLEAN, entry -> entry.column().nullable()))
+            .collect(Collectors.toMap(SystemTable::name, Function.identity()));
+
+    private final Catalog catalog;
+    private final Storage storage;
+    private final QueryLog log;
+
+    public SystemTables(Catalog catalog, Storage storage, QueryLog log) {
+        this.catalog = catalog;
+        this.storage = storage;
+        this.log = log;
+    }
+
+    public static Optional<Table> find(String name) {
+        return Optional.ofNullable(ALL.get(name)).map(SystemTable::definition);
+    }
+
+    /** Replaces every scan of a system table with its rows. Two scans of one table see the same rows. */
+    public Plan fillIn(Plan plan, Supplier<Snapshot> snapshot) {
+        Map<String, List<List<Object>>> contents = new HashMap<>();
+        return Plans.transformUp(plan, step -> {
+            if (!(step instanceof Plan.Scan scan && ALL.containsKey(scan.table().name()))) {
+                return step;
+            }
+            List<List<Object>> rows = contents.computeIfAbsent(
+                    scan.table().name(), name -> ALL.get(name).rows(this, snapshot));
+            return new Plan.Rows(
+                    scan.columns(),
+                    rows.stream()
+                            .map(row -> scan.ordinals().stream().map(row::get).toList())
+                            .toList());
+        });
+    }
+
+    private Stream<Node> nodes() {
+        int leader = catalog.leader().orElse(-1);
+        return catalog.local().members().stream()
+                .map(member -> new Node(member, catalog.isUp(member.number()), member.number() == leader));
+    }
+
+    private static Stream<TableSnapshot> tables(Snapshot snapshot) {
+        return snapshot.tables().values().stream()
+                .sorted(Comparator.comparing(content -> content.table().name()));
+    }
+
+    private static Stream<Replica> replicas(Snapshot snapshot) {
+        return tables(snapshot)
+                .flatMap(content -> content.segments().stream()
+                        .flatMap(segment ->
+                                segment.replicas().stream().map(node -> new Replica(content.table(), segment, node))));
+    }
+
+    private static Stream<TableColumn> columns(Snapshot snapshot) {
+        return tables(snapshot)
+                .map(TableSnapshot::table)
+                .flatMap(table -> IntStream.range(0, table.columns().size())
+                        .mapToObj(ordinal ->
+                                new TableColumn(table, ordinal, table.columns().get(ordinal))));
+    }
+
+    private static String keyText(Table table) {
+        return table.partitionKey().stream()
+                .map(ordinal -> table.columns().get(ordinal).name())
+                .collect(Collectors.joining(", "));
+    }
+}

@@ -1,0 +1,55 @@
+package dev.tideline.server.wire;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.server.session.Request;
+import dev.tideline.server.session.Rows;
+import dev.tideline.server.session.Session;
+import dev.tideline.sql.Planner.Parameter;
+import java.util.List;
+import java.util.Optional;
+
+/** A statement with its values, and how far its rows have been read. */
+final class Portal implements AutoCloseable {
+    private final Prepared prepared;
+    private final Request request;
+    private final Formats formats;
+    private Optional<Rows> rows = Optional.empty();
+    private boolean hasRun;
+
+    Portal(Prepared prepared, List<Parameter> parameters, Formats formats) {
+        this.prepared = prepared;
+        this.request = prepared.with(parameters);
+        this.formats = formats;
+    }
+
+    Request request() {
+        return request;
+    }
+
+    Formats formats() {
+        return formats;
+    }
+
+    /** The statement's rows, if it is of a kind that has them. The first call starts the query. */
+    Optional<Rows> open(Session session) {
+        if (rows.isEmpty()) {
+            rows = session.open(request);
+            rows.ifPresent(opened -> prepared.checkResult(opened.columns()));
+        }
+        return rows;
+    }
+
+    /** A second Execute must not write a second time. */
+    void runOnce() {
+        if (hasRun) {
+            throw new SqlException(SqlState.PROTOCOL_VIOLATION, "this portal has already run");
+        }
+        hasRun = true;
+    }
+
+    @Override
+    public void close() {
+        rows.ifPresent(Rows::close);
+    }
+}

@@ -1,0 +1,75 @@
+package dev.tideline.server.wire;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.server.session.Request;
+import dev.tideline.server.session.Session;
+import dev.tideline.server.session.Shape;
+import dev.tideline.sql.Planner.Parameter;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** A parsed statement. It is planned afresh for every execution, with that one's values and snapshot. */
+final class Prepared {
+    record Description(List<WireType> parameters, Optional<List<Column>> columns) {}
+
+    private final String text;
+    private final Statement statement;
+    private final List<WireType> declaredTypes;
+    private List<WireType> inferredTypes;
+    private List<WireType> resultTypes;
+
+    Prepared(String text, List<WireType> declaredTypes) {
+        this.text = text;
+        this.statement = Statements.parse(text);
+        this.declaredTypes = declaredTypes;
+    }
+
+    Request with(List<Parameter> parameters) {
+        return new Request(text, statement, parameters);
+    }
+
+    Description describe(Session session) {
+        Shape shape = session.describe(with(declaredTypes.stream()
+                .map(type -> Parameters.decode(type, false, null))
+                .toList()));
+        List<Type> inferred = shape.parameterTypes();
+        inferredTypes = new ArrayList<>();
+        for (int i = 0; i < Math.max(declaredTypes.size(), inferred.size()); i++) {
+            WireType fallback = i < inferred.size() ? WireType.of(inferred.get(i)) : WireType.TEXT;
+            inferredTypes.add(declared(i) == WireType.UNKNOWN ? fallback : declared(i));
+        }
+        shape.columns().ifPresent(this::checkResult);
+        return new Description(inferredTypes, shape.columns());
+    }
+
+    /** Text may leave its type open, but bytes mean nothing without the type that Describe gives. */
+    WireType typeOf(int parameter, boolean binary, Session session) {
+        if (!binary || declared(parameter) != WireType.UNKNOWN) {
+            return declared(parameter);
+        }
+        if (inferredTypes == null) {
+            describe(session);
+        }
+        return parameter < inferredTypes.size() ? inferredTypes.get(parameter) : WireType.UNKNOWN;
+    }
+
+    /** Drivers remember a result's types, and would misread the rows of a table that was created anew. */
+    void checkResult(List<Column> columns) {
+        List<WireType> types =
+                columns.stream().map(column -> WireType.of(column.type())).toList();
+        if (resultTypes != null && !resultTypes.equals(types)) {
+            throw new SqlException(SqlState.NOT_SUPPORTED, "cached plan must not change result type");
+        }
+        resultTypes = types;
+    }
+
+    private WireType declared(int parameter) {
+        return parameter < declaredTypes.size() ? declaredTypes.get(parameter) : WireType.UNKNOWN;
+    }
+}

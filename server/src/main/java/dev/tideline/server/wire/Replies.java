@@ -1,0 +1,105 @@
+package dev.tideline.server.wire;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.ValueText;
+import dev.tideline.server.copy.RecordWriter;
+import dev.tideline.server.session.Client;
+import dev.tideline.server.session.Interruption;
+import dev.tideline.server.session.Rows;
+import dev.tideline.sql.Statement.CopyFormat;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** Sends results. Rows gather in the buffer only while the next ones are already there. */
+final class Replies implements Client {
+    private final MessageReader in;
+    private final MessageWriter out;
+    private boolean rowsAreWaiting;
+
+    Replies(MessageReader in, MessageWriter out) {
+        this.in = in;
+        this.out = out;
+    }
+
+    void describe(List<Column> columns, Formats formats) {
+        new RowEncoder(out, columns, formats).describe();
+    }
+
+    void noData() {
+        out.begin('n').end();
+    }
+
+    /** Returns how many were sent. Fewer than the limit means that the result is final. */
+    long sendRows(Rows rows, Formats formats, long limit) {
+        RowEncoder encoder = new RowEncoder(out, rows.columns(), formats);
+        long sent = 0;
+        for (Batch batch; sent < limit && (batch = rows.next(limit - sent)) != null; sent += batch.size()) {
+            encoder.write(batch);
+            rowsAreWaiting = true;
+        }
+        return sent;
+    }
+
+    /** The label "final" for a query, and "saved" for a write. */
+    void complete(String tag) {
+        out.begin('C').string(tag).end();
+    }
+
+    /** Flushes for rows alone: a packet with only a description would wake the client for nothing. */
+    @Override
+    public void flushRows() {
+        if (rowsAreWaiting) {
+            rowsAreWaiting = false;
+            out.flush();
+        }
+    }
+
+    @Override
+    public boolean hasGone() {
+        return in.isDisconnected();
+    }
+
+    @Override
+    public InputStream copyIn(int columns, boolean binary, Interruption interruption) {
+        announceCopy('G', columns, binary);
+        out.flush();
+        return new CopyStream(in, interruption);
+    }
+
+    @Override
+    public long copyOut(Rows rows, CopyFormat format) {
+        List<Column> columns = rows.columns();
+        RecordWriter records = new RecordWriter(format);
+        announceCopy('H', columns.size(), false);
+        if (format.header()) {
+            byte[][] names = columns.stream()
+                    .map(column -> column.name().getBytes(StandardCharsets.UTF_8))
+                    .toArray(byte[][]::new);
+            out.begin('d').bytes(records.line(names)).end();
+        }
+        byte[][] fields = new byte[columns.size()][];
+        long sent = 0;
+        for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; sent += batch.size()) {
+            for (int row = 0; row < batch.size(); row++) {
+                for (int i = 0; i < fields.length; i++) {
+                    fields[i] = ValueText.utf8(columns.get(i).type(), batch.column(i), row);
+                }
+                out.begin('d').bytes(records.line(fields)).end();
+            }
+            rowsAreWaiting = true;
+        }
+        out.begin('c').end();
+        return sent;
+    }
+
+    private void announceCopy(char type, int columns, boolean binary) {
+        int format = binary ? 1 : 0;
+        out.begin(type).int8(format).int16(columns);
+        for (int i = 0; i < columns; i++) {
+            out.int16(format);
+        }
+        out.end();
+    }
+}

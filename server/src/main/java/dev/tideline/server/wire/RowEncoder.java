@@ -1,0 +1,152 @@
+package dev.tideline.server.wire;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Dictionary;
+import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.TextVector;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.ValueText;
+import dev.tideline.columns.Vector;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** Writes RowDescription and DataRow messages. The usual values go straight into the buffer, with no allocation. */
+final class RowEncoder {
+    private static final long MICROS_PER_SECOND = 1_000_000;
+    private static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
+    private static final int REMEMBERED_DAYS = 128;
+
+    private final MessageWriter out;
+    private final List<Column> columns;
+    private final Type[] types;
+    private final boolean[] binary;
+    private final long[] days = new long[REMEMBERED_DAYS];
+    private final byte[][] dayTexts = new byte[REMEMBERED_DAYS][];
+
+    RowEncoder(MessageWriter out, List<Column> columns, Formats formats) {
+        this.out = out;
+        this.columns = columns;
+        this.types = new Type[columns.size()];
+        this.binary = formats.forEach(columns.size());
+        for (int i = 0; i < types.length; i++) {
+            types[i] = columns.get(i).type();
+        }
+    }
+
+    void describe() {
+        out.begin('T').int16(types.length);
+        for (int i = 0; i < types.length; i++) {
+            WireType type = WireType.of(types[i]);
+            out.string(columns.get(i).name()).int32(0).int16(0);
+            out.int32(type.oid).int16(type.bytes).int32(WireType.modifier(types[i]));
+            out.int16(binary[i] ? 1 : 0);
+        }
+        out.end();
+    }
+
+    void write(Batch batch) {
+        Vector[] vectors = batch.columns().toArray(Vector[]::new);
+        for (int row = 0; row < batch.size(); row++) {
+            writeRow(vectors, row);
+        }
+    }
+
+    private void writeRow(Vector[] vectors, int row) {
+        out.begin('D').int16(vectors.length);
+        for (int column = 0; column < vectors.length; column++) {
+            Vector vector = vectors[column];
+            if (vector.isNull(row)) {
+                out.int32(-1);
+                continue;
+            }
+            int length = out.beginLength();
+            if (vector instanceof TextVector text) {
+                Dictionary dictionary = text.dictionary();
+                int code = text.codes()[row];
+                out.bytes(dictionary.bytes(), dictionary.offsets()[code], dictionary.length(code));
+            } else if (binary[column]) {
+                writeBinary(types[column], vector, row);
+            } else if (!(vector instanceof LongVector longs && wroteUsual(types[column], longs.values()[row]))) {
+                out.bytes(ValueText.utf8(types[column], vector, row));
+            }
+            out.endLength(length);
+        }
+        out.end();
+    }
+
+    /** Leaves the rare values to {@link ValueText}, which defines what the text must be. */
+    private boolean wroteUsual(Type type, long value) {
+        if (value < 0) {
+            return false;
+        }
+        switch (type.kind()) {
+            case BOOLEAN -> out.int8(value == 0 ? 'f' : 't');
+            case DATE -> out.bytes(dayText(value));
+            case TIMESTAMP -> writeTimestamp(value);
+            default -> writeNumber(value, type.scale());
+        }
+        return true;
+    }
+
+    private void writeNumber(long unscaled, int scale) {
+        if (scale == 0) {
+            out.digits(unscaled, 1);
+        } else {
+            long unit = Math.powExact(10L, scale);
+            out.digits(unscaled / unit, 1).int8('.').digits(unscaled % unit, scale);
+        }
+    }
+
+    private void writeTimestamp(long micros) {
+        long second = micros % MICROS_PER_DAY / MICROS_PER_SECOND;
+        out.bytes(dayText(micros / MICROS_PER_DAY)).int8(' ');
+        out.digits(second / 3600, 2)
+                .int8(':')
+                .digits(second / 60 % 60, 2)
+                .int8(':')
+                .digits(second % 60, 2);
+        long fraction = micros % MICROS_PER_SECOND;
+        if (fraction != 0) {
+            int width = 6;
+            for (; fraction % 10 == 0; fraction /= 10) {
+                width--;
+            }
+            out.int8('.').digits(fraction, width);
+        }
+    }
+
+    private byte[] dayText(long day) {
+        int slot = (int) (day % REMEMBERED_DAYS);
+        if (dayTexts[slot] == null || days[slot] != day) {
+            days[slot] = day;
+            dayTexts[slot] = ValueText.format(Type.DATE, day).getBytes(StandardCharsets.UTF_8);
+        }
+        return dayTexts[slot];
+    }
+
+    private void writeBinary(Type type, Vector vector, int row) {
+        long value = vector instanceof LongVector longs ? longs.values()[row] : 0;
+        switch (type.kind()) {
+            case BOOLEAN -> out.int8((int) value);
+            case SMALLINT -> out.int16((int) value);
+            case INTEGER -> out.int32((int) value);
+            case BIGINT -> out.int64(value);
+            case DATE -> out.int32((int) (value - BinaryValues.EPOCH_DAYS));
+            case TIMESTAMP -> out.int64(value - BinaryValues.EPOCH_MICROS);
+            case DOUBLE -> out.int64(Double.doubleToRawLongBits(((DoubleVector) vector).values()[row]));
+            case DECIMAL ->
+                BinaryValues.writeDecimal(
+                        out,
+                        vector.get(row) instanceof BigInteger wide
+                                ? new BigDecimal(wide, type.scale())
+                                : BigDecimal.valueOf(value, type.scale()));
+            case TEXT -> throw new SqlException(SqlState.INTERNAL, "a text column holds no text");
+        }
+    }
+}

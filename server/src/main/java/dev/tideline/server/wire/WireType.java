@@ -1,0 +1,60 @@
+package dev.tideline.server.wire;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+
+/** The PostgreSQL types that clients may send. Results use the first that has their kind. */
+enum WireType {
+    BOOL(16, 1, Type.BOOLEAN),
+    INT2(21, 2, Type.SMALLINT),
+    INT4(23, 4, Type.INTEGER),
+    INT8(20, 8, Type.BIGINT),
+    FLOAT8(701, 8, Type.DOUBLE),
+    NUMERIC(1700, -1, Type.decimal(Type.MAX_PRECISION, 0)),
+    TEXT(25, -1, Type.TEXT),
+    DATE(1082, 4, Type.DATE),
+    TIMESTAMP(1114, 8, Type.TIMESTAMP),
+    FLOAT4(700, 4, Type.DOUBLE),
+    VARCHAR(1043, -1, Type.TEXT),
+    BPCHAR(1042, -1, Type.TEXT),
+    NAME(19, -1, Type.TEXT),
+    /** The client leaves the type to us. */
+    UNKNOWN(705, -1, null);
+
+    private static final WireType[] ALL = values();
+
+    final int oid;
+    final int bytes;
+    final Type type;
+
+    WireType(int oid, int bytes, Type type) {
+        this.oid = oid;
+        this.bytes = bytes;
+        this.type = type;
+    }
+
+    static WireType of(Type type) {
+        int index = 0;
+        while (ALL[index].type.kind() != type.kind()) {
+            index++;
+        }
+        return ALL[index];
+    }
+
+    static WireType ofOid(int oid) {
+        for (WireType candidate : ALL) {
+            if (candidate.oid == oid) {
+                return candidate;
+            }
+        }
+        if (oid == 0) {
+            return UNKNOWN;
+        }
+        throw SqlException.notSupported("A parameter of the type with OID " + oid);
+    }
+
+    /** How clients learn a decimal's precision and scale. */
+    static int modifier(Type type) {
+        return type.kind() == Type.Kind.DECIMAL ? (type.precision() << 16 | type.scale()) + 4 : -1;
+    }
+}

@@ -1,0 +1,68 @@
+package dev.tideline.server.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.ValueText;
+import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.BigRange;
+import net.jqwik.api.constraints.IntRange;
+import org.postgresql.util.ByteConverter;
+
+class RowEncoderTest {
+    private static final String NINES = "99999999999999999999999999999999999999";
+
+    @Property
+    void theFastPathsAgreeWithValueText(@ForAll List<Long> values, @ForAll @IntRange(max = 18) int scale) {
+        assertSameText(Type.BIGINT, values);
+        assertSameText(Type.TIMESTAMP, values);
+        assertSameText(Type.DATE, values.stream().map(value -> value % 1000).toList());
+        assertSameText(Type.BOOLEAN, values.stream().map(value -> value & 1).toList());
+        assertSameText(
+                Type.decimal(18, scale),
+                values.stream().map(value -> value / 10).toList());
+    }
+
+    @Property
+    void binaryDecimalsAgreeWithTheJdbcDriver(
+            @ForAll @BigRange(min = "-" + NINES, max = NINES) BigInteger unscaled,
+            @ForAll @IntRange(max = 38) int scale) {
+        BigDecimal value = new BigDecimal(unscaled, scale);
+        byte[] ours = encode(Type.decimal(38, scale), List.of(unscaled), true).getFirst();
+        assertThat(ByteConverter.numeric(ours)).isEqualTo(value);
+        assertThat(BinaryValues.read(WireType.NUMERIC, ByteConverter.numeric(value)))
+                .isEqualTo(value);
+    }
+
+    private static void assertSameText(Type type, List<Long> values) {
+        assertThat(encode(type, values, false).stream().map(Message::utf8).toList())
+                .isEqualTo(values.stream()
+                        .map(value -> ValueText.format(type, value))
+                        .toList());
+    }
+
+    private static List<byte[]> encode(Type type, List<?> values, boolean binary) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        MessageWriter out = new MessageWriter(bytes);
+        new RowEncoder(out, List.of(new Column("v", type, true)), new Formats(new boolean[] {binary}))
+                .write(Batch.ofRows(List.of(type), values.stream().map(List::of).toList()));
+        out.flush();
+        Message stream = new Message('D', bytes.toByteArray());
+        List<byte[]> encoded = new ArrayList<>();
+        while (encoded.size() < values.size()) {
+            assertThat(stream.character()).isEqualTo('D');
+            Message row = new Message('D', stream.bytes(stream.int32() - Integer.BYTES));
+            assertThat(row.int16()).isOne();
+            encoded.add(row.value());
+        }
+        return encoded;
+    }
+}
