@@ -15,6 +15,12 @@ final class PackedLongs {
     /** With more limits inside a block than this, searching them for each row beats a pass for each pair. */
     private static final int MAX_PACKED_LIMITS = 16;
 
+    /** Without the module or the hardware, the plain loops give the same answers. */
+    private static final boolean SIMD = ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent() && SimdPacking.hasHardware();
+
+    /** With fewer of a block's rows selected, fetching them one by one beats unpacking them all in registers. */
+    private static final int MIN_SIMD_ROWS = 96;
+
     private final int rows;
     private final long[] least;
     private final long[] greatest;
@@ -81,12 +87,14 @@ final class PackedLongs {
         return 128 + bytes.length + 20L * offsets.length;
     }
 
-    /** Writes the numbers of the slice's rows to the start of the array, and returns it. */
+    /** Writes the numbers of the slice's rows to the start of an array with {@link Slice#room} places, and returns it. */
     long[] gather(Slice slice, long[] out) {
         int at = 0;
         for (int block = slice.firstBlock; block < slice.endBlock; block++) {
             int end = at + slice.selection.count(block);
-            if (end - at == rows(block)) {
+            if (SIMD && end - at >= MIN_SIMD_ROWS && width(block) <= SimdPacking.MAX_GATHERED_WIDTH) {
+                SimdPacking.gather(bytes, offsets[block], width(block), least[block], slice.selection.words, block * WORDS_PER_BLOCK, words(block), out, at);
+            } else if (end - at == rows(block)) {
                 BitPacking.unpack(bytes, offsets[block], width(block), least[block], out, at, end);
             } else if (end > at) {
                 BitPacking.gather(
@@ -134,22 +142,21 @@ final class PackedLongs {
 
     private void flipAtLimits(Selection selection, int block, long[] limits, int from, int to) {
         int width = width(block);
-        boolean few = selection.count(block) * BitPacking.groupSize(width) < rows(block) / 4;
-        if (few || to - from > MAX_PACKED_LIMITS) {
+        boolean simd = SIMD && width <= SimdPacking.MAX_COMPARED_WIDTH;
+        int steps = rows(block) / (simd ? 16 : BitPacking.groupSize(width));
+        if (selection.count(block) < steps / 4 || to - from > MAX_PACKED_LIMITS) {
             flipRowByRow(selection, block, limits, from);
             return;
         }
         for (int i = from; i < to; i += 2) {
+            long first = limits[i] - least[block];
             // Nothing exceeds the greatest, so it can partner an odd limit.
-            long second = i + 1 < to ? limits[i + 1] : greatest[block];
-            BitPacking.flipBetween(
-                    bytes,
-                    offsets[block],
-                    width,
-                    limits[i] - least[block],
-                    second - least[block],
-                    selection.verdicts,
-                    Math.ceilDiv(rows(block), Long.SIZE));
+            long second = (i + 1 < to ? limits[i + 1] : greatest[block]) - least[block];
+            if (simd) {
+                SimdPacking.flipBetween(bytes, offsets[block], width, first, second, selection.verdicts, words(block));
+            } else {
+                BitPacking.flipBetween(bytes, offsets[block], width, first, second, selection.verdicts, words(block));
+            }
         }
     }
 
@@ -166,6 +173,10 @@ final class PackedLongs {
 
     private int rows(int block) {
         return Math.min(BLOCK_ROWS, rows - block * BLOCK_ROWS);
+    }
+
+    private int words(int block) {
+        return Math.ceilDiv(rows(block), Long.SIZE);
     }
 
     private int width(int block) {

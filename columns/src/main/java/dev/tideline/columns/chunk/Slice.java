@@ -12,15 +12,18 @@ import java.util.Arrays;
 public final class Slice {
     public static final int MAX_ROWS = Batch.USUAL_ROWS;
 
+    /** Inner loops write a few values at a time, needed or not. */
+    private static final int SLACK = 8;
+
     final Selection selection;
 
     /** Room for stored numbers on their way to becoming values. */
-    final long[] scratch = new long[MAX_ROWS];
+    final long[] scratch = new long[MAX_ROWS + SLACK];
 
     int firstBlock;
     int endBlock;
 
-    private final int[] rows = new int[MAX_ROWS + 4];
+    private final int[] rows = new int[MAX_ROWS + SLACK];
     private boolean listed;
     private int size;
 
@@ -63,6 +66,11 @@ public final class Slice {
             }
             selection.keepVerdicts(block);
         }
+    }
+
+    /** The length of an array that inner loops can fill with the slice's values. */
+    int room() {
+        return size + SLACK;
     }
 
     /** The slice's rows, numbered within the chunk. */

@@ -16,12 +16,12 @@ record WideChunk(NullMask nulls, PackedLongs excess, PackedLongs low) implements
 
     @Override
     public WideVector read(Slice slice) {
-        long[] highs = excess.gather(slice, new long[slice.size()]);
-        long[] lows = low.gather(slice, new long[slice.size()]);
-        for (int i = 0; i < highs.length; i++) {
+        long[] highs = excess.gather(slice, new long[slice.room()]);
+        long[] lows = low.gather(slice, new long[slice.room()]);
+        for (int i = 0; i < slice.size(); i++) {
             highs[i] += lows[i] >> 63;
         }
-        return new WideVector(highs, lows, nulls.gather(slice), highs.length);
+        return new WideVector(highs, lows, nulls.gather(slice), slice.size());
     }
 
     @Override

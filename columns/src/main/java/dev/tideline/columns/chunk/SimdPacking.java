@@ -1,0 +1,93 @@
+package dev.tideline.columns.chunk;
+
+import java.util.Arrays;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+
+/**
+ * The two hottest loops of {@link BitPacking}, on 512-bit registers. One load takes in a run of packed
+ * numbers, a byte shuffle gives each its own lane, and a shift lines it up. They read 64 bytes ahead.
+ */
+final class SimdPacking {
+    /** The widest numbers that fit a lane at any offset within their first byte. */
+    static final int MAX_COMPARED_WIDTH = Integer.SIZE - 7;
+
+    static final int MAX_GATHERED_WIDTH = Long.SIZE - 7;
+
+    private static final int BYTES = 64;
+    private static final int INTS = BYTES / Integer.BYTES;
+    private static final int LONGS = BYTES / Long.BYTES;
+
+    private static final byte[] INT_SHUFFLES = shuffles(MAX_COMPARED_WIDTH, Integer.BYTES);
+    private static final byte[] LONG_SHUFFLES = shuffles(MAX_GATHERED_WIDTH, Long.BYTES);
+    private static final int[] INT_SHIFTS = new int[(MAX_COMPARED_WIDTH + 1) * INTS];
+    private static final long[] LONG_SHIFTS = new long[(MAX_GATHERED_WIDTH + 1) * LONGS];
+
+    static {
+        Arrays.setAll(INT_SHIFTS, i -> Integer.SIZE - i / INTS - i % INTS * (i / INTS) % Byte.SIZE);
+        Arrays.setAll(LONG_SHIFTS, i -> i % LONGS * (i / LONGS) % Byte.SIZE);
+    }
+
+    private SimdPacking() {}
+
+    static boolean hasHardware() {
+        return ByteVector.SPECIES_PREFERRED.length() == BYTES;
+    }
+
+    /** As {@link BitPacking#flipBetween}. Numbers are compared at the top of their lanes, where stray lower bits do no harm. */
+    static void flipBetween(byte[] bytes, int at, int width, long first, long second, long[] verdicts, int words) {
+        ByteVector shuffle = ByteVector.fromArray(ByteVector.SPECIES_512, INT_SHUFFLES, width * BYTES);
+        IntVector shifts = IntVector.fromArray(IntVector.SPECIES_512, INT_SHIFTS, width * INTS);
+        IntVector start = IntVector.broadcast(IntVector.SPECIES_512, (int) (first + 1) << Integer.SIZE - width);
+        IntVector span = IntVector.broadcast(IntVector.SPECIES_512, (int) (second - first) << Integer.SIZE - width);
+        for (int index = 0; index < words; index++) {
+            long flips = 0;
+            for (int row = 0; row < Long.SIZE; row += INTS, at += 2 * width) {
+                flips |= shuffle.selectFrom(ByteVector.fromArray(ByteVector.SPECIES_512, bytes, at))
+                                .reinterpretAsInts()
+                                .lanewise(VectorOperators.LSHL, shifts)
+                                .sub(start)
+                                .compare(VectorOperators.ULT, span)
+                                .toLong()
+                        << row;
+            }
+            verdicts[index] ^= flips;
+        }
+    }
+
+    /** Writes the base plus each number whose bit is set to {@code out}, from {@code to}. It may overwrite eight places more. */
+    static void gather(byte[] bytes, int at, int width, long base, long[] selected, int firstWord, int words, long[] out, int to) {
+        ByteVector shuffle = ByteVector.fromArray(ByteVector.SPECIES_512, LONG_SHUFFLES, width * BYTES);
+        LongVector shifts = LongVector.fromArray(LongVector.SPECIES_512, LONG_SHIFTS, width * LONGS);
+        LongVector masks = LongVector.broadcast(LongVector.SPECIES_512, (1L << width) - 1);
+        LongVector bases = LongVector.broadcast(LongVector.SPECIES_512, base);
+        for (int index = firstWord; index < firstWord + words; index++) {
+            long word = selected[index];
+            for (int row = 0; row < Long.SIZE; row += LONGS, at += width) {
+                long wanted = word >>> row & 0xFF;
+                shuffle.selectFrom(ByteVector.fromArray(ByteVector.SPECIES_512, bytes, at))
+                        .reinterpretAsLongs()
+                        .lanewise(VectorOperators.LSHR, shifts)
+                        .and(masks)
+                        .add(bases)
+                        .compress(VectorMask.fromLong(LongVector.SPECIES_512, wanted))
+                        .intoArray(out, to);
+                to += Long.bitCount(wanted);
+            }
+        }
+    }
+
+    /** For each width, the loaded byte that each byte of each lane takes. */
+    private static byte[] shuffles(int maxWidth, int laneBytes) {
+        byte[] shuffles = new byte[(maxWidth + 1) * BYTES];
+        for (int width = 0; width <= maxWidth; width++) {
+            for (int i = 0; i < BYTES; i++) {
+                shuffles[width * BYTES + i] = (byte) (i / laneBytes * width / Byte.SIZE + i % laneBytes);
+            }
+        }
+        return shuffles;
+    }
+}
