@@ -42,11 +42,12 @@ final class DictionaryChunk extends OrderedChunk {
     @Override
     public TextVector read(Slice slice) {
         long[] stored = numbers.gather(slice, slice.scratch);
-        int[] codes = new int[slice.size()];
-        for (int i = 0; i < codes.length; i++) {
+        int[] codes = slice.newInts();
+ int size = slice.size();
+       for (int i = 0; i < size; i++) {
             codes[i] = (int) stored[i];
         }
-        return new TextVector(codes, dictionary, nulls.gather(slice), codes.length);
+        return new TextVector(codes, dictionary, nulls.gather(slice), size);
     }
 
     @Override

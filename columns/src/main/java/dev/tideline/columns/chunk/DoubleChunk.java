@@ -35,18 +35,21 @@ final class DoubleChunk extends OrderedChunk {
     @Override
     public DoubleVector read(Slice slice) {
         long[] stored = numbers.gather(slice, slice.scratch);
-        double[] values = new double[slice.size()];
+        double[] values = slice.newDoubles();
+        int size = slice.size();
         if (divisor == OWN_BITS) {
-            for (int i = 0; i < values.length; i++) {
+            for (int i = 0; i < size; i++) {
                 values[i] = fromBits(stored[i]);
             }
+        } else if (PackedLongs.SIMD) {
+            divideByMultiplying(stored, divisor, values, size);
         } else {
             double exactDivisor = divisor;
-            for (int i = 0; i < values.length; i++) {
+            for (int i = 0; i < size; i++) {
                 values[i] = fromDecimal(stored[i], exactDivisor);
             }
         }
-        return new DoubleVector(values, nulls.gather(slice), values.length);
+        return new DoubleVector(values, nulls.gather(slice), size);
     }
 
     @Override
@@ -71,6 +74,21 @@ final class DoubleChunk extends OrderedChunk {
     private static double fromDecimal(long number, double divisor) {
         long sign = number >> 63;
         return (number ^ sign) / divisor * (sign | 1);
+    }
+
+    /**
+     * The same bits as {@link #fromDecimal}, without its slow division, for processors that fuse multiply and add.
+     * The corrected quotient is off by under 2^-52 of its last place before rounding, and no quotient by a divisor
+     * below 2^50 lies that close to a tie.
+     */
+    private static void divideByMultiplying(long[] numbers, double divisor, double[] values, int count) {
+        double reciprocal = 1 / divisor;
+        for (int i = 0; i < count; i++) {
+            long sign = numbers[i] >> 63;
+            double magnitude = numbers[i] ^ sign;
+            double estimate = magnitude * reciprocal;
+            values[i] = Math.fma(Math.fma(-estimate, divisor, magnitude), reciprocal, estimate) * (sign | 1);
+        }
     }
 
     private static double fromBits(long number) {

@@ -27,7 +27,7 @@ public final class LongChunk extends OrderedChunk {
 
     @Override
     public LongVector read(Slice slice) {
-        return new LongVector(gather(slice, new long[slice.room()]), nulls.gather(slice), slice.size());
+        return new LongVector(gather(slice, slice.newLongs()), nulls.gather(slice), slice.size());
     }
 
     /** The slice's values, valid until the slice is next used. Those of NULL rows are arbitrary. */

@@ -16,7 +16,7 @@ final class PackedLongs {
     private static final int MAX_PACKED_LIMITS = 16;
 
     /** Without the module or the hardware, the plain loops give the same answers. */
-    private static final boolean SIMD = ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent() && SimdPacking.hasHardware();
+    static final boolean SIMD = ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent() && SimdPacking.hasHardware();
 
     /** With fewer of a block's rows selected, fetching them one by one beats unpacking them all in registers. */
     private static final int MIN_SIMD_ROWS = 96;
@@ -87,7 +87,7 @@ final class PackedLongs {
         return 128 + bytes.length + 20L * offsets.length;
     }
 
-    /** Writes the numbers of the slice's rows to the start of an array with {@link Slice#room} places, and returns it. */
+    /** Writes the numbers of the slice's rows to the start of one of its arrays, and returns it. */
     long[] gather(Slice slice, long[] out) {
         int at = 0;
         for (int block = slice.firstBlock; block < slice.endBlock; block++) {

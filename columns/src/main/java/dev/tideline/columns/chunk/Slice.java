@@ -3,7 +3,6 @@ package dev.tideline.columns.chunk;
 import static dev.tideline.columns.chunk.Selection.WORDS_PER_BLOCK;
 
 import dev.tideline.columns.Batch;
-import java.util.Arrays;
 
 /**
  * Walks a selection a batch at a time. Each step takes as many blocks as fit, so the few rows that
@@ -11,6 +10,9 @@ import java.util.Arrays;
  */
 public final class Slice {
     public static final int MAX_ROWS = Batch.USUAL_ROWS;
+
+    /** The length of the array that {@link #keep} takes. */
+    public static final int PASSED_WORDS = MAX_ROWS / Long.SIZE + 2;
 
     /** Inner loops write a few values at a time, needed or not. */
     private static final int SLACK = 8;
@@ -24,6 +26,9 @@ public final class Slice {
     int endBlock;
 
     private final int[] rows = new int[MAX_ROWS + SLACK];
+    private final Spares<long[]> longs = new Spares<>(long[]::new, MAX_ROWS + SLACK);
+    private final Spares<double[]> doubles = new Spares<>(double[]::new, MAX_ROWS);
+    private final Spares<int[]> ints = new Spares<>(int[]::new, MAX_ROWS);
     private boolean listed;
     private int size;
 
@@ -50,27 +55,40 @@ public final class Slice {
         return size;
     }
 
-    /** Drops from the selection all of this slice's rows but those at the given ascending indexes. */
-    public void keep(int[] indexes, int count) {
-        if (count == size) {
-            return;
-        }
-        int[] rows = rows();
-        long[] verdicts = selection.verdicts;
-        int next = 0;
+    /** Drops from the selection each of this slice's rows whose bit, counting within the slice, is clear. */
+    public void keep(long[] passed) {
+        int at = 0;
         for (int block = firstBlock; block < endBlock; block++) {
-            Arrays.fill(verdicts, 0);
-            for (int end = (block + 1) * Chunk.BLOCK_ROWS; next < count && rows[indexes[next]] < end; next++) {
-                int row = rows[indexes[next]];
-                verdicts[row >>> 6 & WORDS_PER_BLOCK - 1] |= 1L << row;
+            if (selection.count(block) == 0) {
+                continue;
+            }
+            for (int i = 0; i < WORDS_PER_BLOCK; i++) {
+                long selected = selection.words[block * WORDS_PER_BLOCK + i];
+                long nextBits = passed[at >>> 6] >>> at | passed[(at >>> 6) + 1] << 1 << ~at;
+                selection.verdicts[i] = Long.expand(nextBits, selected);
+                at += Long.bitCount(selected);
             }
             selection.keepVerdicts(block);
         }
     }
 
-    /** The length of an array that inner loops can fill with the slice's values. */
-    int room() {
-        return size + SLACK;
+    /** Promises that no vector read so far will be looked at again, so later ones may overwrite their arrays. */
+    public void recycle() {
+        longs.takeBack();
+        doubles.takeBack();
+        ints.takeBack();
+    }
+
+    long[] newLongs() {
+        return longs.lend(size + SLACK);
+    }
+
+    double[] newDoubles() {
+        return doubles.lend(size);
+    }
+
+    int[] newInts() {
+        return ints.lend(size);
     }
 
     /** The slice's rows, numbered within the chunk. */

@@ -16,8 +16,8 @@ record WideChunk(NullMask nulls, PackedLongs excess, PackedLongs low) implements
 
     @Override
     public WideVector read(Slice slice) {
-        long[] highs = excess.gather(slice, new long[slice.room()]);
-        long[] lows = low.gather(slice, new long[slice.room()]);
+        long[] highs = excess.gather(slice, slice.newLongs());
+        long[] lows = low.gather(slice, slice.newLongs());
         for (int i = 0; i < slice.size(); i++) {
             highs[i] += lows[i] >> 63;
         }

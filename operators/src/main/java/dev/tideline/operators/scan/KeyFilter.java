@@ -40,23 +40,31 @@ public record KeyFilter(int column, long minimum, long maximum, boolean exact, l
         return new KeyFilter(column, minimum, maximum, exact, words);
     }
 
-    /** Lists the indexes of the values that pass, and counts them. The values must be within the filter's range. */
-    int select(long[] values, int count, int[] passed) {
-        int found = 0;
-        if (exact) {
-            for (int i = 0; i < count; i++) {
-                long distance = values[i] - minimum;
-                passed[found] = i;
-                found += (int) (words[(int) (distance >>> 6)] >>> distance & 1);
-            }
-        } else {
-            for (int i = 0; i < count; i++) {
-                long hash = RowHash.mix(values[i]);
-                passed[found] = i;
-                found += (~words[(int) (hash >>> 32) & words.length - 1] & bloomBits(hash)) == 0 ? 1 : 0;
-            }
+    /** Writes a bit for each value, set if it passes. The values must be within the filter's range. */
+    void test(long[] values, int count, long[] passed) {
+        for (int from = 0; from < count; from += Long.SIZE) {
+            int to = Math.min(count, from + Long.SIZE);
+            passed[from >>> 6] = exact ? testBitmap(values, from, to) : testBloom(values, from, to);
         }
-        return found;
+    }
+
+    private long testBitmap(long[] values, int from, int to) {
+        long bits = 0;
+        for (int i = from; i < to; i++) {
+            long distance = values[i] - minimum;
+            bits |= (words[(int) (distance >>> 6)] >>> distance & 1) << i;
+        }
+        return bits;
+    }
+
+    private long testBloom(long[] values, int from, int to) {
+        long bits = 0;
+        for (int i = from; i < to; i++) {
+            long hash = RowHash.mix(values[i]);
+            long missing = bloomBits(hash) & ~words[(int) (hash >>> 32) & words.length - 1];
+            bits |= (long) (Long.numberOfLeadingZeros(missing) >>> 6) << i;
+        }
+        return bits;
     }
 
     /** All of a key's bits are in one word, so that a test costs one load. */

@@ -65,6 +65,14 @@ public final class Scanner {
         }
     }
 
+    /**
+     * Promises that nothing holds on to a batch sent so far, or to any of its vectors, as when they all went
+     * into a grouping. Later batches may then overwrite their arrays, which is much faster than making new ones.
+     */
+    public void recycle() {
+        stripe.slice.recycle();
+    }
+
     private void promoteSelectiveSieves() {
         for (int i = packedSieves - 1; i > 0; i--) {
             if (sieves.get(i).passRate() < sieves.get(i - 1).passRate()) {

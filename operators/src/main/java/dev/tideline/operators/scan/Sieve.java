@@ -70,7 +70,8 @@ abstract sealed class Sieve {
             chunk.keep(stripe.selection, range);
             Slice slice = stripe.slice;
             for (slice.rewind(); slice.next(); ) {
-                slice.keep(stripe.passed, filter.select(chunk.peek(slice), slice.size(), stripe.passed));
+                filter.test(chunk.peek(slice), slice.size(), stripe.passed);
+slice.keep(stripe.passed);
             }
         }
     }
@@ -79,6 +80,7 @@ abstract sealed class Sieve {
     static final class General extends Sieve {
         private final int[] columns;
         private final Evaluator evaluator;
+ private final int[] rows = new int[Slice.MAX_ROWS];
 
         General(Expression condition) {
             columns = Expressions.columnsUsed(condition).stream().toArray();
@@ -89,7 +91,12 @@ abstract sealed class Sieve {
         void narrow(Stripe stripe) {
             Slice slice = stripe.slice;
             for (slice.rewind(); slice.next(); ) {
-                slice.keep(stripe.passed, evaluator.select(stripe.read(columns), stripe.passed));
+                int count = evaluator.select(stripe.read(columns), rows);
+Arrays.fill(stripe.passed, 0);
+for (int i = 0; i < count; i++) {
+stripe.passed[rows[i] >>> 6] |= 1L << rows[i];
+}
+slice.keep(stripe.passed);
             }
         }
     }

@@ -15,8 +15,8 @@ final class Stripe {
     final Selection selection = new Selection();
     final Slice slice = new Slice(selection);
 
-    /** Room for the indexes of the slice's rows that pass a filter. */
-    final int[] passed = new int[Slice.MAX_ROWS];
+    /** Room for a bit for each of the slice's rows that passes a filter. */
+    final long[] passed = new long[Slice.PASSED_WORDS];
 
     private final List<Integer> ordinals;
     private final Chunk[] chunks;
