@@ -57,6 +57,8 @@ record NodeResources(long memoryBytes, int cores) {
                 "-XX:+ExitOnOutOfMemoryError",
                 // The counters' mapped file would let a busy disk stall collections.
                 "-XX:+PerfDisableSharedMem",
+                // Scans use it on processors with 512-bit registers.
+                "--add-modules=jdk.incubator.vector",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
         String extra = System.getenv("TIDELINE_JAVA_OPTIONS");

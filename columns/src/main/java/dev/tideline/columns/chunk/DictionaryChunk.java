@@ -43,8 +43,8 @@ final class DictionaryChunk extends OrderedChunk {
     public TextVector read(Slice slice) {
         long[] stored = numbers.gather(slice, slice.scratch);
         int[] codes = slice.newInts();
- int size = slice.size();
-       for (int i = 0; i < size; i++) {
+        int size = slice.size();
+        for (int i = 0; i < size; i++) {
             codes[i] = (int) stored[i];
         }
         return new TextVector(codes, dictionary, nulls.gather(slice), size);

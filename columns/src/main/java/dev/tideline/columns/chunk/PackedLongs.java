@@ -16,7 +16,8 @@ final class PackedLongs {
     private static final int MAX_PACKED_LIMITS = 16;
 
     /** Without the module or the hardware, the plain loops give the same answers. */
-    static final boolean SIMD = ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent() && SimdPacking.hasHardware();
+    static final boolean SIMD =
+            ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent() && SimdPacking.hasHardware();
 
     /** With fewer of a block's rows selected, fetching them one by one beats unpacking them all in registers. */
     private static final int MIN_SIMD_ROWS = 96;
@@ -93,7 +94,16 @@ final class PackedLongs {
         for (int block = slice.firstBlock; block < slice.endBlock; block++) {
             int end = at + slice.selection.count(block);
             if (SIMD && end - at >= MIN_SIMD_ROWS && width(block) <= SimdPacking.MAX_GATHERED_WIDTH) {
-                SimdPacking.gather(bytes, offsets[block], width(block), least[block], slice.selection.words, block * WORDS_PER_BLOCK, words(block), out, at);
+                SimdPacking.gather(
+                        bytes,
+                        offsets[block],
+                        width(block),
+                        least[block],
+                        slice.selection.words,
+                        block * WORDS_PER_BLOCK,
+                        words(block),
+                        out,
+                        at);
             } else if (end - at == rows(block)) {
                 BitPacking.unpack(bytes, offsets[block], width(block), least[block], out, at, end);
             } else if (end > at) {

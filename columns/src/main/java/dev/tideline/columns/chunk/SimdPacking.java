@@ -59,7 +59,8 @@ final class SimdPacking {
     }
 
     /** Writes the base plus each number whose bit is set to {@code out}, from {@code to}. It may overwrite eight places more. */
-    static void gather(byte[] bytes, int at, int width, long base, long[] selected, int firstWord, int words, long[] out, int to) {
+    static void gather(
+            byte[] bytes, int at, int width, long base, long[] selected, int firstWord, int words, long[] out, int to) {
         ByteVector shuffle = ByteVector.fromArray(ByteVector.SPECIES_512, LONG_SHUFFLES, width * BYTES);
         LongVector shifts = LongVector.fromArray(LongVector.SPECIES_512, LONG_SHIFTS, width * LONGS);
         LongVector masks = LongVector.broadcast(LongVector.SPECIES_512, (1L << width) - 1);

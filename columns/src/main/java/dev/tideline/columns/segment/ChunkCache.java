@@ -30,12 +30,20 @@ public final class ChunkCache {
         /** Racy: a lost update costs at most a miss. */
         boolean used;
 
+        /** How many cached entries can be found only through this one. It stays until they have gone. */
+        int dependents;
+
         abstract void evict();
     }
 
     /** The place for one chunk. */
     static final class Slot extends Entry {
+        private final Shelf shelf;
         private volatile Chunk chunk;
+
+        private Slot(Shelf shelf) {
+            this.shelf = shelf;
+        }
 
         /** Null if it is not cached. */
         Chunk get() {
@@ -46,6 +54,7 @@ public final class ChunkCache {
         @Override
         void evict() {
             chunk = null;
+            shelf.dependents--;
         }
     }
 
@@ -59,7 +68,7 @@ public final class ChunkCache {
             this.key = key;
             this.directory = directory;
             slots = new Slot[directory.chunks()];
-            Arrays.setAll(slots, _ -> new Slot());
+            Arrays.setAll(slots, _ -> new Slot(this));
         }
 
         @Override
@@ -98,6 +107,7 @@ public final class ChunkCache {
     synchronized void fill(Slot slot, Chunk chunk) {
         if (slot.chunk == null) {
             slot.chunk = chunk;
+            slot.shelf.dependents++;
             admit(slot, chunk.bytes());
         }
     }
@@ -107,10 +117,14 @@ public final class ChunkCache {
             entry.evict();
             return;
         }
-        while (usedBytes + bytes > limitBytes) {
+        entry.bytes = bytes;
+        entry.used = true;
+        entries.add(entry);
+        usedBytes += bytes;
+        while (usedBytes > limitBytes) {
             int drawn = random.nextInt(entries.size());
             Entry victim = entries.get(drawn);
-            if (victim.used) {
+            if (victim.used || victim.dependents > 0) {
                 victim.used = false;
             } else {
                 entries.set(drawn, entries.getLast());
@@ -119,8 +133,5 @@ public final class ChunkCache {
                 victim.evict();
             }
         }
-        entry.bytes = bytes;
-        entries.add(entry);
-        usedBytes += bytes;
     }
 }

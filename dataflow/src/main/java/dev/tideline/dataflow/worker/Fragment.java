@@ -25,12 +25,14 @@ final class Fragment {
     private final Job job;
     private final Map<Integer, JoinTable> broadcastTables = new HashMap<>();
     private final List<KeyFilter> keyFilters = new ArrayList<>();
+    private boolean hasGrouping;
 
     Fragment(Job job, MemoryBudget budget) {
         this.job = job;
         for (Plan step = job.fragment();
                 !step.inputs().isEmpty();
                 step = step.inputs().getFirst()) {
+            hasGrouping |= step instanceof Plan.Grouped;
             if (step instanceof Plan.Join join && job.broadcasts().containsKey(sideOf(join))) {
                 JoinTable table = new JoinTable(join, job.broadcasts().get(sideOf(join)), budget);
                 broadcastTables.put(sideOf(join), table);
@@ -41,6 +43,11 @@ final class Fragment {
 
     Job job() {
         return job;
+    }
+
+    /** If so, the chain is done with each scanned batch as soon as it has accepted it. */
+    boolean hasGrouping() {
+        return hasGrouping;
     }
 
     Scanner newScanner() {

@@ -92,6 +92,10 @@ final class Lane {
 
     private List<Batch> attempt(Task task, Drill drill, MemoryBudget scratch) {
         drill.failAt(Drill.BEFORE_READING);
+        // Earlier units' rows have been merged into groups, which keep none of the scanned arrays.
+        if (scanner != null && assignment.fragment().job().output().form() instanceof Output.Form.Partials) {
+            scanner.recycle();
+        }
         List<Batch> result = new ArrayList<>();
         Sink out = Sink.of(
                 batch -> {
@@ -120,11 +124,11 @@ final class Lane {
         if (assignment.isRollCall()) {
             return;
         }
-        Scanner inUse = scanner == null ? assignment.fragment().newScanner() : scanner;
-        // A scan that fails may leave rows behind in its scanner, which must not reach the next unit.
-        scanner = null;
-        inUse.scan(reader, morsel.fromRow(), morsel.toRow(), in);
-        scanner = inUse;
+        scanner = scanner == null ? assignment.fragment().newScanner() : scanner;
+        if (assignment.fragment().hasGrouping()) {
+            scanner.recycle();
+        }
+        scanner.scan(reader, morsel.fromRow(), morsel.toRow(), in);
     }
 
     private Draft newDraft() {

@@ -21,6 +21,7 @@ public final class PartialGrouping {
         groups = factory.get();
     }
 
+    /** Keeps none of the batch's arrays, which a scan goes on to reuse. */
     public void addRows(Batch rows) {
         groups.addRows(rows);
         memory.resize(groups.retainedBytes());

@@ -14,7 +14,7 @@ import java.util.Map;
 
 /**
  * Reads the rows of segments that meet a condition, a stripe at a time. Sieves narrow a bitmap of the
- * stripe's rows, and only the survivors are decoded. For one thread, and meant to be reused.
+ * stripe's rows, and only the survivors are decoded. For one thread, and meant to be reused, even after a failure.
  *
  * <p>Rows leave in stored order. Neither they nor the cuts between batches depend on what was scanned before.
  */

@@ -71,7 +71,7 @@ abstract sealed class Sieve {
             Slice slice = stripe.slice;
             for (slice.rewind(); slice.next(); ) {
                 filter.test(chunk.peek(slice), slice.size(), stripe.passed);
-slice.keep(stripe.passed);
+                slice.keep(stripe.passed);
             }
         }
     }
@@ -80,7 +80,7 @@ slice.keep(stripe.passed);
     static final class General extends Sieve {
         private final int[] columns;
         private final Evaluator evaluator;
- private final int[] rows = new int[Slice.MAX_ROWS];
+        private final int[] rows = new int[Slice.MAX_ROWS];
 
         General(Expression condition) {
             columns = Expressions.columnsUsed(condition).stream().toArray();
@@ -92,11 +92,11 @@ slice.keep(stripe.passed);
             Slice slice = stripe.slice;
             for (slice.rewind(); slice.next(); ) {
                 int count = evaluator.select(stripe.read(columns), rows);
-Arrays.fill(stripe.passed, 0);
-for (int i = 0; i < count; i++) {
-stripe.passed[rows[i] >>> 6] |= 1L << rows[i];
-}
-slice.keep(stripe.passed);
+                Arrays.fill(stripe.passed, 0);
+                for (int i = 0; i < count; i++) {
+                    stripe.passed[rows[i] >>> 6] |= 1L << rows[i];
+                }
+                slice.keep(stripe.passed);
             }
         }
     }

@@ -4,8 +4,10 @@ import static dev.tideline.plan.Expressions.test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -14,6 +16,8 @@ import dev.tideline.columns.Values;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.operators.group.Grouping;
+import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
@@ -95,6 +99,32 @@ class ScannerTest {
                         .distinct()
                         .count())
                 .isLessThan(10 + table.rows.size() / 30);
+    }
+
+    @Property(tries = 30, shrinking = ShrinkingMode.OFF)
+    void groupingsKeepNothingThatIsRecycled(@ForAll Random random) {
+        List<AggregateCall> calls = ALL.stream()
+                .skip(4)
+                .map(column -> new AggregateCall(
+                        AggregateFunction.BuiltIn.MAX,
+                        List.of(column),
+                        SCAN.columns().get(column)))
+                .toList();
+        Plan.Aggregate plan = new Plan.Aggregate(SCAN, List.of(3, random.nextInt(4, ALL.size())), calls);
+        List<Batch> expected = new ArrayList<>();
+        List<Batch> found = new ArrayList<>();
+        Grouping direct = new Grouping(plan, false, new MemoryBudget(1 << 30), Sink.of(expected::add, () -> {}));
+        Grouping scanned = new Grouping(plan, false, new MemoryBudget(1 << 30), Sink.of(found::add, () -> {}));
+        Scanner scanner = new Scanner(SCAN, Expression.TRUE, ALL, List.of());
+        for (int segment = 0; segment < 3; segment++) {
+            RandomTable table = new RandomTable(random, 300 + random.nextInt(9000));
+            direct.addRows(table.rows);
+            scanner.recycle();
+            scan(scanner, table.segment, 0, table.rows.size()).forEach(scanned::addRows);
+        }
+        direct.finish();
+        scanned.finish();
+        assertThat(Set.copyOf(rows(found)).equals(Set.copyOf(rows(expected)))).isTrue();
     }
 
     @Test
