@@ -26,10 +26,11 @@ final class StatisticsCollector {
 
     void add(Vector vector) {
         int[] rows = new int[vector.size()];
+        boolean[] nulls = vector.nulls();
         int count = 0;
         for (int row = 0; row < rows.length; row++) {
             rows[count] = row;
-            count += vector.isNull(row) ? 0 : 1;
+            count += nulls != null && nulls[row] ? 0 : 1;
         }
         Vector values = count == rows.length ? vector : vector.gather(rows, count);
         for (long hash : RowHash.of(List.of(values), count)) {

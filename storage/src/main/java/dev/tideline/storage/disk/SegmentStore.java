@@ -136,7 +136,12 @@ public final class SegmentStore implements SegmentSource {
     synchronized void install(Path finished, long id, long checksum, long upload) throws IOException {
         Path path = directory.resolve("%016x-%016x.segment".formatted(id, checksum));
         Files.move(finished, path, StandardCopyOption.ATOMIC_MOVE);
+        Copy previous = copies.get(id);
         record(id, checksum, upload, path);
+        // Ids repeat only after an operator has forced the catalog back to an older state.
+        if (previous != null && !previous.path().equals(path)) {
+            Files.deleteIfExists(previous.path());
+        }
     }
 
     private Copy record(long id, long checksum, long upload, Path path) {

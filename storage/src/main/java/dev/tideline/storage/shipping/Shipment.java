@@ -34,6 +34,9 @@ final class Shipment {
     private static final int MOST_FAILURES = 4;
     private static final long POLL_MILLIS = 100;
 
+    /** Counted rather than timed, so that a write survives a pause of its own gateway. */
+    private static final long MOST_IDLE_POLLS = Replicas.TIMEOUT.toMillis() / POLL_MILLIS;
+
     private static final class File {
         final Cargo cargo;
         final List<Integer> holders;
@@ -76,7 +79,7 @@ final class Shipment {
     private final List<File> files;
     private final Map<Integer, Lane> lanes = new HashMap<>();
     private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
-    private long progressNanos = System.nanoTime();
+    private int idlePolls;
 
     Shipment(Replicas replicas, Peers peers, long upload, List<Cargo> cargo) {
         this.replicas = replicas;
@@ -86,7 +89,7 @@ final class Shipment {
     }
 
     List<Segment> run() {
-        while (System.nanoTime() - progressNanos < Replicas.TIMEOUT.toNanos()) {
+        while (idlePolls < MOST_IDLE_POLLS) {
             List<File> unfinished =
                     files.stream().filter(file -> !file.isDone()).toList();
             unfinished.forEach(this::findTargets);
@@ -176,7 +179,7 @@ final class Shipment {
         }
         lane.completing = null;
         if (failure == null) {
-            progressNanos = System.nanoTime();
+            idlePolls = 0;
             if (!lane.stalled) {
                 peers.trust(lane.node);
             }
@@ -212,7 +215,9 @@ final class Shipment {
 
     private Reply awaitReply() {
         try {
-            return replies.poll(POLL_MILLIS, TimeUnit.MILLISECONDS);
+            Reply reply = replies.poll(POLL_MILLIS, TimeUnit.MILLISECONDS);
+            idlePolls += reply == null ? 1 : 0;
+            return reply;
         } catch (InterruptedException interrupted) {
             Thread.currentThread().interrupt();
             throw new SqlException(SqlState.CANCELLED, "The write was cancelled. Nothing was saved.");
