@@ -10,17 +10,23 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * A node's verified chunks and directories, up to a number of bytes of heap. Thread-safe.
+ * A node's verified chunks and directories, up to a number of bytes of heap. Thread-safe, and a hit takes no lock.
  *
- * <p>A hit takes no lock and writes no reference. Victims are drawn at random and spared once if used since
- * they were last drawn. Evicting the oldest would miss every time on repeated scans just larger than the cache.
+ * <p>Once it is full, a chunk gets in only if it was asked for twice while its victim was not asked for at all.
+ * So one large scan displaces nothing, and repeated scans of more than fits keep hitting the part that does.
  */
 public final class ChunkCache {
+    /** The victim is the longest unused of this many entries, drawn at random. */
+    private static final int DRAWS = 8;
+
     private final long limitBytes;
     private final Map<Key, Shelf> shelves = new ConcurrentHashMap<>();
     private final List<Entry> entries = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(0);
     private long usedBytes;
+
+    /** Counts misses. */
+    private volatile long clock;
 
     record Key(Path file, long checksum) {}
 
@@ -28,7 +34,7 @@ public final class ChunkCache {
         long bytes;
 
         /** Racy: a lost update costs at most a miss. */
-        boolean used;
+        long lastUsed;
 
         /** How many cached entries can be found only through this one. It stays until they have gone. */
         int dependents;
@@ -37,7 +43,7 @@ public final class ChunkCache {
     }
 
     /** The place for one chunk. */
-    static final class Slot extends Entry {
+    final class Slot extends Entry {
         private final Shelf shelf;
         private volatile Chunk chunk;
 
@@ -47,8 +53,11 @@ public final class ChunkCache {
 
         /** Null if it is not cached. */
         Chunk get() {
-            used = true;
-            return chunk;
+            Chunk cached = chunk;
+            if (cached != null) {
+                lastUsed = clock;
+            }
+            return cached;
         }
 
         @Override
@@ -64,7 +73,7 @@ public final class ChunkCache {
         final Slot[] slots;
         private final Key key;
 
-        Shelf(Key key, Directory directory) {
+        private Shelf(Key key, Directory directory) {
             this.key = key;
             this.directory = directory;
             slots = new Slot[directory.chunks()];
@@ -89,49 +98,62 @@ public final class ChunkCache {
     Shelf shelf(Key key) {
         Shelf shelf = shelves.get(key);
         if (shelf != null) {
-            shelf.used = true;
+            shelf.lastUsed = clock;
         }
         return shelf;
     }
 
+    /** Directories need no second request: they are small, and their slots remember what was asked for. */
     synchronized Shelf add(Key key, Directory directory) {
         Shelf shelf = new Shelf(key, directory);
         Shelf earlier = shelves.putIfAbsent(key, shelf);
         if (earlier != null) {
             return earlier;
         }
-        admit(shelf, 512 + 56L * directory.chunks());
+        shelf.lastUsed = ++clock;
+        admit(shelf, 512 + 72L * directory.chunks(), Long.MAX_VALUE);
         return shelf;
     }
 
-    synchronized void fill(Slot slot, Chunk chunk) {
+    synchronized void offer(Slot slot, Chunk chunk) {
         if (slot.chunk == null) {
+            long previousUse = slot.lastUsed;
+            slot.lastUsed = ++clock;
             slot.chunk = chunk;
             slot.shelf.dependents++;
-            admit(slot, chunk.bytes());
+            admit(slot, chunk.bytes(), previousUse);
         }
     }
 
-    private void admit(Entry entry, long bytes) {
-        if (bytes > limitBytes) {
-            entry.evict();
-            return;
-        }
-        entry.bytes = bytes;
-        entry.used = true;
-        entries.add(entry);
-        usedBytes += bytes;
-        while (usedBytes > limitBytes) {
-            int drawn = random.nextInt(entries.size());
-            Entry victim = entries.get(drawn);
-            if (victim.used || victim.dependents > 0) {
-                victim.used = false;
-            } else {
-                entries.set(drawn, entries.getLast());
-                entries.removeLast();
-                usedBytes -= victim.bytes;
-                victim.evict();
+    private void admit(Entry entry, long bytes, long displacesUnusedSince) {
+        while (usedBytes + bytes > limitBytes) {
+            if (bytes > limitBytes || !evictOne(displacesUnusedSince)) {
+                entry.evict();
+                return;
             }
         }
+        entry.bytes = bytes;
+        entries.add(entry);
+        usedBytes += bytes;
+    }
+
+    private boolean evictOne(long unusedSince) {
+        int chosen = -1;
+        for (int draw = 0; draw < DRAWS; draw++) {
+            int index = random.nextInt(entries.size());
+            Entry entry = entries.get(index);
+            if (entry.dependents == 0 && entry.lastUsed < unusedSince) {
+                chosen = index;
+                unusedSince = entry.lastUsed;
+            }
+        }
+        if (chosen < 0) {
+            return false;
+        }
+        Entry victim = entries.set(chosen, entries.getLast());
+        entries.removeLast();
+        usedBytes -= victim.bytes;
+        victim.evict();
+        return true;
     }
 }

@@ -65,7 +65,7 @@ public final class SegmentReader {
         Chunk chunk = shelf.slots[index].get();
         if (chunk == null) {
             chunk = load(index);
-            cache.fill(shelf.slots[index], chunk);
+            cache.offer(shelf.slots[index], chunk);
         }
         return chunk;
     }

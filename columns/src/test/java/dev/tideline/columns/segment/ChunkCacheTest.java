@@ -19,6 +19,7 @@ class ChunkCacheTest {
     private static final int SEGMENTS = 100;
 
     private final long[] checksums = new long[SEGMENTS];
+    private final Chunk[] lastSeen = new Chunk[SEGMENTS];
 
     @TempDir
     private Path folder;
@@ -58,18 +59,42 @@ class ChunkCacheTest {
     }
 
     @Test
-    void aRepeatedScanSlightlyTooLargeStillMostlyHits() {
+    void repeatedScansOfTwiceWhatFitsHitHalfTheTime() {
+        ChunkCache cache = cacheFor(SEGMENTS / 2);
+        IntStream.range(0, 10).forEach(_ -> hitsInScan(cache, 0, SEGMENTS));
+        assertThat(hitsInScan(cache, 0, SEGMENTS)).isBetween(45, 50);
+    }
+
+    @Test
+    void oneLargeScanDisplacesLittle() {
+        ChunkCache cache = cacheFor(20);
+        hitsInScan(cache, 0, 20);
+        hitsInScan(cache, 20, SEGMENTS);
+        assertThat(hitsInScan(cache, 0, 20)).isGreaterThanOrEqualTo(16);
+    }
+
+    @Test
+    void newFavouritesReplaceOldOnes() {
+        ChunkCache cache = cacheFor(50);
+        hitsInScan(cache, 0, 50);
+        IntStream.range(0, 3).forEach(_ -> hitsInScan(cache, 60, SEGMENTS));
+        assertThat(hitsInScan(cache, 60, SEGMENTS)).isGreaterThanOrEqualTo(36);
+    }
+
+    private ChunkCache cacheFor(int segments) {
         ChunkCache roomy = new ChunkCache(Long.MAX_VALUE);
-        IntStream.range(0, SEGMENTS).forEach(number -> chunk(roomy, number));
-        ChunkCache cache = new ChunkCache(roomy.usedBytes() * 9 / 10);
-        Chunk[] previous = new Chunk[SEGMENTS];
+        IntStream.range(0, segments).forEach(number -> chunk(roomy, number));
+        return new ChunkCache(roomy.usedBytes());
+    }
+
+    private int hitsInScan(ChunkCache cache, int from, int to) {
         int hits = 0;
-        for (int read = 0; read < 21 * SEGMENTS; read++) {
-            Chunk chunk = chunk(cache, read % SEGMENTS);
-            hits += chunk == previous[read % SEGMENTS] ? 1 : 0;
-            previous[read % SEGMENTS] = chunk;
+        for (int number = from; number < to; number++) {
+            Chunk chunk = chunk(cache, number);
+            hits += chunk == lastSeen[number] ? 1 : 0;
+            lastSeen[number] = chunk;
         }
-        assertThat(hits).isBetween(10 * SEGMENTS, 18 * SEGMENTS);
+        return hits;
     }
 
     private Chunk chunk(ChunkCache cache, int number) {
