@@ -30,6 +30,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Tests tagged "long" are soaks, which only ./tideline test with its long option runs. -->
     <excludedGroups>long</excludedGroups>
+    <!-- ./tideline builds elsewhere, so that it never recompiles classes under a running test. -->
+    <tideline.output>target</tideline.output>
   </properties>
 
   <dependencyManagement>
@@ -129,6 +131,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${tideline.output}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>

@@ -59,7 +59,9 @@ class LoadCommandTest extends SharedCluster {
                 write("SELECT i AS id FROM range(40000) r(i)", "big.parquet", "FORMAT parquet"),
                 "big.parquet, row 32769, column id");
         assertRefused(
-                good, write("SELECT 1 AS id, 2 AS other", "wide.parquet", "FORMAT parquet"), "no column \"other\"");
+                good,
+                write("SELECT 1 AS id, 2 AS other", "wide.parquet", "FORMAT parquet"),
+                "column \"other\" of table \"strict\"");
         assertRefused(good, Files.writeString(folder.resolve("torn.parquet"), "PAR1 and nothing more"), "torn.parquet");
         assertThat(CLUSTER.query(2, "SELECT count(*) FROM strict")).containsExactly("0");
     }

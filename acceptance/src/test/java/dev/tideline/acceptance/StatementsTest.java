@@ -2,8 +2,6 @@ package dev.tideline.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.cli.StreamingClient;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.sql.Connection;
@@ -17,9 +15,13 @@ import org.postgresql.copy.CopyIn;
 
 /** What statements promise: all or nothing, at most once, and an honest end when they are stopped. */
 class StatementsTest extends SharedCluster {
-    /** Its first rows come at once, and its last never. */
-    private static final String ENDLESS =
-            "SELECT a.x AS %s FROM numbers a, numbers b, numbers c, numbers d WHERE a.x + b.x + c.x + d.x > 0";
+    /** It has 62 billion rows. */
+    private static final String HUGE =
+            "SELECT a.x FROM numbers a, numbers b, numbers c, numbers d WHERE a.x + b.x + c.x + d.x > 0";
+    /** Takes a name, by which the query log finds it. */
+    private static final String ENDLESS = "SELECT max(x) AS %s FROM (" + HUGE + ") huge";
+
+    private static final String STATE = "SELECT state FROM system.queries WHERE text LIKE 'SELECT max(x) AS %s %%'";
 
     @BeforeAll
     static void createNumbers() throws SQLException {
@@ -77,32 +79,39 @@ class StatementsTest extends SharedCluster {
 
     @Test
     void cancelAndTimeoutStopAQueryAndKeepTheConnection() throws Exception {
-        try (StreamingClient client = new StreamingClient(CLUSTER.url(2))) {
-            CompletableFuture<Void> started = new CompletableFuture<>();
-            started.thenRunAsync(() -> cancel(client));
-            assertFails("57014", () -> client.run(ENDLESS.formatted("cancelled"), _ -> started.complete(null)));
-            client.run("SET statement_timeout = '300ms'");
-            assertThat(assertFails(
-                            "57014", () -> client.run("SELECT max(late) FROM (" + ENDLESS.formatted("late") + ") q")))
+        try (Connection connection = CLUSTER.connect(2);
+                Statement statement = connection.createStatement()) {
+            CompletableFuture<String> cancelled = startFailing("57014", statement, "cancelled");
+            statement.cancel();
+            assertThat(cancelled.get()).contains("user request");
+            statement.execute("SET statement_timeout = '300ms'");
+            assertThat(assertFails("57014", () -> statement.execute(ENDLESS.formatted("late"))))
                     .contains("timeout");
-            client.run(
-                    "RESET statement_timeout; SELECT count(*) FROM numbers",
-                    row -> assertThat(row).containsExactly("500"));
+            statement.execute("RESET statement_timeout");
+            assertThat(TestCluster.query(connection, "SELECT count(*) FROM numbers"))
+                    .containsExactly("500");
         }
     }
 
     @Test
     void aClientThatLeavesCancelsItsQuery() throws Exception {
-        String state = "SELECT state FROM system.queries WHERE text LIKE 'SELECT max(orphan)%'";
         Connection connection = CLUSTER.connect(3);
-        Thread.ofVirtual()
-                .start(() -> assertFails(
-                        "08006",
-                        () -> TestCluster.query(
-                                connection, "SELECT max(orphan) FROM (" + ENDLESS.formatted("orphan") + ") q")));
-        awaitRows(state, "running");
+        startFailing("08006", connection.createStatement(), "orphan");
         connection.abort(Runnable::run);
-        awaitRows(state, "cancelled");
+        awaitRows(STATE.formatted("orphan"), "cancelled");
+    }
+
+    @Test
+    void aHugeResultThatNobodyReadsHarmsNobody() throws SQLException {
+        try (Connection connection = CLUSTER.connect(4);
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN; DECLARE unread CURSOR FOR " + HUGE);
+            assertThat(TestCluster.query(connection, "FETCH 5 FROM unread")).hasSize(5);
+            // The node has one core, so this waits until the other query has given way.
+            assertThat(CLUSTER.query(4, "SELECT 1 FROM system.nodes WHERE node = 4"))
+                    .containsExactly("1");
+        }
+        assertThat(CLUSTER.query(4, "SELECT count(*) FROM numbers")).containsExactly("500");
     }
 
     @Test
@@ -147,11 +156,12 @@ class StatementsTest extends SharedCluster {
         assertThat(CLUSTER.query(0, "SELECT 1")).containsExactly("1");
     }
 
-    private static void cancel(StreamingClient client) {
-        try {
-            client.cancel();
-        } catch (IOException e) {
-            client.close();
-        }
+    /** Returns once an endless query is running. The future holds its error's message. */
+    private static CompletableFuture<String> startFailing(String state, Statement statement, String name)
+            throws SQLException {
+        CompletableFuture<String> message = CompletableFuture.supplyAsync(
+                () -> assertFails(state, () -> statement.execute(ENDLESS.formatted(name))), Thread::startVirtualThread);
+        awaitRows(STATE.formatted(name), "running");
+        return message;
     }
 }

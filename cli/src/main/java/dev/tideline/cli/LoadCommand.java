@@ -51,7 +51,7 @@ final class LoadCommand implements Callable<Integer> {
         List<Column> columns = loader.columns(table);
         long rows = loader.load(table, loadId, out -> {
             for (Path file : files) {
-                DataFiles.read(file, columns, Optional.ofNullable(header), out);
+                DataFiles.read(file, table, columns, Optional.ofNullable(header), out);
             }
         });
         System.out.printf("Saved %d rows in %s.%n", rows, table);

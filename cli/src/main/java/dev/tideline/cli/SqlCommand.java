@@ -2,6 +2,7 @@ package dev.tideline.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tideline.columns.SqlException;
 import dev.tideline.sql.Statements;
 import java.io.BufferedOutputStream;
 import java.io.BufferedReader;
@@ -70,7 +71,13 @@ final class SqlCommand implements Callable<Integer> {
 
     /** It is if one more word would be a statement of its own, rather than part of an open one, a string or a comment. */
     private static boolean isComplete(String text) {
-        return Statements.split(text + "more").size() > Statements.split(text).size();
+        try {
+            return Statements.split(text + "more").size()
+                    > Statements.split(text).size();
+        } catch (SqlException e) {
+            // Any other mistake is for the node to report.
+            return !e.getMessage().startsWith("unterminated");
+        }
     }
 
     private boolean run(StreamingClient client, String sql) {

@@ -48,7 +48,7 @@ public final class Engine {
     /** Starts a query, from any thread. The snapshot's files must be kept until it ends. */
     public RunningQuery start(Certificate certificate, Snapshot snapshot, QueryOptions options) {
         QueryId id = new QueryId(host.self(), host.random());
-        Query query = new Query(id, switchboard, options, budget.child(), () -> {
+        Query query = new Query(id, switchboard, options, budget, () -> {
             running.remove(id);
             forget(id);
         });

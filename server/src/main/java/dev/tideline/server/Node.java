@@ -65,7 +65,7 @@ public final class Node {
                 StorageOptions.forHeap(workingBytes));
         Engine engine = startEngine(catalog, transport, storage, new MemoryBudget(workingBytes / 2));
         QueryLog log = new QueryLog(catalog, transport);
-        Thread.ofPlatform().name("warm-up").daemon().start(WarmUp::run);
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> WarmUp.run(engine));
 
         LOG.info("Node {} is catching up with its cluster", catalog.self());
         catalog.awaitReady();

@@ -26,11 +26,11 @@ final class CsvFiles {
 
     private CsvFiles() {}
 
-    static void read(Path file, List<Column> columns, Optional<Boolean> header, Consumer<Batch> out)
+    static void read(Path file, String table, List<Column> columns, Optional<Boolean> header, Consumer<Batch> out)
             throws IOException {
         List<String> first = firstLine(file);
         boolean hasHeader = header.orElseGet(() -> namesColumns(first, columns));
-        ColumnMapping mapping = DataFiles.byName(file, columns, hasHeader ? first : List.of());
+        ColumnMapping mapping = DataFiles.byName(file, table, columns, hasHeader ? first : List.of());
         try (InputStream in = open(file)) {
             new RecordBatches(new RecordReader(in, FORMAT), mapping, file.toString()).readAll(hasHeader, out);
         }

@@ -20,12 +20,13 @@ public final class DataFiles {
     private DataFiles() {}
 
     /** Without {@code csvHeader}, a CSV file's first line decides whether it is a header. */
-    public static void read(Path file, List<Column> columns, Optional<Boolean> csvHeader, Consumer<Batch> out)
+    public static void read(
+            Path file, String table, List<Column> columns, Optional<Boolean> csvHeader, Consumer<Batch> out)
             throws IOException {
         if (isParquet(file)) {
-            ParquetFiles.read(file, columns, out);
+            ParquetFiles.read(file, table, columns, out);
         } else {
-            CsvFiles.read(file, columns, csvHeader, out);
+            CsvFiles.read(file, table, columns, csvHeader, out);
         }
     }
 
@@ -37,9 +38,10 @@ public final class DataFiles {
                 : names.stream().filter(name.strip()::equalsIgnoreCase).findFirst();
     }
 
-    static ColumnMapping byName(Path file, List<Column> columns, List<String> names) {
+    static ColumnMapping byName(Path file, String table, List<Column> columns, List<String> names) {
         try {
             return ColumnMapping.of(
+                    table,
                     columns,
                     names.stream()
                             .map(name -> match(columns, name).orElse(name))

@@ -28,7 +28,7 @@ final class ParquetFiles {
 
     private ParquetFiles() {}
 
-    static void read(Path file, List<Column> columns, Consumer<Batch> out) throws IOException {
+    static void read(Path file, String table, List<Column> columns, Consumer<Batch> out) throws IOException {
         try (ParquetFileReader parquet = ParquetFileReader.open(InputFile.of(file))) {
             FileSchema schema = parquet.getFileSchema();
             if (!schema.isFlatSchema()) {
@@ -36,6 +36,7 @@ final class ParquetFiles {
             }
             ColumnMapping mapping = DataFiles.byName(
                     file,
+                    table,
                     columns,
                     schema.getColumns().stream().map(ColumnSchema::name).toList());
             try (ColumnReaders readers = parquet.buildColumnReaders(ColumnProjection.all())

@@ -33,14 +33,15 @@ public final class Query {
     private long progressedAt;
     private boolean over;
 
-    public Query(QueryId id, Switchboard switchboard, QueryOptions options, MemoryBudget budget, Runnable whenOver) {
+    public Query(
+            QueryId id, Switchboard switchboard, QueryOptions options, MemoryBudget nodeBudget, Runnable whenOver) {
         this.id = id;
         this.switchboard = switchboard;
         this.options = options;
-        this.budget = budget;
+        this.budget = nodeBudget.child();
         this.whenOver = whenOver;
         this.strand = new Strand(host(), failure -> failNow(Errors.forClient(failure)));
-        this.results = new RunningQuery(this::end);
+        this.results = new RunningQuery(this::end, nodeBudget.child());
         this.startedAt = host().nanos();
         this.progressedAt = startedAt;
     }

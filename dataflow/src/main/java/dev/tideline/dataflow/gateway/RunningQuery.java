@@ -2,6 +2,7 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.protocol.Counts;
@@ -13,13 +14,16 @@ import java.util.concurrent.TimeUnit;
 /** The client's end of a query: certain rows, then either "final" or an error. Thread-safe. */
 public final class RunningQuery implements AutoCloseable {
     private final Runnable stopWork;
+    private final MemoryBudget budget;
     private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
     private volatile long waitingBytes;
     private volatile Counts counts = Counts.NONE;
     private boolean complete;
     private SqlException error;
 
-    RunningQuery(Runnable stopWork) {
+    /** Rows that wait are charged to the budget: holding work back cannot stop one join from multiplying its input. */
+    RunningQuery(Runnable stopWork, MemoryBudget budget) {
+        this.budget = budget;
         this.stopWork = stopWork;
     }
 
@@ -30,7 +34,7 @@ public final class RunningQuery implements AutoCloseable {
         }
         Batch batch = waiting.poll();
         if (batch != null) {
-            waitingBytes -= Batches.bytes(batch);
+            charge(-Batches.bytes(batch));
         } else if (error != null) {
             throw error;
         }
@@ -65,7 +69,7 @@ public final class RunningQuery implements AutoCloseable {
             return;
         }
         waiting.clear();
-        waitingBytes = 0;
+        charge(-waitingBytes);
         complete = false;
         fail(reason);
         stopWork.run();
@@ -89,8 +93,8 @@ public final class RunningQuery implements AutoCloseable {
 
     synchronized void add(Batch batch) {
         if (error == null && batch.size() > 0) {
+            charge(Batches.bytes(batch));
             waiting.add(batch);
-            waitingBytes += Batches.bytes(batch);
             notifyAll();
         }
     }
@@ -105,5 +109,10 @@ public final class RunningQuery implements AutoCloseable {
             error = failure;
             notifyAll();
         }
+    }
+
+    private void charge(long bytes) {
+        budget.reserve(bytes);
+        waitingBytes += bytes;
     }
 }

@@ -6,25 +6,17 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Vector;
+import dev.tideline.sql.ColumnLists;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Which of a table's columns some input gives, and in what order. The others are NULL. */
 public record ColumnMapping(List<Column> table, List<Column> given) {
     /** No names means all columns, in the table's order. */
-    public static ColumnMapping of(List<Column> table, List<String> names) {
-        List<Column> given = new ArrayList<>();
-        for (String name : names) {
-            Column column = table.stream()
-                    .filter(candidate -> candidate.name().equals(name))
-                    .findFirst()
-                    .orElseThrow(() ->
-                            new SqlException(SqlState.UNDEFINED_COLUMN, "the table has no column \"" + name + "\""));
-            if (given.contains(column)) {
-                throw new SqlException(SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" is named twice");
-            }
-            given.add(column);
-        }
+    public static ColumnMapping of(String tableName, List<Column> table, List<String> names) {
+        List<Column> given = ColumnLists.positions(names, table, tableName).stream()
+                .map(table::get)
+                .toList();
         for (Column column : table) {
             if (!names.isEmpty() && !column.nullable() && !given.contains(column)) {
                 throw new SqlException(

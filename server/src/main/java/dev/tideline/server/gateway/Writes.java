@@ -17,6 +17,7 @@ import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.system.SystemTables;
+import dev.tideline.sql.ColumnLists;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.storage.Storage;
@@ -64,7 +65,7 @@ final class Writes {
             }
             case Statement.CopyFrom copy -> {
                 Table table = target(copy.table(), view);
-                ColumnMapping mapping = ColumnMapping.of(table.columns(), copy.columns());
+                ColumnMapping mapping = ColumnMapping.of(table.name(), table.columns(), copy.columns());
                 yield copy(table, view, loadId, caller, out -> {
                     InputStream data = caller.client().copyIn(mapping.given().size(), false, caller.interruption());
                     new RecordBatches(new RecordReader(data, copy.format()), mapping, "COPY " + table.name())
@@ -105,11 +106,7 @@ final class Writes {
             if (new HashSet<>(columns.stream().map(Column::name).toList()).size() < columns.size()) {
                 throw new SqlException(SqlState.DUPLICATE_COLUMN, "the query has two columns of the same name");
             }
-            List<Integer> key = create.partitionKey().isEmpty()
-                    ? List.of()
-                    : ColumnMapping.of(columns, create.partitionKey()).given().stream()
-                            .map(columns::indexOf)
-                            .toList();
+            List<Integer> key = ColumnLists.positions(create.partitionKey(), columns, create.name());
             Command.CreateTable table = definition(create.name(), columns, key, create.partitions());
             return "SELECT " + save(storage.beginCreate(table, loadId), result(request, plan, view, caller), caller);
         } catch (SqlException e) {
