@@ -71,6 +71,7 @@ public sealed interface Plan {
     /** Rows from another part of a plan that has been cut up to run on several machines. */
     record Received(int id, List<Column> columns) implements Leaf {}
 
+    /** Here and in every condition on rows, a conjunct sees only the rows for which the earlier ones were TRUE. */
     record Filter(Plan input, Expression condition) implements Unary {}
 
     record Project(Plan input, List<Expression> expressions, List<Column> columns) implements Unary {}

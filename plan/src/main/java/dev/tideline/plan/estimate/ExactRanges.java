@@ -7,6 +7,7 @@ import dev.tideline.plan.Function;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.Arrays;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -18,7 +19,8 @@ final class ExactRanges {
         Range unknown = new Range(null, null, true, nullable, true);
         Type leftType = call.arguments().getFirst().type();
         Type rightType = call.arguments().getLast().type();
-        if (!Casts.isExact(call.type()) || !Casts.isExact(leftType) || !Casts.isExact(rightType)) {
+        boolean numbers = Casts.isExact(call.type()) && Casts.isExact(leftType) && Casts.isExact(rightType);
+        if (!numbers && !shiftsTime(call, arguments)) {
             return unknown;
         }
         BigDecimal[] lefts = ends(arguments[0], leftType);
@@ -30,7 +32,7 @@ final class ExactRanges {
         if (call.function() == Function.MODULO) {
             return unknown.withMayFail(mayFail || !leftType.equals(call.type()));
         }
-        // Each of these operations is monotone in either argument, so its extremes lie at the corners.
+        // The extremes lie at the corners, or for ABS at zero.
         int scale = call.type().scale();
         SortedSet<BigInteger> corners = new TreeSet<>();
         for (BigDecimal left : lefts) {
@@ -39,10 +41,20 @@ final class ExactRanges {
                 corners.add(apply(call.function(), left, right, scale, RoundingMode.CEILING));
             }
         }
+        if (call.function() == Function.ABS) {
+            corners.add(BigInteger.ZERO);
+        }
         if (!fits(corners.first(), call.type()) || !fits(corners.last(), call.type())) {
             return unknown;
         }
         return new Range(box(corners.first(), call.type()), box(corners.last(), call.type()), true, nullable, mayFail);
+    }
+
+    /** Dates and timestamps are counts, so adding to them is integer arithmetic. */
+    private static boolean shiftsTime(Call call, Range[] arguments) {
+        return (call.function() == Function.ADD || call.function() == Function.SUBTRACT)
+                && Arrays.stream(arguments)
+                        .allMatch(range -> range.low() instanceof Long && range.high() instanceof Long);
     }
 
     /** Whether any total of up to this many such values fits the type. */
@@ -67,6 +79,7 @@ final class ExactRanges {
             case MULTIPLY -> left.multiply(right);
             case DIVIDE -> left.divide(right, scale, rounding);
             case NEGATE -> left.negate();
+            case ABS -> left.abs();
             case CAST -> left;
             default -> throw new IllegalArgumentException("Not arithmetic: " + function);
         };
@@ -100,6 +113,8 @@ final class ExactRanges {
             case SMALLINT -> BigInteger.valueOf(Short.MAX_VALUE);
             case INTEGER -> BigInteger.valueOf(Integer.MAX_VALUE);
             case BIGINT -> BigInteger.valueOf(Long.MAX_VALUE);
+            case DATE -> BigInteger.valueOf(Ranges.SAFE_DAYS);
+            case TIMESTAMP -> BigInteger.valueOf(Ranges.SAFE_DAYS * Ranges.MICROSECONDS_PER_DAY);
             default -> BigInteger.TEN.pow(type.precision()).subtract(BigInteger.ONE);
         };
     }

@@ -13,9 +13,9 @@ import java.util.function.UnaryOperator;
 
 /** Evaluates an expression over ranges instead of values. A function not listed here can do anything. */
 public final class Ranges {
-    private static final long MICROSECONDS_PER_DAY = 86_400_000_000L;
+    static final long MICROSECONDS_PER_DAY = 86_400_000_000L;
     /** Dates within this many days of 1970 are all valid timestamps. */
-    private static final long SAFE_DAYS = 700_000;
+    static final long SAFE_DAYS = 700_000;
 
     private Ranges() {}
 
@@ -65,10 +65,62 @@ public final class Ranges {
             case COALESCE ->
                 Arrays.stream(arguments).reduce(first, Range::union).withNullable(all(arguments, Range::nullable));
             case CAST -> cast(call, first);
-            case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, NEGATE -> ExactRanges.of(call, arguments, nullable, mayFail);
-            case DATE_TRUNC -> new Range(null, arguments[1].high(), true, nullable, mayFail);
-            default -> Range.ANY.withMayFail(true);
+            case GREATEST, LEAST -> Range.ANY.withMayFail(mayFail);
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, NEGATE, ABS ->
+                call.type().equals(Type.DOUBLE)
+                        ? DoubleRanges.of(call.function(), first, arguments[arguments.length - 1], nullable, mayFail)
+                        : ExactRanges.of(call, arguments, nullable, mayFail);
+            case DATE_TRUNC -> truncated(first.low(), arguments[1]);
+            default ->
+                neverFails(call, arguments)
+                        ? new Range(null, null, all(arguments, Range::hasValues), nullable, mayFail)
+                        : Range.ANY.withMayFail(true);
         };
+    }
+
+    /** All of these also give NULL if, and only if, an argument is NULL. */
+    private static boolean neverFails(Call call, Range[] arguments) {
+        return switch (call.function()) {
+            case CONCAT,
+                    LENGTH,
+                    OCTET_LENGTH,
+                    LOWER,
+                    UPPER,
+                    INITCAP,
+                    REVERSE,
+                    LEFT,
+                    RIGHT,
+                    STRPOS,
+                    STARTS_WITH,
+                    REPLACE,
+                    LTRIM,
+                    RTRIM,
+                    ASCII,
+                    MD5 -> true;
+            case BIT_AND, BIT_OR, BIT_XOR -> true;
+            case SUBSTRING -> arguments[2].low() instanceof Long length && length >= 0;
+            case SPLIT_PART -> !arguments[2].mayEqual(Range.exactly(0L));
+            case EXTRACT -> !"epoch".equals(arguments[0].low());
+            case ROUND, TRUNC, FLOOR, CEIL, SIGN ->
+                arguments.length == 1 && call.arguments().getFirst().type().equals(Type.DOUBLE);
+            case LIKE ->
+                call.arguments().get(1) instanceof Literal(String pattern, Type _)
+                        && call.arguments().get(2) instanceof Literal(String escape, Type _)
+                        && (escape.isEmpty() || (escape.length() == 1 && !pattern.endsWith(escape)));
+            default -> false;
+        };
+    }
+
+    private static Range truncated(Object unit, Range time) {
+        long step = switch (String.valueOf(unit)) {
+            case "minute" -> MICROSECONDS_PER_DAY / 24 / 60;
+            case "hour" -> MICROSECONDS_PER_DAY / 24;
+            case "day" -> MICROSECONDS_PER_DAY;
+            default -> 0;
+        };
+        return step == 0
+                ? new Range(null, time.high(), true, true, time.mayFail())
+                : map(time, moment -> Math.floorDiv((Long) moment, step) * step);
     }
 
     private static boolean mayDiffer(Range left, Range right) {

@@ -35,14 +35,24 @@ final class JoinConditions {
     private final List<Expression> residual = new ArrayList<>();
     private final List<Expression> above = new ArrayList<>();
 
+    /** A conjunct that can fail, and that is tried first on every pair of rows from the two inputs. */
+    private Expression unguarded;
+
     JoinConditions(Plan.Join join, List<Expression> filter, Bounds bounds) {
         this.bounds = bounds;
         this.pairs = new Plan.Join(JoinKind.INNER, join.left(), join.right(), join.keys(), Expression.TRUE);
         this.leftWidth = Plans.width(join.left());
         this.width = Plans.width(pairs);
         this.kind = withoutDoomedPadding(join.kind(), filter);
-        Expressions.conjuncts(join.residual()).forEach(this::placeMatchCondition);
-        filter.forEach(kind == JoinKind.INNER ? this::placeMatchCondition : this::placeFilter);
+        List<Expression> matching = Expressions.conjuncts(join.residual());
+        if (kind == JoinKind.INNER) {
+            matching.addAll(filter);
+        }
+        matching.forEach(this::placeMatchCondition);
+        matching.forEach(this::placeCommonPart);
+        if (kind != JoinKind.INNER) {
+            filter.forEach(this::placeFilter);
+        }
     }
 
     /** Padding that the filter is sure to drop need not be made, so its wait goes too. */
@@ -65,6 +75,7 @@ final class JoinConditions {
     /** A row that can match nothing may be dropped early, unless the join keeps unmatched rows of that side. */
     private void placeMatchCondition(Expression conjunct) {
         if (bounds.mayFail(pairs, conjunct)) {
+            unguarded = above.isEmpty() && residual.isEmpty() ? conjunct : unguarded;
             (kind == JoinKind.INNER ? above : residual).add(conjunct);
         } else if (onLeft(conjunct) && dropsUnmatchedLeft()) {
             left.add(conjunct);
@@ -72,6 +83,16 @@ final class JoinConditions {
             right.add(overRight(conjunct));
         } else if (kind == JoinKind.NOT_IN || !addEquality(conjunct)) {
             residual.add(conjunct);
+        }
+    }
+
+    /** What every branch of an OR demands, the OR demands. It is often the join's key. */
+    private void placeCommonPart(Expression conjunct) {
+        if (conjunct instanceof Call call && call.function() == Function.OR && !onLeft(call) && !onRight(call)) {
+            List<Expression> common = Expressions.conjuncts(call.arguments().getFirst());
+            call.arguments().forEach(branch -> common.retainAll(Expressions.conjuncts(branch)));
+            common.removeIf(part -> bounds.mayFail(pairs, part));
+            common.forEach(this::placeMatchCondition);
         }
     }
 
@@ -128,8 +149,15 @@ final class JoinConditions {
 
     /** Joins the inputs, which have had their own conditions applied. Computed keys become extra columns. */
     Plan join(Plan filteredLeft, Plan filteredRight) {
-        Projector leftSide = Projector.extending(filteredLeft);
-        Projector rightSide = Projector.extending(filteredRight);
+        boolean risky = addKeyThatCanFail();
+        Projector leftSide = Projector.extending(
+                risky && bounds.mayFail(pairs.left(), equalities.getFirst().left())
+                        ? ifAny(filteredLeft, filteredRight)
+                        : filteredLeft);
+        Projector rightSide = Projector.extending(
+                risky && bounds.mayFail(pairs.right(), equalities.getFirst().right())
+                        ? ifAny(filteredRight, filteredLeft)
+                        : filteredRight);
         List<Plan.Join.Key> keys = new ArrayList<>(pairs.keys());
         for (Equality equality : equalities) {
             keys.add(new Plan.Join.Key(
@@ -141,6 +169,26 @@ final class JoinConditions {
                 kind, leftSide.build(), rightSide.build(), keys, Expressions.remap(Expressions.and(residual), moved));
         List<Integer> visible = Plans.positions(0, kind.keepsRightColumns() ? width : leftWidth);
         return Plans.filter(Plans.select(joined, Lists.map(visible, moved::applyAsInt)), above);
+    }
+
+    /**
+     * The alternative is a cross product, which would try the equality on every row of each side anyway,
+     * unless the other side is empty. {@link #ifAny} covers that case.
+     */
+    private boolean addKeyThatCanFail() {
+        boolean crossProduct = equalities.isEmpty() && pairs.keys().isEmpty();
+        if (unguarded == null
+                || !crossProduct
+                || !dropsUnmatchedLeft()
+                || Plans.readsFound(pairs)
+                || !addEquality(unguarded)) {
+            return false;
+        }
+        return (kind == JoinKind.INNER ? above : residual).remove(unguarded);
+    }
+
+    private static Plan ifAny(Plan rows, Plan other) {
+        return new Plan.Join(JoinKind.SEMI, rows, other, List.of(), Expression.TRUE);
     }
 
     private boolean dropsUnmatchedLeft() {

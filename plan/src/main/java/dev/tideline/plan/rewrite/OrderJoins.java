@@ -19,6 +19,9 @@ import java.util.function.Predicate;
  * Runs after {@link PushFilters}, which leaves nothing that can fail in an inner join's residual.
  */
 record OrderJoins(Estimates estimates) {
+    /** Between two large guesses, a filter on the input is likelier to be underrated than the largest table is to vanish. */
+    private static final double MOST_ROWS_TO_TURN = 20_000;
+
     /** Some inputs joined. {@code layout} says which of the graph's columns each of its own holds. */
     private record Part(Plan plan, List<Integer> layout, double rows, boolean recursive) {}
 
@@ -44,7 +47,8 @@ record OrderJoins(Estimates estimates) {
             Part best = null;
             Part added = null;
             for (Part input : graph.inputs) {
-                boolean turned = input.rows() > joined.rows() && !joined.recursive();
+                boolean turned =
+                        input.rows() > joined.rows() && joined.rows() <= MOST_ROWS_TO_TURN && !joined.recursive();
                 Part candidate = turned ? join(input, joined, graph) : join(joined, input, graph);
                 if (best == null || isBetter(candidate, best)) {
                     best = candidate;

@@ -1,0 +1,72 @@
+package dev.tideline.dataflow.soundness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.dataflow.simulation.Client;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.certify.Wait;
+import dev.tideline.plan.rewrite.Rewriter;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The theorem of proofs/coq, tried on the real operators: random plans, in every order of three partitions. */
+class ArrivalOrdersTest {
+    static final List<List<Integer>> ORDERS = List.of(
+            List.of(1, 2, 3), List.of(1, 3, 2), List.of(2, 1, 3), List.of(2, 3, 1), List.of(3, 1, 2), List.of(3, 2, 1));
+
+    private static final int SEEDS = Integer.getInteger("tideline.plans", 1000);
+
+    /** A client's rows only accumulate, so if they end as the answer, they were always part of it. */
+    @Test
+    void everyOrderGivesTheAnswer() {
+        List<Wait> leftEarly = IntStream.range(0, SEEDS)
+                .parallel()
+                .boxed()
+                .flatMap(seed -> tryEveryOrder(seed).stream())
+                .toList();
+
+        assertThat(Collections.frequency(leftEarly, Wait.STREAMS)).isGreaterThan(SEEDS / 10);
+        assertThat(Collections.frequency(leftEarly, Wait.SEALED)).isGreaterThan(SEEDS / 50);
+    }
+
+    /** Returns the plan's label if some of its rows left before the last partition came. */
+    private static Optional<Wait> tryEveryOrder(int seed) {
+        Random random = new Random(seed);
+        RandomTables tables = new RandomTables(random);
+        Snapshot snapshot = tables.snapshot();
+        Plan plan = Rewriter.rewrite(new RandomPlans(random, tables).plan(1 + random.nextInt(3)), snapshot);
+        Optional<Map<List<Object>, Long>> answer = new SingleNode(tables.rows).answer(plan);
+        Certificate certificate = Certifier.certify(plan, snapshot, false);
+        Supplier<String> story = RewritesTest.story(seed, certificate);
+        boolean leftEarly = false;
+        for (List<Integer> order : ORDERS) {
+            Arrival arrival = Arrival.of(
+                    certificate,
+                    tables.dataset,
+                    snapshot,
+                    order,
+                    Arrival.LAYOUTS.get(random.nextInt(3)),
+                    random.nextLong());
+            Client client = arrival.client();
+            assertThat(client.isOver()).as(story).isTrue();
+            if (answer.isPresent()) {
+                assertThat(client.error()).as(story).isNull();
+                assertThat(SingleNode.bag(client.rows())).as(story).isEqualTo(answer.get());
+                leftEarly |= !arrival.early().isEmpty();
+            } else if (!client.isFinal()) {
+                assertThat(client.error().state()).as(story).isIn(SqlState.OVERFLOW, SqlState.DIVISION_BY_ZERO);
+            }
+        }
+        return leftEarly ? Optional.of(certificate.waits()) : Optional.empty();
+    }
+}

@@ -1,0 +1,156 @@
+package dev.tideline.dataflow.soundness;
+
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Table;
+import dev.tideline.plan.AggregateCall;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Unoptimized plans with every kind of step. Each has exactly one right answer, and at least one column. */
+final class RandomPlans {
+    private final Random random;
+    private final RandomExpressions expressions;
+    private final List<Table> tables;
+    private int names;
+
+    RandomPlans(Random random, RandomTables tables) {
+        this.random = random;
+        this.expressions = new RandomExpressions(random);
+        this.tables = List.copyOf(tables.rows.keySet());
+    }
+
+    Plan plan(int depth) {
+        return switch (depth == 0 ? -1 : random.nextInt(16)) {
+            case 0, 1 -> filter(plan(depth - 1));
+            case 2, 3 -> project(plan(depth - 1), 1 + random.nextInt(3));
+            case 4, 5 -> grouping(plan(depth - 1), random.nextInt(3));
+            case 6, 7 -> having(plan(depth - 1));
+            case 8, 9, 10 -> join(plan(depth - 1), plan(random.nextInt(depth)));
+            case 11 -> setOperation(project(plan(depth - 1), 2), project(plan(depth - 1), 2));
+            case 12 -> top(plan(depth - 1));
+            case 13 -> recursion(project(plan(depth - 1), 1), plan(random.nextInt(depth)));
+            case 14 -> grouping(grouping(plan(depth - 1), 1), 1);
+            default -> scan();
+        };
+    }
+
+    private Plan scan() {
+        return new Plan.Scan(tables.get(random.nextInt(tables.size())), List.of(0, 1, 2, 3));
+    }
+
+    private Plan filter(Plan input) {
+        return new Plan.Filter(input, expressions.condition(Plans.width(input), 2));
+    }
+
+    private Plan project(Plan input, int width) {
+        return new Plan.Project(
+                input,
+                Stream.generate(() -> expressions.number(Plans.width(input), 2))
+                        .limit(width)
+                        .toList(),
+                columns(width));
+    }
+
+    private Plan.Aggregate grouping(Plan input, int callCount) {
+        int width = Plans.width(input);
+        List<Integer> keys = random.ints(callCount > 0 && random.nextInt(6) == 0 ? 0 : 1 + random.nextInt(2), 0, width)
+                .distinct()
+                .boxed()
+                .toList();
+        List<AggregateCall> calls = new ArrayList<>();
+        for (Column result : columns(callCount)) {
+            BuiltIn function = expressions.oneOf(
+                    BuiltIn.COUNT, BuiltIn.SUM, BuiltIn.SUM, BuiltIn.MIN, BuiltIn.MAX, BuiltIn.MAX, BuiltIn.BIT_OR);
+            boolean countsRows = function == BuiltIn.COUNT && random.nextBoolean();
+            calls.add(new AggregateCall(function, countsRows ? List.of() : List.of(random.nextInt(width)), result));
+        }
+        return new Plan.Aggregate(input, keys, calls);
+    }
+
+    private Plan having(Plan input) {
+        Plan.Aggregate grouping = grouping(input, 1 + random.nextInt(2));
+        int keys = grouping.keys().size();
+        Plan filtered =
+                random.nextBoolean() ? filter(grouping) : new Plan.Filter(grouping, expressions.threshold(keys));
+        return keys == 0 || random.nextInt(4) == 0 ? filtered : Plans.select(filtered, Plans.positions(0, keys));
+    }
+
+    private Plan join(Plan left, Plan right) {
+        JoinKind kind = random.nextBoolean() ? JoinKind.INNER : expressions.oneOf(JoinKind.values());
+        int leftWidth = Plans.width(left);
+        int rightWidth = Plans.width(right);
+        if (kind == JoinKind.NOT_IN) {
+            return new Plan.Join(
+                    kind,
+                    left,
+                    right,
+                    List.of(new Plan.Join.Key(random.nextInt(leftWidth), random.nextInt(rightWidth), false)),
+                    Expression.TRUE);
+        }
+        List<Expression> conjuncts = new ArrayList<>();
+        if (random.nextInt(8) > 0) {
+            conjuncts.add(Expressions.test(
+                    random.nextInt(5) == 0 ? Function.NOT_DISTINCT : Function.EQUAL,
+                    expressions.number(leftWidth, random.nextInt(2)),
+                    Expressions.remap(expressions.column(rightWidth), column -> leftWidth + column)));
+        }
+        if (!conjuncts.isEmpty() && random.nextInt(8) == 0) {
+            Expression key = conjuncts.removeFirst();
+            Supplier<Expression> branch =
+                    () -> Expressions.test(Function.AND, expressions.condition(leftWidth + rightWidth, 1), key);
+            conjuncts.add(Expressions.test(Function.OR, branch.get(), branch.get()));
+        }
+        if (random.nextInt(3) == 0) {
+            conjuncts.add(random.nextInt(conjuncts.size() + 1), expressions.condition(leftWidth + rightWidth, 1));
+        }
+        Plan join = new Plan.Join(kind, left, right, List.of(), Expressions.and(conjuncts));
+        // Crossing crosses would soon be too many rows for nested loops.
+        return conjuncts.isEmpty() && kind.keepsRightColumns() ? top(join) : join;
+    }
+
+    private Plan setOperation(Plan left, Plan right) {
+        return random.nextBoolean()
+                ? new Plan.Union(List.of(left, right), columns(2))
+                : new Plan.Tally(expressions.oneOf(Plan.Tally.Kind.values()), left, right);
+    }
+
+    /** Sorted on every column, so that the rows kept are not a matter of choice. */
+    private Plan top(Plan input) {
+        List<SortKey> keys = IntStream.range(0, Plans.width(input))
+                .mapToObj(column -> new SortKey(column, random.nextBoolean(), random.nextBoolean()))
+                .toList();
+        return new Plan.Limit(new Plan.Sort(input, keys, Plan.Sort.ALL), random.nextInt(3), random.nextInt(12));
+    }
+
+    /** The step only copies values from the edges, so it must end. */
+    private Plan recursion(Plan seed, Plan edges) {
+        int id = names++;
+        int width = Plans.width(edges);
+        Plan found = new Plan.Found(id, columns(1));
+        Expression match =
+                Expressions.test(Function.EQUAL, expressions.column(width), new Reference(width, Type.BIGINT));
+        Plan joined = new Plan.Join(JoinKind.INNER, edges, found, List.of(), match);
+        Plan step = Plans.select(random.nextBoolean() ? joined : filter(joined), List.of(random.nextInt(width)));
+        return new Plan.Recursion(id, seed, step, true, columns(1));
+    }
+
+    private List<Column> columns(int count) {
+        return Stream.generate(() -> new Column("c" + names++, Type.BIGINT, true))
+                .limit(count)
+                .toList();
+    }
+}

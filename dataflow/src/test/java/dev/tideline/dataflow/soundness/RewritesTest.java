@@ -1,0 +1,119 @@
+package dev.tideline.dataflow.soundness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.check.Checker;
+import dev.tideline.plan.estimate.Pruning;
+import dev.tideline.plan.explain.Explain;
+import dev.tideline.plan.rewrite.Rewriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Rewriting and pruning never change an answer, and never turn one into an error. */
+class RewritesTest {
+    private static final int SEEDS = Integer.getInteger("tideline.plans", 1500);
+
+    @Test
+    void aRewrittenPlanHasTheSameAnswer() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            Random random = new Random(seed);
+            RandomTables tables = new RandomTables(random);
+            SingleNode node = new SingleNode(tables.rows);
+            RandomPlans plans = new RandomPlans(random, tables);
+            for (int i = 0; i < 20; i++) {
+                Snapshot snapshot = random.nextBoolean() ? tables.snapshot() : enlarged(tables.snapshot(), random);
+                Plan plan = plans.plan(1 + random.nextInt(4));
+                Plan rewritten = Rewriter.rewrite(plan, snapshot);
+                Certificate certificate = Certifier.certify(rewritten, snapshot, false);
+                Supplier<String> story = story(seed, Certifier.certify(plan, snapshot, false), certificate);
+
+                assertThat(rewritten.columns()).as(story).isEqualTo(plan.columns());
+                assertThat(certificate.reason()).as(story).doesNotContain("rejected");
+                assertThat(Checker.objection(Certifier.certify(rewritten, snapshot, true), snapshot))
+                        .as(story)
+                        .isEmpty();
+                node.answer(plan)
+                        .ifPresent(answer ->
+                                assertThat(node.answer(rewritten)).as(story).contains(answer));
+            }
+        }
+    }
+
+    @Test
+    void noPrunedSegmentHoldsAMatchingRow() {
+        int pruned = 0;
+        for (int seed = 0; seed < SEEDS; seed++) {
+            Random random = new Random(seed);
+            RandomTables tables = new RandomTables(random);
+            for (TableSnapshot table : tables.snapshot().tables().values()) {
+                Plan.Scan scan = new Plan.Scan(table.table(), List.of(3, 0, 1, 2));
+                for (int i = 0; i < 10; i++) {
+                    Plan.Filter filter = new Plan.Filter(scan, new RandomExpressions(random).condition(4, 2));
+                    List<Segment> kept = Pruning.segments(table, scan, filter.condition());
+                    SingleNode afterPruning = new SingleNode(Map.of(table.table(), tables.rowsOf(kept)));
+                    new SingleNode(tables.rows)
+                            .answer(filter)
+                            .ifPresent(answer -> assertThat(afterPruning.answer(filter))
+                                    .as("%s", filter)
+                                    .contains(answer));
+                    pruned += table.segments().size() - kept.size();
+                }
+            }
+        }
+        assertThat(pruned).isGreaterThan(SEEDS);
+    }
+
+    /** Claims that some tables hold their rows a million times, which is what it takes to set some rewrites off. */
+    private static Snapshot enlarged(Snapshot snapshot, Random random) {
+        Map<String, TableSnapshot> tables = new HashMap<>();
+        snapshot.tables().forEach((name, table) -> {
+            int factor = random.nextBoolean() ? 1 : 1_000_000;
+            tables.put(
+                    name,
+                    new TableSnapshot(
+                            table.table(),
+                            table.segments().stream()
+                                    .map(segment -> enlarged(segment, factor))
+                                    .toList()));
+        });
+        return new Snapshot(snapshot.version(), tables);
+    }
+
+    private static Segment enlarged(Segment segment, int factor) {
+        List<ColumnStatistics> statistics = segment.statistics().stream()
+                .map(column -> new ColumnStatistics(
+                        column.minimum(),
+                        column.maximum(),
+                        column.rows() * factor,
+                        column.nulls() * factor,
+                        column.distinctHint()))
+                .toList();
+        return new Segment(
+                segment.id(),
+                segment.checksum(),
+                segment.partition(),
+                segment.rows() * factor,
+                segment.bytes(),
+                statistics,
+                segment.replicas());
+    }
+
+    static Supplier<String> story(int seed, Certificate... certificates) {
+        return () -> Stream.of(certificates)
+                .map(certificate -> String.join("\n", Explain.text(certificate)))
+                .collect(Collectors.joining("\nbecame\n", "seed " + seed + "\n", "\n"));
+    }
+}

@@ -1,0 +1,223 @@
+package dev.tideline.plan.certify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.algebra.Motion;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.plan.AggregateCall;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.SortKey;
+import dev.tideline.plan.check.Checker;
+import dev.tideline.plan.explain.Explain;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The checker is handed certificates in which one rule has been weakened, as a bug in the planner would. */
+class CheckerTest {
+    private static final Table TABLE = new Table(
+            1,
+            "t",
+            Stream.of("key", "day", "amount")
+                    .map(name -> new Column(name, Type.BIGINT, false))
+                    .toList(),
+            List.of(0),
+            2);
+    private static final Snapshot SNAPSHOT =
+            new Snapshot(1, Map.of("t", new TableSnapshot(TABLE, List.of(segment(0), segment(1)))));
+    private static final Plan SCAN = new Plan.Scan(TABLE, List.of(0, 1, 2));
+    private static final int KEY = 0;
+    private static final int DAY = 1;
+    private static final int AMOUNT = 2;
+    private static final Release AT_ONCE = new Release.AtOnce();
+
+    @Test
+    void stepsThatNeedAWholeInputMayNotStream() {
+        for (JoinKind kind : List.of(JoinKind.LEFT, JoinKind.FULL, JoinKind.ANTI, JoinKind.NOT_IN)) {
+            assertRejected(join(kind), AT_ONCE);
+        }
+        assertRejected(join(JoinKind.FULL), new Release.AfterRight());
+        assertRejected(new Plan.Tally(Plan.Tally.Kind.EXCEPT, SCAN, SCAN), AT_ONCE);
+        assertRejected(new Plan.Sort(SCAN, List.of(new SortKey(0, false, false)), 3), AT_ONCE);
+        assertRejected(totals(SCAN, DAY), AT_ONCE);
+        assertAccepted(join(JoinKind.INNER), AT_ONCE);
+    }
+
+    @Test
+    void aConditionThatCanTurnFalseMayNotStream() {
+        Expression value = column(1);
+        assertAccepted(having(BuiltIn.MAX, AMOUNT, Function.GREATER, value), AT_ONCE);
+        assertRejected(having(BuiltIn.MAX, AMOUNT, Function.LESS, value), AT_ONCE);
+        assertRejected(having(BuiltIn.MAX, AMOUNT, Function.EQUAL, value), AT_ONCE);
+        assertRejected(having(BuiltIn.MIN, AMOUNT, Function.GREATER, value), AT_ONCE);
+        assertRejected(having(BuiltIn.MAX, AMOUNT, Function.GREATER, call(Function.NEGATE, value)), AT_ONCE);
+        assertRejected(
+                having(BuiltIn.MAX, AMOUNT, Function.GREATER, call(Function.MULTIPLY, value, number(-1))), AT_ONCE);
+        assertRejected(
+                having(BuiltIn.MAX, AMOUNT, Function.GREATER, call(Function.COALESCE, value, number(100))), AT_ONCE);
+    }
+
+    @Test
+    void aClaimedMotionIsNotTakenOnTrust() {
+        EdgeType rising = new EdgeType(EdgeType.Shape.KEYED, List.of(Motion.FIXED, Motion.RISING), true);
+        for (int summed : List.of(DAY, AMOUNT)) {
+            Plan plan = having(BuiltIn.SUM, summed, Function.GREATER, column(1));
+            Certificate claim =
+                    new Certificate(plan, Certifier.infer(plan, SNAPSHOT).inputs(), AT_ONCE, Wait.STREAMS, rising, "");
+            assertThat(Checker.objection(claim, SNAPSHOT).isPresent()).isEqualTo(summed == AMOUNT);
+        }
+    }
+
+    @Test
+    void aPartitionSealNeedsThePartitionKeyItself() {
+        Release seal = new Release.ByPartition(List.of(0));
+        assertAccepted(totals(SCAN, KEY), seal);
+        assertRejected(totals(SCAN, DAY), seal);
+        assertRejected(totals(withFirstColumn(call(Function.DIVIDE, column(KEY), number(2))), 0), seal);
+        assertRejected(totals(join(JoinKind.INNER), KEY), seal);
+        assertRejected(totals(new Plan.Limit(SCAN, 0, 5), KEY), seal);
+    }
+
+    @Test
+    void aRangeSealNeedsTheKeyToRiseWithItsColumn() {
+        Expression week = call(Function.DIVIDE, column(0), number(7));
+        Expression weekday = call(Function.MODULO, column(0), number(7));
+        Expression backwards = call(Function.DIVIDE, column(0), number(-7));
+        assertAccepted(totals(withFirstColumn(week), 0), new Release.ByRange(0, 0, week));
+        assertRejected(totals(withFirstColumn(week), 0), new Release.ByRange(0, DAY, week));
+        assertRejected(totals(withFirstColumn(week), 0), new Release.ByRange(0, 0, column(0)));
+        assertRejected(totals(withFirstColumn(weekday), 0), new Release.ByRange(0, 0, weekday));
+        assertRejected(totals(withFirstColumn(backwards), 0), new Release.ByRange(0, 0, backwards));
+    }
+
+    @Test
+    void aCertificateForOtherInputsIsRejected() {
+        Certificate honest = Certifier.infer(new Plan.Limit(SCAN, 0, 5), SNAPSHOT);
+        Plan other = new Plan.Limit(join(JoinKind.ANTI), 0, 5);
+        assertThat(Checker.objection(
+                        new Certificate(other, honest.inputs(), AT_ONCE, Wait.STREAMS, EdgeType.BAG, ""), SNAPSHOT))
+                .isPresent();
+    }
+
+    @Test
+    void aRejectedPlanRunsBehindBarriersAndSaysSo() {
+        Certificate forged = claiming(join(JoinKind.ANTI), AT_ONCE);
+        Certificate above = new Certificate(
+                new Plan.Limit(forged.plan(), 0, 5), List.of(forged), AT_ONCE, Wait.STREAMS, EdgeType.BAG, "");
+
+        Certificate used = Certifier.checked(above, SNAPSHOT);
+
+        assertThat(used.waits()).isEqualTo(Wait.BARRIER);
+        assertThat(Checker.objection(used, SNAPSHOT)).isEmpty();
+        assertThat(Explain.text(used).getFirst()).contains("rejected", "ANTI_JOIN");
+        assertThat(Explain.json(used)).startsWith("{\"waits\": \"barrier\"").contains("rejected");
+    }
+
+    /** Reads the class files' constant pools, which name every class that they use. */
+    @Test
+    void theCheckerUsesNoneOfThePlannersCode() throws IOException {
+        Pattern used = Pattern.compile("dev/tideline/plan/(?!check/)(?:\\w+/)?([A-Z]\\w+)");
+        Set<String> names = new TreeSet<>();
+        try (Stream<Path> classes = Files.list(Path.of("target/classes/dev/tideline/plan/check"))) {
+            for (Path file : classes.toList()) {
+                used.matcher(Files.readString(file, StandardCharsets.ISO_8859_1))
+                        .results()
+                        .forEach(match -> names.add(match.group(1)));
+            }
+        }
+        assertThat(names)
+                .containsOnly(
+                        "Plan",
+                        "Expression",
+                        "Function",
+                        "JoinKind",
+                        "AggregateCall",
+                        "Certificate",
+                        "Release",
+                        "EdgeType");
+    }
+
+    private static void assertAccepted(Plan plan, Release release) {
+        assertThat(Checker.objection(claiming(plan, release), SNAPSHOT)).isEmpty();
+    }
+
+    private static void assertRejected(Plan plan, Release release) {
+        assertThat(Checker.objection(claiming(plan, release), SNAPSHOT)).isPresent();
+    }
+
+    private static Certificate claiming(Plan plan, Release release) {
+        Certificate honest = Certifier.infer(plan, SNAPSHOT);
+        return new Certificate(plan, honest.inputs(), release, Wait.STREAMS, honest.type(), "");
+    }
+
+    private static Plan join(JoinKind kind) {
+        return new Plan.Join(kind, SCAN, SCAN, List.of(new Plan.Join.Key(0, 0, false)), Expression.TRUE);
+    }
+
+    private static Plan totals(Plan input, int key) {
+        return new Plan.Aggregate(input, List.of(key), List.of(aggregate(BuiltIn.SUM, AMOUNT)));
+    }
+
+    private static Plan having(BuiltIn function, int argument, Function comparison, Expression value) {
+        return new Plan.Having(
+                SCAN,
+                List.of(DAY),
+                List.of(aggregate(function, argument)),
+                Expressions.test(comparison, value, number(8)));
+    }
+
+    private static Plan withFirstColumn(Expression first) {
+        return new Plan.Project(SCAN, List.of(first, column(DAY), column(AMOUNT)), SCAN.columns());
+    }
+
+    private static AggregateCall aggregate(BuiltIn function, int argument) {
+        return new AggregateCall(function, List.of(argument), new Column("result", Type.BIGINT, true));
+    }
+
+    private static Expression call(Function function, Expression... arguments) {
+        return new Call(function, List.of(arguments), Type.BIGINT);
+    }
+
+    private static Expression column(int column) {
+        return new Reference(column, Type.BIGINT);
+    }
+
+    private static Expression number(long value) {
+        return new Literal(value, Type.BIGINT);
+    }
+
+    /** Only the amount can be negative. */
+    private static Segment segment(int partition) {
+        ColumnStatistics positive = new ColumnStatistics(1L, 50L, 10, 0, 10);
+        return new Segment(
+                partition,
+                0,
+                partition,
+                10,
+                100,
+                List.of(positive, positive, new ColumnStatistics(-5L, 50L, 10, 0, 10)),
+                List.of(0));
+    }
+}
