@@ -3,6 +3,7 @@ package dev.tideline.columns.text;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.Locale;
 
 /** Doubles as text. */
@@ -39,6 +40,10 @@ public final class DoubleText {
             return java.endsWith(".0") ? java.substring(0, java.length() - 2) : java;
         }
         BigDecimal decimal = new BigDecimal(java).stripTrailingZeros();
+        if (decimal.precision() == 2 && decimal.round(new MathContext(1)).doubleValue() == value) {
+            // Java prints two digits even where one is enough, as for the very smallest doubles.
+            decimal = decimal.round(new MathContext(1));
+        }
         int exponent = decimal.precision() - decimal.scale() - 1;
         if (exponent >= -4 && exponent < 15) {
             return decimal.toPlainString();

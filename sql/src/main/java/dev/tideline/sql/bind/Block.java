@@ -7,6 +7,7 @@ import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plans;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.calcite.sql.SqlNode;
@@ -32,6 +33,9 @@ final class Block {
 
     /** The rows so far, for a second use in the plan. */
     Relation share() {
+        if (Plans.readsFound(relation.plan())) {
+            throw SqlException.notSupported("In a recursive term, a subquery correlated by more than equalities");
+        }
         relation = Decorrelation.filled(relation).repeatable();
         return relation;
     }

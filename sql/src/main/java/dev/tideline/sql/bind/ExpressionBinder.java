@@ -18,6 +18,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDynamicParam;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -32,6 +33,8 @@ import org.apache.calcite.sql.fun.SqlLikeOperator;
 
 /** Resolves the names in an expression and gives each part its type. */
 final class ExpressionBinder {
+    private static final Set<SqlKind> RESPELLED_OPERATORS = Set.of(SqlKind.BITAND, SqlKind.BITXOR);
+
     private final Scope scope;
 
     ExpressionBinder(Scope scope) {
@@ -93,14 +96,12 @@ final class ExpressionBinder {
             return scope.binding().library().call(function, all(call.getOperandList()));
         }
         return switch (call.getKind()) {
-            case PLUS -> arithmetic(Function.ADD, call);
-            case MINUS -> arithmetic(Function.SUBTRACT, call);
             case TIMES -> arithmetic(Function.MULTIPLY, call);
             case DIVIDE -> arithmetic(Function.DIVIDE, call);
             case MOD -> arithmetic(Function.MODULO, call);
             case MINUS_PREFIX, PLUS_PREFIX ->
                 Arithmetic.sign(call.getKind() == SqlKind.MINUS_PREFIX, bind(call.operand(0)));
-            default -> call.getOperator().getName().equals("&") ? looseOperator(call) : Term.of(predicate(call));
+            default -> call.isA(RESPELLED_OPERATORS) ? respelledOperator(call) : Term.of(predicate(call));
         };
     }
 
@@ -108,10 +109,9 @@ final class ExpressionBinder {
         return Arithmetic.apply(function, bind(call.operand(0)), bind(call.operand(1)));
     }
 
-    /** {@code left & 'operator' & right}, as the respelling writes it. */
-    private Term looseOperator(SqlCall call) {
-        if (!(call.operand(0) instanceof SqlCall start)
-                || !start.getOperator().getName().equals("&")) {
+    /** {@code left & 'operator' & right}, or the same with {@code ^}. */
+    private Term respelledOperator(SqlCall call) {
+        if (!(call.operand(0) instanceof SqlCall start) || start.getKind() != call.getKind()) {
             throw Syntax.unsupported(call);
         }
         return scope.binding()

@@ -2,6 +2,8 @@ package dev.tideline.sql.bind;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.Aggregates;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import java.util.List;
@@ -15,8 +17,12 @@ record Measure(BuiltIn function, List<Expression> arguments, boolean distinct) {
     }
 
     Type type() {
-        return Aggregates.bind(
-                        function, arguments.stream().map(Expression::type).toList())
-                .resultType();
+        try {
+            return Aggregates.bind(
+                            function, arguments.stream().map(Expression::type).toList())
+                    .resultType();
+        } catch (SqlException unfit) {
+            throw new SqlException(SqlState.UNDEFINED_FUNCTION, unfit.getMessage());
+        }
     }
 }

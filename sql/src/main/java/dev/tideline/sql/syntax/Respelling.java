@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  * <ul>
  *   <li>Every name is quoted, since Calcite reserves hundreds of words that PostgreSQL does not.
  *   <li>{@code x::date}, and {@code date 'x'}, become {@code x['date']}, which binds as tightly.
- *   <li>{@code a || b} and its kin become {@code a & '||' & b}, which binds as loosely.
+ *   <li>{@code ||} and its kin must bind between LIKE and addition, where Calcite has nothing. So they take
+ *       addition's level, as {@code a ^ '||' ^ b}, and addition moves one up, as {@code a & '+' & b}.
  *   <li>Calls with keywords inside, such as {@code extract(day FROM x)}, become plain calls.
  * </ul>
  */
@@ -43,12 +44,14 @@ public final class Respelling {
             "current_schema",
             "current_catalog");
     private static final Set<String> INTERVAL_UNITS = Set.of("year", "month", "day", "hour", "minute", "second");
+    private static final Set<String> OPERAND_WORDS = Set.of("null", "true", "false", "end");
     private static final int MOST_PARAMETERS = 65535;
 
     private final Tokens tokens;
     private final StringBuilder out = new StringBuilder();
     private final List<Token> lines = new ArrayList<>();
     private final List<Integer> parameters = new ArrayList<>();
+    private boolean afterOperand;
 
     /** Reads up to the end, or to a closing parenthesis that the query did not open. */
     public Respelling(Tokens tokens) {
@@ -146,6 +149,8 @@ public final class Respelling {
         if (symbol.is("::")) {
             writeCast(TypeName.read(tokens).toString());
         } else if (LOOSE_OPERATORS.contains(symbol.text())) {
+            write("^ '" + symbol.text() + "' ^");
+        } else if ((symbol.is("+") || symbol.is("-")) && afterOperand) {
             write("& '" + symbol.text() + "' &");
         } else if (UNSUPPORTED_WORDS.contains(symbol.text())) {
             throw SqlException.notSupported("The operator " + symbol.text());
@@ -245,9 +250,15 @@ public final class Respelling {
         Token source = piece.isEmpty() ? tokens.peek() : tokens.peek(-1);
         out.append(piece).append('\n');
         lines.add(source);
+        afterOperand = endsOperand(piece);
         for (int at = piece.indexOf('\n'); at >= 0; at = piece.indexOf('\n', at + 1)) {
             lines.add(source);
         }
+    }
+
+    private static boolean endsOperand(String piece) {
+        return OPERAND_WORDS.contains(piece)
+                || !piece.isEmpty() && "\"')]?.0123456789".indexOf(piece.charAt(piece.length() - 1)) >= 0;
     }
 
     private static List<String[]> phrases(String list) {

@@ -38,6 +38,8 @@ public final class Library {
         }
         return switch (name + "/" + arguments.size()) {
             case "nullif/2" -> nullIf(first, last);
+            case "+/2" -> Arithmetic.apply(Function.ADD, first, last);
+            case "-/2" -> Arithmetic.apply(Function.SUBTRACT, first, last);
             case "mod/2" -> Arithmetic.apply(Function.MODULO, first, last);
             case "abs/1", "sign/1", "floor/1", "ceil/1", "round/1", "round/2", "trunc/1", "trunc/2" ->
                 rounding(name, arguments);

@@ -1,0 +1,156 @@
+package dev.tideline.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.TestCluster;
+import dev.tideline.acceptance.sql.RandomExpressions.Sort;
+import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Sends the same SQL to a cluster and to PostgreSQL, and compares names, rows and SQLSTATEs. For a
+ * longer hunt, set {@code -Dfuzz.count} and {@code -Dfuzz.firstSeed}.
+ */
+class SameAsPostgresTest {
+    private static final int COUNT = Integer.getInteger("fuzz.count", 1500);
+    private static final long FIRST_SEED = Long.getLong("fuzz.firstSeed", 0);
+
+    private static Postgres postgres;
+    private static TestCluster cluster;
+    private static Twins twins;
+
+    @BeforeAll
+    static void start() throws SQLException {
+        postgres = new Postgres();
+        cluster = TestCluster.start(5);
+        twins = new Twins(postgres.connect(), cluster.connect(0));
+        twins.createTables();
+    }
+
+    @AfterAll
+    static void stop() throws Exception {
+        for (AutoCloseable server : new AutoCloseable[] {cluster, postgres}) {
+            if (server != null) {
+                server.close();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"expressions", "queries"})
+    void writtenCases(String file) throws IOException {
+        try (InputStream cases = getClass().getResourceAsStream("/sql/" + file + ".sql")) {
+            Stream<String> queries = new String(cases.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> !line.isBlank() && !line.startsWith("--"));
+            assertThat(differences(twins, queries)).isEmpty();
+        }
+    }
+
+    @Test
+    void randomExpressionsOnExtremeValues() {
+        assertThat(differences(twins, seeds(0).mapToObj(SameAsPostgresTest::riskyExpression)))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, tideline.barriers = 'needed'", "1, tideline.barriers = 'all'", "2, tideline.task_failure_rate = 0.1"
+    })
+    void randomQueries(int node, String setting) throws SQLException {
+        try (Connection connection = cluster.connect(node)) {
+            connection.createStatement().execute("SET " + setting);
+            // PostgreSQL refuses the odd FULL JOIN whose equality it has simplified away.
+            List<String> queries = seeds(node)
+                    .mapToObj(seed -> new RandomQueries(seed).query())
+                    .filter(query -> !"0A000"
+                            .equals(Answer.of(twins.postgres(), "EXPLAIN " + query)
+                                    .error()))
+                    .toList();
+            assertThat(queries).hasSizeGreaterThan(COUNT * 99 / 100);
+            assertThat(differences(new Twins(twins.postgres(), connection), queries.stream()))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void tpch() throws Exception {
+        Tpch.load(twins, 0.02);
+        for (int number = 1; number <= Tpch.QUERIES; number++) {
+            assertThat(Answer.of(twins.postgres(), Tpch.query(number)).error()).isNull();
+            assertThat(twins.difference(Tpch.query(number))).isEmpty();
+        }
+    }
+
+    @Test
+    void parametersTakeTheirTypesFromTheClientOrFromTheirPlace() throws SQLException {
+        String query =
+                "SELECT id, d * ?, ? || t FROM a WHERE ts >= ? AND i IN (?, ?) AND f IS DISTINCT FROM ? ORDER BY id LIMIT ?";
+        List<Answer> answers = new ArrayList<>();
+        for (Connection connection : List.of(twins.postgres(), twins.tideline())) {
+            try (PreparedStatement statement = connection.prepareStatement(query)) {
+                statement.setBigDecimal(1, new BigDecimal("1.125"));
+                statement.setString(2, "é");
+                statement.setObject(3, "2024-02-01", java.sql.Types.OTHER);
+                statement.setLong(4, 0);
+                statement.setObject(5, "1", java.sql.Types.OTHER);
+                statement.setNull(6, java.sql.Types.DOUBLE);
+                statement.setInt(7, 4);
+                answers.add(Answer.of(statement.executeQuery()));
+            }
+        }
+        assertThat(answers.getFirst().rows()).hasSize(4);
+        assertThat(answers.getFirst().difference(answers.getLast(), true)).isEmpty();
+    }
+
+    @Test
+    void insertsConvertAndFillIn() throws SQLException {
+        twins.execute("CREATE TABLE stored (n SMALLINT, price NUMERIC(6,1), note VARCHAR(40), day DATE)");
+        twins.execute("INSERT INTO stored VALUES (2.5, 1.25, 7, '2026-01-01'), ('3', '2.349', true, NULL)");
+        twins.execute("INSERT INTO stored VALUES (1 + 1)");
+        twins.execute("INSERT INTO stored (day, n) SELECT ts, f FROM a");
+        twins.execute("INSERT INTO stored (day, note) (SELECT '2026-02-03', NULL FROM c)");
+        assertThat(twins.difference("SELECT * FROM stored")).isEmpty();
+        Stream<String> refused = Stream.of(
+                "INSERT INTO stored VALUES (40000)",
+                "INSERT INTO stored (n) SELECT t FROM a",
+                "INSERT INTO stored (n, day) VALUES (1)",
+                "INSERT INTO stored (n) VALUES (1, 2)",
+                "INSERT INTO stored (n, n) VALUES (1, 2)",
+                "INSERT INTO stored (other) VALUES (1)");
+        assertThat(differences(twins, refused)).isEmpty();
+    }
+
+    private static String riskyExpression(long seed) {
+        Random random = new Random(seed * 7919);
+        RandomExpressions expressions = new RandomExpressions(random, true);
+        String expression =
+                expressions.of(expressions.pick(List.of(Sort.values())), List.of("x"), 1 + random.nextInt(2));
+        return "SELECT " + expression + " FROM x WHERE id = " + (1 + random.nextInt(Twins.EXTREME_ROWS));
+    }
+
+    private static LongStream seeds(int part) {
+        return LongStream.range(0, COUNT).map(index -> FIRST_SEED + (long) part * COUNT + index);
+    }
+
+    private static List<String> differences(Twins twins, Stream<String> queries) {
+        return queries.flatMap(query -> twins.difference(query).stream())
+                .limit(10)
+                .toList();
+    }
+}
