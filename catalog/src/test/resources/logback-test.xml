@@ -7,6 +7,8 @@
     </encoder>
   </appender>
   <logger name="org.apache.ratis" level="${ratis.level:-WARN}"/>
+  <!-- Several clusters share this process, and so their nodes' names. -->
+  <logger name="org.apache.ratis.util.JmxRegister" level="OFF"/>
   <root level="INFO">
     <appender-ref ref="file"/>
   </root>

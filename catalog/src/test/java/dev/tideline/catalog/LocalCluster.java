@@ -9,7 +9,6 @@ import dev.tideline.columns.Type;
 import dev.tideline.transport.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,9 +25,6 @@ import org.apache.ratis.util.FileUtils;
 
 /** Catalog nodes in this process, on real sockets and files. */
 final class LocalCluster implements AutoCloseable {
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(16_100, 16_700));
-
     private final Path directory;
     private final int seeds;
     private final List<Address> addresses = new ArrayList<>();
@@ -42,17 +36,7 @@ final class LocalCluster implements AutoCloseable {
     LocalCluster(Path directory, int seeds) {
         this.directory = directory;
         this.seeds = seeds;
-        IntStream.range(0, seeds + 2).forEach(_ -> addresses.add(freeAddress()));
-    }
-
-    static Address freeAddress() {
-        while (true) {
-            try (var socket = new ServerSocket(NEXT_PORT.getAndIncrement())) {
-                return new Address("127.0.0.1", socket.getLocalPort());
-            } catch (IOException taken) {
-                // Try the next.
-            }
-        }
+        IntStream.range(0, seeds + 2).forEach(_ -> addresses.add(FreePorts.address()));
     }
 
     LocalCluster startAll() throws InterruptedException {
@@ -119,6 +103,11 @@ final class LocalCluster implements AutoCloseable {
                         cut(outside, inside);
                     });
         }
+    }
+
+    /** Mends the cuts among these nodes only. */
+    void join(Integer... nodes) {
+        cuts.removeIf(List.of(nodes)::containsAll);
     }
 
     void heal() {

@@ -30,10 +30,9 @@ public record Floor(long term, Position last) {
         return all(own, others).max(Comparator.comparing(Report::last)).orElseThrow();
     }
 
-    /** Whether nobody has a log, nor has lost one. */
+    /** Whether nobody has lost a log, nor has more in one than the entry with which a first leader begins. */
     public static boolean isFounding(Report own, Map<Integer, Report> others) {
-        return all(own, others)
-                .allMatch(report -> report.last().equals(Position.EMPTY) && report.standing() != Standing.LOST);
+        return all(own, others).allMatch(report -> report.last().index() <= 0 && report.standing() != Standing.LOST);
     }
 
     public static Evidence weigh(int self, Report own, Map<Integer, Report> others) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -35,9 +36,11 @@ final class Appender extends LogAppenderBase {
 
     private final RaftRun run;
     private final int node;
+    private final Semaphore wakeUp = new Semaphore(0);
     private long next;
     private long countedIn = -1;
     private boolean reachable = true;
+    private int timesOutrun;
     private volatile long usefulNanos = System.nanoTime();
 
     Appender(RaftServer.Division division, LeaderState leader, FollowerInfo follower, RaftRun run) {
@@ -65,9 +68,16 @@ final class Appender extends LogAppenderBase {
                     Thread.sleep(RETRY_MILLIS);
                 }
             } else {
-                getEventAwaitForSignal().await(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                wakeUp.tryAcquire(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                wakeUp.drainPermits();
             }
         }
+    }
+
+    /** Ratis's own signal is lost if it comes just before the wait. */
+    @Override
+    public void notifyLogAppender() {
+        wakeUp.release();
     }
 
     private boolean trySending() throws InterruptedException, InterruptedIOException {
@@ -75,16 +85,14 @@ final class Appender extends LogAppenderBase {
             TermIndex previous = getPrevious(next);
             boolean inLog = next == 0 ? getRaftLog().getTermIndex(0) != null : previous != null;
             boolean purged = next < getRaftLog().getNextIndex() && getRaftLog().getTermIndex(next) == null;
-            boolean moved;
             if (inLog && !purged) {
-                moved = append(previous);
-            } else if (reachable) {
-                moved = install(getServer().getStateMachine().getLatestSnapshot());
-            } else {
-                next = getRaftLog().getNextIndex(); // Its answer to a heartbeat will say what it needs.
-                moved = true;
+                return append(previous);
             }
-            return moved;
+            if (reachable) {
+                return install(getServer().getStateMachine().getLatestSnapshot());
+            }
+            next = getRaftLog().getNextIndex(); // Its answer to a heartbeat will say what it needs.
+            return true;
         } catch (InterruptedIOException stopped) {
             throw stopped;
         } catch (DamagedException | RaftLogIOException e) {
@@ -116,6 +124,9 @@ final class Appender extends LogAppenderBase {
                 next += entries.size();
                 acknowledged(generation, envelope.token(), !entries.isEmpty());
                 getLeaderState().onFollowerCommitIndex(getFollower(), reply.getFollowerCommit());
+                if (!entries.isEmpty()) {
+                    raceOwnDisk(sent.elapsedTime().toLong(TimeUnit.NANOSECONDS));
+                }
                 return true;
             }
             case INCONSISTENCY -> {
@@ -147,6 +158,18 @@ final class Appender extends LogAppenderBase {
             }
         } else {
             run.appenders.values().forEach(Appender::notifyLogAppender);
+        }
+    }
+
+    /** Ratis commits nothing until the leader has written it too, so a slow disk here is as bad as a slow node. */
+    private void raceOwnDisk(long followerNanos) throws InterruptedException {
+        long deadline = System.nanoTime() + SlowLeaders.tooSlow(followerNanos);
+        while (getRaftLog().getFlushIndex() < next - 1 && deadline - System.nanoTime() > 0) {
+            Thread.sleep(1);
+        }
+        timesOutrun = getRaftLog().getFlushIndex() < next - 1 ? timesOutrun + 1 : 0;
+        if (timesOutrun >= SlowLeaders.SAMPLES) {
+            run.complaints.put(node, System.nanoTime());
         }
     }
 

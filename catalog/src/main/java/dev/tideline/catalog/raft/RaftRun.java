@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -33,6 +34,10 @@ final class RaftRun implements AutoCloseable {
     final Tokens tokens = new Tokens();
     final Acknowledgements acknowledgements = new Acknowledgements();
     final Map<Integer, Appender> appenders = new ConcurrentHashMap<>();
+
+    /** When each follower last found this node a slow leader. */
+    final Map<Integer, Long> complaints = new ConcurrentHashMap<>();
+
     final Inbox inbox = new Inbox(this);
     final TransportRpc rpc;
     final CatalogMachine machine;
@@ -42,6 +47,7 @@ final class RaftRun implements AutoCloseable {
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
     private volatile RaftServer server;
     private volatile RaftServer.Division division;
+    private RaftGroup founding;
     private Report.Standing standingAtStart;
 
     RaftRun(Transport transport, Calls calls, RaftDisk disk, Copy copy, Liveness liveness) {
@@ -53,11 +59,12 @@ final class RaftRun implements AutoCloseable {
     }
 
     void start(VoterSettings settings) throws IOException {
+        founding = Peers.founding(settings.founders());
         disk.tidy();
         disk.restoreVoters(machine.loadSnapshot());
         server = RaftServer.newBuilder()
                 .setServerId(Peers.id(self))
-                .setGroup(Peers.founding(settings.founders()))
+                .setGroup(self < founding.getPeers().size() ? founding : RaftGroup.valueOf(Peers.GROUP))
                 .setStateMachine(machine)
                 .setProperties(settings.ratis(disk.storage()))
                 .setParameters(rpc.asParameters())
@@ -96,6 +103,9 @@ final class RaftRun implements AutoCloseable {
     /** One group of voters, or the new and the old during a change. */
     List<Map<Integer, Address>> groups() {
         RaftConfiguration voters = division.getRaftConf();
+        if (voters.getCurrentPeers().isEmpty()) {
+            return List.of(Peers.addresses(founding.getPeers()));
+        }
         return Stream.of(voters.getCurrentPeers(), voters.getPreviousPeers())
                 .filter(peers -> !peers.isEmpty())
                 .map(Peers::addresses)

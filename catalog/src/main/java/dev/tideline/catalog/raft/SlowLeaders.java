@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class SlowLeaders {
     private static final Logger LOG = LoggerFactory.getLogger(SlowLeaders.class);
-    private static final int SAMPLES = 5;
+    static final int SAMPLES = 5;
+    private static final Duration COMPLAINT_LIFE = Duration.ofSeconds(3);
     private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
     private static final int SLOWER_BY = 5;
     private static final int COMPLAINTS = 2;
@@ -62,14 +63,19 @@ public final class SlowLeaders {
                     .filter(nanos -> nanos > 0)
                     .min()
                     .orElse(0);
-            if (usual > 0 && median(leader) > Math.max(SLOW_NANOS, SLOWER_BY * usual)) {
+            if (usual > 0 && median(leader) > tooSlow(usual)) {
                 run.rpc.send(leader, new RaftMessage.Complain(), TIMEOUT);
             }
         }
     }
 
+    static long tooSlow(long usualNanos) {
+        return Math.max(SLOW_NANOS, SLOWER_BY * usualNanos);
+    }
+
     private void yieldIfAsked(RaftRun run) throws IOException {
-        List<Integer> complainers = voter.complainers().stream()
+        run.complaints.values().removeIf(nanos -> System.nanoTime() - nanos > COMPLAINT_LIFE.toNanos());
+        List<Integer> complainers = run.complaints.keySet().stream()
                 .filter(run.groups().getFirst()::containsKey)
                 .toList();
         if (complainers.size() >= COMPLAINTS && System.nanoTime() - yieldedNanos > QUIET_AFTER_YIELDING.toNanos()) {

@@ -8,10 +8,7 @@ import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -28,7 +25,6 @@ public final class Voter implements AutoCloseable {
     private static final long TICK_MILLIS = 300;
     private static final long RESTART_MILLIS = 1000;
     private static final Duration RETIRE_AFTER = Duration.ofSeconds(30);
-    private static final Duration COMPLAINT_LIFE = Duration.ofSeconds(3);
 
     private final VoterSettings settings;
     private final Transport transport;
@@ -36,7 +32,7 @@ public final class Voter implements AutoCloseable {
     private final Liveness liveness;
     private final RaftDisk disk;
     private final Calls calls;
-    private final Map<Integer, Long> complaints = new ConcurrentHashMap<>();
+
     private final CountDownLatch closing = new CountDownLatch(1);
     private final Thread supervisor =
             Thread.ofPlatform().name("raft-supervisor").daemon().unstarted(this::supervise);
@@ -72,12 +68,6 @@ public final class Voter implements AutoCloseable {
         return run;
     }
 
-    /** The voters that have lately found this node a slow leader. */
-    List<Integer> complainers() {
-        complaints.values().removeIf(nanos -> System.nanoTime() - nanos > COMPLAINT_LIFE.toNanos());
-        return List.copyOf(complaints.keySet());
-    }
-
     private CompletableFuture<Reply> serve(int from, RaftMessage message) {
         return switch (message) {
             case RaftMessage.Vote(byte[] request) -> inbox().vote(request);
@@ -87,7 +77,9 @@ public final class Voter implements AutoCloseable {
             case RaftMessage.AskReport(long start) -> inbox().report(from, start);
             case RaftMessage.AskVersion _ -> aside(copy.version() > 0 ? new byte[1] : new byte[0]);
             case RaftMessage.Complain _ -> {
-                complaints.put(from, System.nanoTime());
+                if (run instanceof RaftRun running) {
+                    running.complaints.put(from, System.nanoTime());
+                }
                 yield aside(new byte[0]);
             }
         };
@@ -173,7 +165,7 @@ public final class Voter implements AutoCloseable {
                     throw e;
                 }
                 disk.probe();
-                knownDamaged = attempt == 1;
+                knownDamaged = attempt == 1 && disk.exists();
             }
         }
     }

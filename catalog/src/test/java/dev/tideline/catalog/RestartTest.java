@@ -1,0 +1,261 @@
+package dev.tideline.catalog;
+
+import static dev.tideline.catalog.LocalCluster.await;
+import static dev.tideline.catalog.LocalCluster.votersBut;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tideline.catalog.state.Command;
+import dev.tideline.columns.SqlException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Voters that come back with the wrong disk. docs/restarts.md tells the same stories. */
+class RestartTest {
+    /** Longer than the fence waits for more reports, with an election on top. */
+    private static final Duration LONG_ENOUGH = Duration.ofSeconds(6);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void aVoterWithAnOldDiskWaitsForOneThatHoldsTheWrite() throws Exception {
+        try (var cluster = onlyTheFirstThreeHoldAWrite()) {
+            cluster.restore(2);
+            cluster.start(2, 3, 4);
+            assertUnavailable(cluster, 2);
+
+            cluster.start(0);
+            cluster.awaitReady(0, 2, 3, 4);
+            assertThat(cluster.tables(4)).containsExactlyInAnyOrder("before", "acknowledged");
+        }
+    }
+
+    @Test
+    void twoEmptyDisksWaitForTheOnlyOneThatHoldsTheWrite() throws Exception {
+        try (var cluster = onlyTheFirstThreeHoldAWrite()) {
+            cluster.wipe(1);
+            cluster.wipe(2);
+            cluster.start(1, 2, 3, 4);
+            assertUnavailable(cluster, 3);
+
+            cluster.start(0);
+            cluster.awaitReady(0, 1, 2, 3, 4);
+            assertThat(cluster.tables(1)).containsExactlyInAnyOrder("before", "acknowledged");
+        }
+    }
+
+    @Test
+    void theOverrideGoesOnWithThreeAndLosesWhatTheyLack() throws Exception {
+        try (var cluster = onlyTheFirstThreeHoldAWrite()) {
+            cluster.restore(2);
+            for (int node = 2; node < 5; node++) {
+                cluster.start(node, true);
+            }
+            cluster.awaitReady(2, 3, 4);
+            cluster.create(2, "after");
+
+            cluster.wipe(0);
+            cluster.wipe(1);
+            cluster.start(0, 1);
+            cluster.awaitReady(0, 1);
+            cluster.stop(3, 4);
+            assertThat(cluster.tables(0)).containsExactlyInAnyOrder("before", "after");
+        }
+    }
+
+    /** All are stopped, and node 2 has a backup from before the write. */
+    private LocalCluster onlyTheFirstThreeHoldAWrite() throws Exception {
+        var cluster = new LocalCluster(directory, 5).startAll();
+        cluster.create(0, "before");
+        cluster.stop(2);
+        cluster.backUp(2);
+        cluster.start(2);
+        cluster.awaitReady(2);
+        cluster.stop(3, 4);
+        cluster.create(0, "acknowledged");
+        cluster.stopAll();
+        return cluster;
+    }
+
+    @Test
+    void emptyDisksNeverFoundASecondCluster() throws Exception {
+        try (var cluster = new LocalCluster(directory, 6).startAll()) {
+            cluster.create(0, "t");
+            cluster.stop(0, 1, 2, 3, 4);
+            for (int node = 0; node < 4; node++) {
+                cluster.wipe(node);
+            }
+            cluster.start(0, 1, 2, 3);
+            assertUnavailable(cluster, 0);
+
+            cluster.wipe(4);
+            cluster.start(4);
+            assertUnavailable(cluster, 0);
+        }
+    }
+
+    @Test
+    void aRestartedVoterDoesNotHelpAStaleMinorityToRead() throws Exception {
+        try (var cluster = new LocalCluster(directory, 5).startAll()) {
+            cluster.isolate(3, 4);
+            cluster.create(0, "unseen by 3 and 4");
+            cluster.stop(2);
+            cluster.wipe(2);
+            cluster.isolate(0, 1);
+            cluster.join(2, 3, 4);
+            cluster.start(2);
+            assertUnavailable(cluster, 3);
+
+            cluster.heal();
+            assertThat(cluster.tables(3)).isNotEmpty();
+        }
+    }
+
+    @Test
+    void wipedAndRolledBackFollowersCatchUpUnderTheSameLeaderFromASnapshot() throws Exception {
+        try (var cluster = new LocalCluster(directory, 5)) {
+            cluster.snapshotEvery = 16;
+            cluster.startAll();
+            int leader = cluster.leader(0);
+            int[] others = votersBut(leader);
+            cluster.stop(others[0]);
+            cluster.backUp(others[0]);
+            cluster.start(others[0]);
+            fillSeveralLogFiles(cluster, leader);
+            await(() -> files(cluster.disk(leader))
+                    .noneMatch(file -> file.getFileName().toString().matches("log_(0-.*|inprogress_0)")));
+
+            cluster.stop(others[0], others[1]);
+            cluster.restore(others[0]);
+            cluster.wipe(others[1]);
+            cluster.start(others[0], others[1]);
+            cluster.awaitReady(others[0], others[1]);
+
+            cluster.stop(others[2], others[3]);
+            cluster.create(others[1], "needs both");
+            cluster.stopAll();
+            cluster.startAll();
+            assertThat(cluster.tables(0)).containsExactly("needs both");
+        }
+    }
+
+    private static void fillSeveralLogFiles(LocalCluster cluster, int node) {
+        for (int i = 0; i < 40; i++) {
+            cluster.node(node)
+                    .submit(new Command.DropTable(List.of("x".repeat(100_000)), true))
+                    .orThrow();
+        }
+    }
+
+    @Test
+    void aFlippedByteInAnyOfAVotersFilesCostsNothing() throws Exception {
+        try (var cluster = new LocalCluster(directory, 5)) {
+            cluster.snapshotEvery = 16;
+            cluster.startAll();
+            for (int i = 0; i < 12; i++) {
+                cluster.create(0, "t" + i);
+            }
+            int tables = 12;
+            for (String kind : List.of("log_.*", "snapshot-\\d+", "raft-meta", "raft-meta.conf")) {
+                for (double place : new double[] {0, 0.5, 0.97}) {
+                    int victim = votersBut(cluster.leader(0), 0)[0];
+                    await(() -> filesOfKind(cluster, victim, kind).findAny().isPresent() || pad(cluster));
+                    cluster.stop(victim);
+                    for (Path file : filesOfKind(cluster, victim, kind).toList()) {
+                        flip(file, place);
+                    }
+                    cluster.start(victim);
+                    cluster.awaitReady(victim);
+                    cluster.create(victim, "t" + tables++);
+                    assertThat(cluster.tables(victim)).hasSize(tables);
+                }
+            }
+            cluster.stopAll();
+            cluster.startAll();
+            assertThat(cluster.tables(0)).hasSize(tables);
+        }
+    }
+
+    /** Moves the log on, so that a voter that has lost its files makes every kind again. */
+    private static boolean pad(LocalCluster cluster) {
+        cluster.node(0).submit(new Command.Nothing()).orThrow();
+        return false;
+    }
+
+    private static Stream<Path> filesOfKind(LocalCluster cluster, int node, String kind) {
+        return files(cluster.disk(node).resolve("raft"))
+                .filter(file -> file.getFileName().toString().matches(kind));
+    }
+
+    /** The place is a share of the part in use, since log files end in padding. */
+    private static void flip(Path file, double place) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        int used = bytes.length;
+        while (used > 1 && bytes[used - 1] == 0) {
+            used--;
+        }
+        bytes[(int) (used * place)] ^= 0x04;
+        Files.write(file, bytes);
+    }
+
+    /** Files come and go while a node runs, which Files.walk does not allow. */
+    private static Stream<Path> files(Path path) {
+        String[] names = path.toFile().list();
+        return names == null ? Stream.of(path) : Stream.of(names).flatMap(name -> files(path.resolve(name)));
+    }
+
+    @Test
+    void aVoterWhoseDiskTakesNoWritesServesQueriesAndVotesAgainWhenItDoes() throws Exception {
+        try (var cluster = new LocalCluster(directory, 5).startAll()) {
+            cluster.stop(4);
+            cluster.wipe(4);
+            Files.createFile(cluster.disk(4));
+            cluster.start(4);
+            cluster.awaitReady(4);
+            cluster.create(4, "through a node with no disk");
+
+            Files.delete(cluster.disk(4));
+            await(() -> filesOfKind(cluster, 4, "has-caught-up").findAny().isPresent());
+            cluster.stop(0, 1);
+            cluster.create(4, "with its vote");
+        }
+    }
+
+    @Test
+    void twoDeadVotersAreReplacedSoThatTwoMoreMayDie() throws Exception {
+        try (var cluster = new LocalCluster(directory, 5)) {
+            cluster.replaceVoterAfter = Duration.ofSeconds(3);
+            cluster.startAll();
+            cluster.start(5, 6);
+            cluster.awaitReady(5, 6);
+            cluster.create(0, "first");
+
+            cluster.stop(0, 1);
+            await(() -> cluster.node(2).read().voters().equals(List.of(2, 3, 4, 5, 6)));
+            cluster.stopAll();
+            cluster.start(2, 3, 4, 5, 6);
+            cluster.awaitReady(2, 3, 4, 5, 6);
+            cluster.stop(2, 3);
+            cluster.create(6, "second");
+
+            cluster.wipe(1);
+            cluster.start(0, 1);
+            cluster.awaitReady(0, 1);
+            assertThat(cluster.tables(0)).containsExactlyInAnyOrder("first", "second");
+            await(() -> cluster.node(1).read().voters().equals(List.of(0, 1, 4, 5, 6)));
+            cluster.stop(5, 6);
+            cluster.create(0, "third");
+        }
+    }
+
+    private static void assertUnavailable(LocalCluster cluster, int node) {
+        assertThatThrownBy(() -> cluster.node(node).read(LONG_ENOUGH)).isInstanceOf(SqlException.class);
+    }
+}
