@@ -22,6 +22,13 @@ public sealed interface Chunk permits OrderedChunk, PlainTextChunk, WideChunk {
     /** Roughly the memory that it takes. */
     long bytes();
 
+    /** Until they are compiled, the 512-bit loops are far slower than plain ones. This spares the first query that wait. */
+    static void warmUp() {
+        if (PackedLongs.SIMD) {
+            SimdPacking.warmUp();
+        }
+    }
+
     /** Encodes from one to {@link #MAX_ROWS} values. */
     static byte[] encode(Vector values) {
         WireWriter out = new WireWriter();

@@ -1,6 +1,7 @@
 package dev.tideline.columns.chunk;
 
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -78,6 +79,19 @@ final class SimdPacking {
                         .intoArray(out, to);
                 to += Long.bitCount(wanted);
             }
+        }
+    }
+
+    /** Runs both loops just often enough for the optimising compiler to take them up. */
+    static void warmUp() {
+        int width = 9;
+        byte[] bytes = new byte[Chunk.BLOCK_ROWS * 2];
+        long[] words = new long[Selection.WORDS_PER_BLOCK];
+        long[] out = new long[Chunk.BLOCK_ROWS + LONGS];
+        new SplittableRandom(0).nextBytes(bytes);
+        for (int round = 0; round < 1500; round++) {
+            flipBetween(bytes, 0, width, round % 200, 300, words, words.length);
+            gather(bytes, 0, width, round, words, 0, words.length, out, 0);
         }
     }
 
