@@ -5,6 +5,7 @@ import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.Engine;
@@ -67,6 +68,7 @@ public final class Node {
         QueryLog log = new QueryLog(catalog, transport);
         Thread.ofPlatform().name("warm-up").daemon().start(() -> WarmUp.run(engine));
 
+        Thread.ofPlatform().name("scan-warm-up").daemon().start(Chunk::warmUp);
         LOG.info("Node {} is catching up with its cluster", catalog.self());
         catalog.awaitReady();
         try {
