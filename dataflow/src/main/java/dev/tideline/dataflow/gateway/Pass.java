@@ -76,14 +76,14 @@ public final class Pass {
         private final Set<Integer> shunned;
         private final BiConsumer<Piece, int[]> onPiece;
         private final Runnable whenDone;
-        private final Runnable reroute;
+        private final Stalls stalls;
 
         Attempt(List<Unit> units, Set<Integer> shunned, BiConsumer<Piece, int[]> onPiece, Runnable whenDone) {
             this.coordinator = query.coordinate(job, units, this);
             this.shunned = shunned;
             this.onPiece = onPiece;
             this.whenDone = whenDone;
-            this.reroute = coordinator::rerouted;
+            this.stalls = new Stalls(query, Pass.this::holdings, coordinator::rerouted);
         }
 
         @Override
@@ -135,21 +135,6 @@ public final class Pass {
         }
 
         @Override
-        public void stalled(Message.Stalled stall) {
-            List<Holding> late = holdings()
-                    .filter(holding -> stall.pieces().contains(holding.held().id()))
-                    .toList();
-            if (late.size() < stall.pieces().size()) {
-                // The reducer is working from an old list.
-                reroute.run();
-            }
-            for (Holding holding : late) {
-                boolean lost =
-                        stall.lost() || query.suspicion().isDown(holding.held().node());
-                if (lost || query.options().hedging()) {
-                    holding.remake(lost, reroute);
-                }
-            }
-        }
-    }
+        public boolean stalled(Message.Stalled stall) { return stalls.report(stall); }
+}
 }

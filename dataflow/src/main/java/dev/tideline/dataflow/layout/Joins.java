@@ -1,4 +1,5 @@
 package dev.tideline.dataflow.layout;
+import dev.tideline.operators.Limiter;
 
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.gateway.Broadcast;
@@ -37,7 +38,11 @@ record Joins(Layout layout) {
         if (!smallRight && mayShuffle && left.isAllSpread() && right.isAllSpread()) {
             return shuffled(join, left, right, early, bothStream);
         }
-        if (needsDistinctKeys) {
+        if (needsDistinctKeys && join.keys().isEmpty()) {
+Feed witness = layout.exchanges.gather(right, new Output.Form.Rows(1), true).through(sink -> new Limiter(new Plan.Limit(join.right(), 0, 1), () -> {}, sink));
+return broadcast(join, left, witness, true);
+}
+if (needsDistinctKeys) {
             List<Integer> keys = join.keys().stream().map(Plan.Join.Key::right).toList();
             Plan.Aggregate distinct = new Plan.Aggregate(join.right(), keys, List.of());
             return broadcast(

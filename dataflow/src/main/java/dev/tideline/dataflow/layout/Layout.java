@@ -40,7 +40,8 @@ public final class Layout {
     }
 
     public void connect(Certificate root) {
-        gather(root, !query.options().allBarriers()).into(query.client());
+        Feed answer = query.options().allBarriers() ? gather(root, false).behindBarrier(query.budget()) : gather(root, true);
+answer.into(query.client());
     }
 
     Feed gather(Certificate step, boolean early) {

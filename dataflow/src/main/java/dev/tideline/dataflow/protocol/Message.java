@@ -63,8 +63,8 @@ public sealed interface Message {
     /** The answer to a poll: nothing more is coming. */
     record Idle(JobId job, int sequence) implements ToCoordinator {}
 
-    /** A reducer lacks these pieces, whose holders are slow or, if {@code lost}, will never send them. */
-    record Stalled(JobId job, List<Long> pieces, boolean lost) implements ToCoordinator {}
+    /** A reducer lacks these pieces, whose holders are slow or, if they are {@code gone}, no longer have them. */
+    record Stalled(JobId job, List<Long> pieces, boolean gone) implements ToCoordinator {}
 
     /** An error that any attempt would meet, so the query fails. */
     record Failed(JobId job, SqlState state, String message) implements ToCoordinator {}

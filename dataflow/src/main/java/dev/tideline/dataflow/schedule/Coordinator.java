@@ -37,7 +37,8 @@ public interface Coordinator {
             return Map.of();
         }
 
-        default void stalled(Message.Stalled stall) {}
+        /** A reducer is waiting for pieces. Returns whether that may be their holders' fault rather than its own. */
+default boolean stalled(Message.Stalled stall) { return false; }
     }
 
     void start();

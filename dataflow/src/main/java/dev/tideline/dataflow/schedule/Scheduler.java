@@ -98,8 +98,7 @@ public final class Scheduler implements Coordinator {
                 }
             }
             case Message.Stalled stalled -> {
-                assignee.restartTimer(clock.now());
-                client.stalled(stalled);
+                if (client.stalled(stalled)) { assignee.restartTimer(clock.now()); }
             }
             case Message.Failed failed -> fail(new SqlException(failed.state(), failed.message()));
             case Message.Relayed _ -> throw new IllegalStateException("This job has no relays");
@@ -231,8 +230,11 @@ public final class Scheduler implements Coordinator {
             long bestCost = Long.MAX_VALUE;
             boolean covered = ledger.isCounted(unit);
             boolean owed = false;
-            for (int node : units.get(unit).replicas()) {
-                Assignee replica = assignees.get(node);
+            List<Integer> replicas = units.get(unit).replicas();
+for (int turn = 0; turn < replicas.size(); turn++) {
+// Among equals, each failure moves on to another, so that all get tried.
+int node = replicas.get((turn + failures[unit]) % replicas.size());
+Assignee replica = assignees.get(node);
                 int rank = rank(replica);
                 if (replica.owed.get(unit)) {
                     owed = true;

@@ -1,4 +1,5 @@
 package dev.tideline.dataflow.schedule;
+import java.util.function.Consumer;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
@@ -37,6 +38,7 @@ public final class Suspicion {
     private final Post post;
     private final Map<Integer, Opinion> opinions = new HashMap<>();
     private final Map<Integer, Long> messagesHeard = new HashMap<>();
+private final Map<Integer, Long> latestPingAnswered = new HashMap<>();
 
     public Suspicion(Post post) {
         this.host = post.host();
@@ -92,7 +94,15 @@ public final class Suspicion {
         }
     }
 
-    public void answered(int node, Message.Pong pong) {
+    /** Asks a node for a sign of life, and says after so long whether it has given one. */
+public void challenge(int node, long patienceNanos, Consumer<Boolean> verdict) {
+long sentAt = host.nanos();
+post.send(node, new Message.Ping(sentAt));
+host.controlAfter(patienceNanos, () -> verdict.accept(latestPingAnswered.getOrDefault(node, sentAt - 1) >= sentAt));
+}
+
+public void answered(int node, Message.Pong pong) {
+latestPingAnswered.merge(node, pong.sentAt(), Math::max);
         Opinion opinion = opinions.get(node);
         if (opinion == null) {
             return;

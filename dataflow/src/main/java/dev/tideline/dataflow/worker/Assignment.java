@@ -116,8 +116,8 @@ final class Assignment {
         return rollCall;
     }
 
-    void giveBack(Task task, Reason reason) {
-        post.reply(new Message.Returned(id, new int[] {task.unit()}, reason));
+    void giveBack(int unit, Reason reason) {
+        post.reply(new Message.Returned(id, new int[] {unit}, reason));
     }
 
     void deliver(Draft draft) {
@@ -142,7 +142,7 @@ final class Assignment {
         long request = host.random();
         Fetcher fetcher = new Fetcher(post, id, request, buckets, inputs -> {
             fetchers.remove(request);
-            enqueue(new Task(unit, buckets, assign.apart(), inputs));
+            inputs.ifPresentOrElse(rows -> enqueue(new Task(unit, buckets, assign.apart(), rows)), () -> giveBack(unit, Reason.FAILED));
         });
         fetchers.put(request, fetcher);
         fetcher.need(assign.shuffled());

@@ -1,4 +1,5 @@
 package dev.tideline.dataflow.worker;
+import java.util.Optional;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
@@ -23,18 +24,20 @@ import java.util.function.Consumer;
  * pieces made again elsewhere and sends a new list; what has already arrived is kept.
  */
 final class Fetcher {
-    private static final long FIRST_PATIENCE = 12 * MILLISECOND;
+    private static final long FIRST_PATIENCE = 8 * MILLISECOND;
+private static final long GIVE_UP = 3 * SECOND;
     private static final long ASK_AGAIN = 250 * MILLISECOND;
 
     private final Post post;
     private final JobId job;
     private final long request;
     private final Work.Buckets buckets;
-    private final Consumer<Map<Integer, List<Batch>>> whenComplete;
+    private final Consumer<Optional<Map<Integer, List<Batch>>>> whenOver;
     private final Map<Long, List<Batch>> arrived = new HashMap<>();
     private final Set<Long> asked = new HashSet<>();
     private Map<Integer, List<Piece.Held>> needed;
     private long waited;
+private long lastArrivalAt;
     private boolean over;
 
     Fetcher(
@@ -42,12 +45,12 @@ final class Fetcher {
             JobId job,
             long request,
             Work.Buckets buckets,
-            Consumer<Map<Integer, List<Batch>>> whenComplete) {
+            Consumer<Optional<Map<Integer, List<Batch>>>> whenOver) {
         this.post = post;
         this.job = job;
         this.request = request;
         this.buckets = buckets;
-        this.whenComplete = whenComplete;
+        this.whenOver = whenOver;
     }
 
     /** Starts, or carries on with a new list of the pieces that make up each input. */
@@ -62,6 +65,7 @@ final class Fetcher {
 
     void receive(Message.Fetched fetched) {
         arrived.putAll(fetched.slices());
+lastArrivalAt = fetched.slices().isEmpty() ? lastArrivalAt : waited;
         if (!fetched.missing().isEmpty()) {
             post.reply(new Message.Stalled(job, fetched.missing(), true));
         }
@@ -92,11 +96,17 @@ final class Fetcher {
             return;
         }
         waited += delay;
+if (waited - lastArrivalAt > GIVE_UP) {
+// Perhaps only this node cannot reach a holder.
+over = true;
+whenOver.accept(Optional.empty());
+return;
+}
         List<Piece.Held> outstanding = outstanding();
         // If most holders are late, it is more likely this node that is slow.
         if (arrived.size() >= outstanding.size() || waited > 4 * FIRST_PATIENCE) {
             post.reply(new Message.Stalled(
-                    job, outstanding.stream().map(Piece.Held::id).toList(), waited > SECOND));
+                    job, outstanding.stream().map(Piece.Held::id).toList(), false));
         }
         if (delay >= ASK_AGAIN) {
             asked.clear();
@@ -123,6 +133,6 @@ final class Fetcher {
                 pieces.stream()
                         .flatMap(piece -> arrived.get(piece.id()).stream())
                         .toList()));
-        whenComplete.accept(inputs);
+        whenOver.accept(Optional.of(inputs));
     }
 }

@@ -49,7 +49,7 @@ final class Lane {
         try (MemoryBudget scratch = assignment.budget().child()) {
             List<Batch> result = attempt(task, drill, scratch);
             if (drill == Drill.AFTER_DELIVERY) {
-                assignment.giveBack(task, Reason.FAILED);
+                assignment.giveBack(task.unit(), Reason.FAILED);
                 Draft alone = newDraft();
                 alone.add(task.unit(), result);
                 assignment.deliver(alone);
@@ -61,9 +61,9 @@ final class Lane {
                 first.add(task.unit(), result);
             }
         } catch (Drill.Failure _) {
-            assignment.giveBack(task, Reason.FAILED);
+            assignment.giveBack(task.unit(), Reason.FAILED);
         } catch (SegmentUnavailableException _) {
-            assignment.giveBack(task, Reason.NO_COPY);
+            assignment.giveBack(task.unit(), Reason.NO_COPY);
         }
     }
 
