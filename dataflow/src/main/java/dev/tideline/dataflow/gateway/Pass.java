@@ -135,6 +135,8 @@ public final class Pass {
         }
 
         @Override
-        public boolean stalled(Message.Stalled stall) { return stalls.report(stall); }
-}
+        public boolean stalled(Message.Stalled stall) {
+            return stalls.report(stall);
+        }
+    }
 }

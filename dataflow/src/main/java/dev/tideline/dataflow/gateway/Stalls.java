@@ -35,7 +35,9 @@ final class Stalls {
     /** Returns whether the reducer may be blameless. */
     boolean report(Message.Stalled stall) {
         Set<Long> ids = Set.copyOf(stall.pieces());
-        List<Holding> late = holdings.get().filter(holding -> ids.contains(holding.held().id())).toList();
+        List<Holding> late = holdings.get()
+                .filter(holding -> ids.contains(holding.held().id()))
+                .toList();
         if (late.size() < ids.size() && query.ageNanos() - reroutedAt > RESEND_LIST_AFTER) {
             reroute();
         }
@@ -46,7 +48,9 @@ final class Stalls {
                 ask(holding.held().node());
             }
         }
-        return stall.gone() || late.stream().anyMatch(holding -> !answered.contains(holding.held().node()));
+        return stall.gone()
+                || late.stream()
+                        .anyMatch(holding -> !answered.contains(holding.held().node()));
     }
 
     private void ask(int holder) {
@@ -54,16 +58,22 @@ final class Stalls {
             return;
         }
         boolean hedging = query.options().hedging();
-        query.suspicion().challenge(holder, hedging ? HEDGE_AFTER : SECOND, prompt -> query.decide(() -> {
-            beingAsked.remove(holder);
-            if (prompt) {
-                answered.add(holder);
-                return;
-            }
-            answered.remove(holder);
-            holdings.get().filter(holding -> holding.held().node() == holder).toList()
-                    .forEach(holding -> holding.remake(!hedging, reroute));
-        }));
+        query.suspicion()
+                .challenge(
+                        holder,
+                        hedging ? HEDGE_AFTER : SECOND,
+                        prompt -> query.decide(() -> {
+                            beingAsked.remove(holder);
+                            if (prompt) {
+                                answered.add(holder);
+                                return;
+                            }
+                            answered.remove(holder);
+                            holdings.get()
+                                    .filter(holding -> holding.held().node() == holder)
+                                    .toList()
+                                    .forEach(holding -> holding.remake(!hedging, reroute));
+                        }));
     }
 
     private void reroute() {

@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.layout;
-import dev.tideline.operators.Limiter;
 
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.gateway.Broadcast;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Shuffle;
 import dev.tideline.dataflow.protocol.Output;
+import dev.tideline.operators.Limiter;
 import dev.tideline.operators.join.StreamingJoin;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
@@ -39,10 +39,12 @@ record Joins(Layout layout) {
             return shuffled(join, left, right, early, bothStream);
         }
         if (needsDistinctKeys && join.keys().isEmpty()) {
-Feed witness = layout.exchanges.gather(right, new Output.Form.Rows(1), true).through(sink -> new Limiter(new Plan.Limit(join.right(), 0, 1), () -> {}, sink));
-return broadcast(join, left, witness, true);
-}
-if (needsDistinctKeys) {
+            Feed witness = layout.exchanges
+                    .gather(right, new Output.Form.Rows(1), true)
+                    .through(sink -> new Limiter(new Plan.Limit(join.right(), 0, 1), () -> {}, sink));
+            return broadcast(join, left, witness, true);
+        }
+        if (needsDistinctKeys) {
             List<Integer> keys = join.keys().stream().map(Plan.Join.Key::right).toList();
             Plan.Aggregate distinct = new Plan.Aggregate(join.right(), keys, List.of());
             return broadcast(

@@ -40,8 +40,9 @@ public final class Layout {
     }
 
     public void connect(Certificate root) {
-        Feed answer = query.options().allBarriers() ? gather(root, false).behindBarrier(query.budget()) : gather(root, true);
-answer.into(query.client());
+        Feed answer =
+                query.options().allBarriers() ? gather(root, false).behindBarrier(query.budget()) : gather(root, true);
+        answer.into(query.client());
     }
 
     Feed gather(Certificate step, boolean early) {

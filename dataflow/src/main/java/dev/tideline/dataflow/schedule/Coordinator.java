@@ -38,7 +38,9 @@ public interface Coordinator {
         }
 
         /** A reducer is waiting for pieces. Returns whether that may be their holders' fault rather than its own. */
-default boolean stalled(Message.Stalled stall) { return false; }
+        default boolean stalled(Message.Stalled stall) {
+            return false;
+        }
     }
 
     void start();

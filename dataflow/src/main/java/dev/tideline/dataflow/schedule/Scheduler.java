@@ -98,7 +98,9 @@ public final class Scheduler implements Coordinator {
                 }
             }
             case Message.Stalled stalled -> {
-                if (client.stalled(stalled)) { assignee.restartTimer(clock.now()); }
+                if (client.stalled(stalled)) {
+                    assignee.restartTimer(clock.now());
+                }
             }
             case Message.Failed failed -> fail(new SqlException(failed.state(), failed.message()));
             case Message.Relayed _ -> throw new IllegalStateException("This job has no relays");
@@ -231,10 +233,10 @@ public final class Scheduler implements Coordinator {
             boolean covered = ledger.isCounted(unit);
             boolean owed = false;
             List<Integer> replicas = units.get(unit).replicas();
-for (int turn = 0; turn < replicas.size(); turn++) {
-// Among equals, each failure moves on to another, so that all get tried.
-int node = replicas.get((turn + failures[unit]) % replicas.size());
-Assignee replica = assignees.get(node);
+            for (int turn = 0; turn < replicas.size(); turn++) {
+                // Among equals, each failure moves on to another, so that all get tried.
+                int node = replicas.get((turn + failures[unit]) % replicas.size());
+                Assignee replica = assignees.get(node);
                 int rank = rank(replica);
                 if (replica.owed.get(unit)) {
                     owed = true;

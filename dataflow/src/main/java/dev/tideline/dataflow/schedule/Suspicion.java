@@ -1,5 +1,4 @@
 package dev.tideline.dataflow.schedule;
-import java.util.function.Consumer;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
@@ -9,6 +8,7 @@ import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Post;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Which nodes were slow or gone lately, remembered across queries. It only steers work: a wrong
@@ -38,7 +38,7 @@ public final class Suspicion {
     private final Post post;
     private final Map<Integer, Opinion> opinions = new HashMap<>();
     private final Map<Integer, Long> messagesHeard = new HashMap<>();
-private final Map<Integer, Long> latestPingAnswered = new HashMap<>();
+    private final Map<Integer, Long> latestPingAnswered = new HashMap<>();
 
     public Suspicion(Post post) {
         this.host = post.host();
@@ -95,14 +95,15 @@ private final Map<Integer, Long> latestPingAnswered = new HashMap<>();
     }
 
     /** Asks a node for a sign of life, and says after so long whether it has given one. */
-public void challenge(int node, long patienceNanos, Consumer<Boolean> verdict) {
-long sentAt = host.nanos();
-post.send(node, new Message.Ping(sentAt));
-host.controlAfter(patienceNanos, () -> verdict.accept(latestPingAnswered.getOrDefault(node, sentAt - 1) >= sentAt));
-}
+    public void challenge(int node, long patienceNanos, Consumer<Boolean> verdict) {
+        long sentAt = host.nanos();
+        post.send(node, new Message.Ping(sentAt));
+        host.controlAfter(
+                patienceNanos, () -> verdict.accept(latestPingAnswered.getOrDefault(node, sentAt - 1) >= sentAt));
+    }
 
-public void answered(int node, Message.Pong pong) {
-latestPingAnswered.merge(node, pong.sentAt(), Math::max);
+    public void answered(int node, Message.Pong pong) {
+        latestPingAnswered.merge(node, pong.sentAt(), Math::max);
         Opinion opinion = opinions.get(node);
         if (opinion == null) {
             return;

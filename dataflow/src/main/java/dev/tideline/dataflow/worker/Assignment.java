@@ -142,7 +142,9 @@ final class Assignment {
         long request = host.random();
         Fetcher fetcher = new Fetcher(post, id, request, buckets, inputs -> {
             fetchers.remove(request);
-            inputs.ifPresentOrElse(rows -> enqueue(new Task(unit, buckets, assign.apart(), rows)), () -> giveBack(unit, Reason.FAILED));
+            inputs.ifPresentOrElse(
+                    rows -> enqueue(new Task(unit, buckets, assign.apart(), rows)),
+                    () -> giveBack(unit, Reason.FAILED));
         });
         fetchers.put(request, fetcher);
         fetcher.need(assign.shuffled());

@@ -1,5 +1,4 @@
 package dev.tideline.dataflow.worker;
-import java.util.Optional;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -25,7 +25,7 @@ import java.util.function.Consumer;
  */
 final class Fetcher {
     private static final long FIRST_PATIENCE = 8 * MILLISECOND;
-private static final long GIVE_UP = 3 * SECOND;
+    private static final long GIVE_UP = 3 * SECOND;
     private static final long ASK_AGAIN = 250 * MILLISECOND;
 
     private final Post post;
@@ -37,7 +37,7 @@ private static final long GIVE_UP = 3 * SECOND;
     private final Set<Long> asked = new HashSet<>();
     private Map<Integer, List<Piece.Held>> needed;
     private long waited;
-private long lastArrivalAt;
+    private long lastArrivalAt;
     private boolean over;
 
     Fetcher(
@@ -65,7 +65,7 @@ private long lastArrivalAt;
 
     void receive(Message.Fetched fetched) {
         arrived.putAll(fetched.slices());
-lastArrivalAt = fetched.slices().isEmpty() ? lastArrivalAt : waited;
+        lastArrivalAt = fetched.slices().isEmpty() ? lastArrivalAt : waited;
         if (!fetched.missing().isEmpty()) {
             post.reply(new Message.Stalled(job, fetched.missing(), true));
         }
@@ -96,12 +96,12 @@ lastArrivalAt = fetched.slices().isEmpty() ? lastArrivalAt : waited;
             return;
         }
         waited += delay;
-if (waited - lastArrivalAt > GIVE_UP) {
-// Perhaps only this node cannot reach a holder.
-over = true;
-whenOver.accept(Optional.empty());
-return;
-}
+        if (waited - lastArrivalAt > GIVE_UP) {
+            // Perhaps only this node cannot reach a holder.
+            over = true;
+            whenOver.accept(Optional.empty());
+            return;
+        }
         List<Piece.Held> outstanding = outstanding();
         // If most holders are late, it is more likely this node that is slow.
         if (arrived.size() >= outstanding.size() || waited > 4 * FIRST_PATIENCE) {

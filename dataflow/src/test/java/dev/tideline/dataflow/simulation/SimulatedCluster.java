@@ -4,6 +4,7 @@ import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.protocol.Post;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +19,8 @@ public final class SimulatedCluster {
         public static final Network RELIABLE = new Network(0, 0, 0);
     }
 
+    private static final long MOST_MESSAGES_PER_NODE = 20_000;
+
     private record Event(long time, long order, Runnable action) {}
 
     final SplittableRandom random;
@@ -30,6 +33,7 @@ public final class SimulatedCluster {
             new PriorityQueue<>(Comparator.comparingLong(Event::time).thenComparingLong(Event::order));
     private long now;
     private long eventCount;
+    private long messageCount;
     private long trace;
 
     public SimulatedCluster(
@@ -82,6 +86,10 @@ public final class SimulatedCluster {
 
     void transmit(SimulatedNode from, int to, byte[] message) {
         trace = (trace * 31 + now) * 31 + (long) to * message.length;
+        if (++messageCount > MOST_MESSAGES_PER_NODE * nodes.size()) {
+            throw new AssertionError("A storm of messages after %d ms, such as %s"
+                    .formatted(now / MILLISECOND, Post.MESSAGES.decode(message)));
+        }
         SimulatedNode receiver = nodes.get(to);
         if (random.nextDouble() < network.lost() || from.isMute() || receiver.isDeaf()) {
             return;
