@@ -137,7 +137,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     }
 
     private Write begin(Table table, Write.Commit commit) {
-        Staging staging = new Staging(table, catalog, uploads, shipper, replicas);
+        Staging staging = new Staging(table, catalog, uploads, shipper, replicas, memory);
         return new Write(table, catalog, commit, staging, memory, scratch);
     }
 

@@ -14,7 +14,7 @@ public final class LoadMemory {
     private final long bufferBytes;
     private final long segmentBytes;
     private final AtomicLong usedBytes = new AtomicLong();
-    private final Semaphore encoders = new Semaphore(2, true);
+    private final Semaphore segmentKilobytes;
 
     /**
      * @param bufferBytes for rows that wait for more of their partition
@@ -23,16 +23,19 @@ public final class LoadMemory {
     public LoadMemory(long bufferBytes, long segmentBytes) {
         this.bufferBytes = bufferBytes;
         this.segmentBytes = segmentBytes;
+        // Room for two of the largest, and for small writes to slip past them.
+        this.segmentKilobytes = new Semaphore(kilobytes(segmentBytes * 5 / 2));
     }
 
     public long segmentBytes() {
         return segmentBytes;
     }
 
-    /** Runs work that holds a whole segment's rows in memory. Few run at once. */
-    public <T> T withSegmentRoom(Supplier<T> work) {
+    /** Waits for room, and then runs work that holds a whole segment's rows in memory. */
+    public <T> T withSegmentRoom(long bytes, Supplier<T> work) {
+        int room = kilobytes(Math.min(bytes, segmentBytes));
         try {
-            encoders.acquire();
+            segmentKilobytes.acquire(room);
         } catch (InterruptedException interrupted) {
             Thread.currentThread().interrupt();
             throw new SqlException(SqlState.CANCELLED, "The write was cancelled. Nothing was saved.");
@@ -40,7 +43,7 @@ public final class LoadMemory {
         try {
             return work.get();
         } finally {
-            encoders.release();
+            segmentKilobytes.release(room);
         }
     }
 
@@ -48,7 +51,12 @@ public final class LoadMemory {
         usedBytes.addAndGet(bytes);
     }
 
-    boolean mustSpill(long ownBytes) {
+    /** Whether a write that holds this much should let go of it now. */
+    boolean isTight(long ownBytes) {
         return ownBytes > bufferBytes / 2 || (usedBytes.get() > bufferBytes && ownBytes > bufferBytes / SMALLEST_SHARE);
+    }
+
+    private static int kilobytes(long bytes) {
+        return Math.toIntExact(bytes >> 10);
     }
 }

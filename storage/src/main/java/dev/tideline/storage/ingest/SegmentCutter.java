@@ -69,7 +69,7 @@ public final class SegmentCutter implements AutoCloseable {
             emptyWindow();
         }
         reportMemory();
-        if (memory.mustSpill(reportedBytes)) {
+        if (memory.isTight(reportedBytes)) {
             emptyWindow();
             if (!pending().stream().allMatch(this::trySpill) || spill.size() > MOST_SPILLED_BYTES) {
                 flush();
@@ -132,18 +132,22 @@ public final class SegmentCutter implements AutoCloseable {
     }
 
     private void cut(Pending pending) {
-        EncodedSegment segment = memory.withSegmentRoom(() -> {
-            List<Batch> batches = new ArrayList<>();
-            pending.spilled.forEach(run -> batches.addAll(spill.read(run)));
-            batches.addAll(pending.buffered);
-            return SegmentWriter.encode(types, batches);
+        pending.rowsBefore += memory.withSegmentRoom(pending.bytes, () -> {
+            EncodedSegment segment = encode(pending);
+            output.accept(pending.partition, pending.rowsBefore, segment);
+            return segment.rows();
         });
+    }
+
+    private EncodedSegment encode(Pending pending) {
+        List<Batch> batches = new ArrayList<>();
+        pending.spilled.forEach(run -> batches.addAll(spill.read(run)));
+        batches.addAll(pending.buffered);
         dropBuffer(pending);
         pending.spilled.clear();
         pending.rows = 0;
         pending.bytes = 0;
-        output.accept(pending.partition, pending.rowsBefore, segment);
-        pending.rowsBefore += segment.rows();
+        return SegmentWriter.encode(types, batches);
     }
 
     private void dropBuffer(Pending pending) {

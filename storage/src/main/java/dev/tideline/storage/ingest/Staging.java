@@ -28,18 +28,21 @@ public final class Staging implements AutoCloseable {
     private final Uploads uploads;
     private final Shipper shipper;
     private final Replicas replicas;
+    private final LoadMemory memory;
     private final List<Cargo> waiting = new ArrayList<>();
     private final Map<Long, Segment> durable = new LinkedHashMap<>();
     private final Map<Long, Cargo.Targets> targets = new HashMap<>();
     private long waitingBytes;
     private Uploads.Ticket ticket;
 
-    public Staging(Table table, Catalog catalog, Uploads uploads, Shipper shipper, Replicas replicas) {
+    public Staging(
+            Table table, Catalog catalog, Uploads uploads, Shipper shipper, Replicas replicas, LoadMemory memory) {
         this.table = table;
         this.catalog = catalog;
         this.uploads = uploads;
         this.shipper = shipper;
         this.replicas = replicas;
+        this.memory = memory;
     }
 
     /** Begun as late as can be, since a client may take its time over the first rows. */
@@ -72,7 +75,7 @@ public final class Staging implements AutoCloseable {
 
     @Override
     public void close() {
-        waiting.clear();
+        dropWaiting();
         if (ticket != null) {
             ticket.close();
         }
@@ -88,7 +91,8 @@ public final class Staging implements AutoCloseable {
     private void enqueue(Cargo cargo) {
         waiting.add(cargo);
         waitingBytes += cargo.bytes().length;
-        if (waitingBytes >= Shipper.USUAL_BYTES) {
+        memory.use(cargo.bytes().length);
+        if (waitingBytes >= Shipper.USUAL_BYTES || memory.isTight(waitingBytes)) {
             ship();
         }
     }
@@ -100,7 +104,12 @@ public final class Staging implements AutoCloseable {
             }
             durable.put(segment.id(), segment);
         }
+        dropWaiting();
+    }
+
+    private void dropWaiting() {
         waiting.clear();
+        memory.use(-waitingBytes);
         waitingBytes = 0;
     }
 

@@ -45,11 +45,12 @@ public final class Compactor {
             List<Survey.Merge> started = new ArrayList<>();
             List<Cargo> cargo = new ArrayList<>();
             for (Survey.Merge merge : merges) {
-                memory.withSegmentRoom(() -> encode(table, merge.segments())).ifPresent(file -> {
-                    int partition = merge.segments().getFirst().partition();
-                    started.add(merge);
-                    cargo.add(Cargo.of(ticket.nextSegmentId(), partition, file, COPIES, merge.targets()));
-                });
+                memory.withSegmentRoom(memory.segmentBytes(), () -> encode(table, merge.segments()))
+                        .ifPresent(file -> {
+                            int partition = merge.segments().getFirst().partition();
+                            started.add(merge);
+                            cargo.add(Cargo.of(ticket.nextSegmentId(), partition, file, COPIES, merge.targets()));
+                        });
             }
             List<Segment> shipped = shipper.ship(ticket.upload(), cargo);
             List<Command.Merge> swaps = new ArrayList<>();

@@ -19,11 +19,15 @@ public final class Scrubber {
     /** Damage is likeliest after a crash, so a starting node checks this much before it serves. */
     private static final long BYTES_AT_START = 256 << 20;
 
-    private static final int LEAST_BEATS_PER_PASS = 30;
+    /** After a pass it rests for a few times as long as the pass took, within these bounds. */
+    private static final int REST_FACTOR = 4;
+
+    private static final int LEAST_REST_BEATS = 20;
+    private static final int MOST_REST_BEATS = 1200;
 
     private final SegmentStore store;
     private final Deque<Copy> unchecked = new ArrayDeque<>();
-    private int beatsInPass = LEAST_BEATS_PER_PASS;
+    private int restBeats;
     private long allowanceBytes = BYTES_AT_START;
 
     public Scrubber(SegmentStore store) {
@@ -31,8 +35,10 @@ public final class Scrubber {
     }
 
     public synchronized void scrub() {
-        if (++beatsInPass >= LEAST_BEATS_PER_PASS && unchecked.isEmpty()) {
-            beatsInPass = 0;
+        if (!unchecked.isEmpty()) {
+            restBeats = Math.min(restBeats + REST_FACTOR, MOST_REST_BEATS);
+        } else if (restBeats-- <= 0) {
+            restBeats = LEAST_REST_BEATS;
             // Shuffled, so that a node which restarts often does not check only the same files.
             List<Copy> copies = new ArrayList<>(store.copies());
             Collections.shuffle(copies);
