@@ -23,7 +23,7 @@ import org.apache.calcite.sql.SqlNodeList;
 
 /** Binds GROUP BY and the aggregate calls of one SELECT. Several grouping sets are a union of groupings. */
 final class GroupBy {
-    private static final int MOST_SETS = 256;
+    private static final int MOST_SETS = 4096;
 
     private final Scope scope;
     private final List<SelectBinder.Item> items;
