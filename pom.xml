@@ -22,6 +22,7 @@
     <module>cli</module>
     <module>proofs</module>
     <module>bench</module>
+    <module>drill</module>
     <module>acceptance</module>
   </modules>
 

@@ -1,0 +1,62 @@
+package dev.tideline.drill;
+
+import dev.tideline.cli.LocalCluster;
+import dev.tideline.drill.clients.Gateways;
+import dev.tideline.drill.clients.Observer;
+import dev.tideline.drill.clients.Workload;
+import dev.tideline.drill.faults.FaultKind;
+import dev.tideline.drill.faults.Saboteur;
+import dev.tideline.drill.history.Event;
+import dev.tideline.drill.history.Recorder;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+
+/** Load, faults, healing, and a last look at everything, all written to a history file. */
+record Drill(Path historyFile, Duration duration, long seed) {
+    /** Starts the cluster, harms it, and stops it. */
+    void runOn(LocalCluster cluster, List<FaultKind> faults) throws Exception {
+        Thread cleanUp = new Thread(() -> cluster.kill(cluster.nodes()));
+        Runtime.getRuntime().addShutdownHook(cleanUp);
+        try (Recorder recorder = new Recorder(historyFile)) {
+            cluster.start();
+            Gateways gateways =
+                    new Gateways(cluster.nodes().stream().map(cluster::url).toList(), recorder);
+            Saboteur saboteur = new Saboteur(cluster, new Observer(gateways), recorder, seed);
+            run(gateways, recorder, () -> {
+                saboteur.run(faults, duration);
+                return saboteur.survivors();
+            });
+        } finally {
+            Runtime.getRuntime().removeShutdownHook(cleanUp);
+            cluster.kill(cluster.nodes());
+        }
+    }
+
+    /** Somebody else imposes the faults, and has every node running again by the end. */
+    void runOn(List<String> urls) throws Exception {
+        try (Recorder recorder = new Recorder(historyFile)) {
+            run(new Gateways(urls, recorder), recorder, () -> {
+                Thread.sleep(duration);
+                return IntStream.range(0, urls.size()).boxed().toList();
+            });
+        }
+    }
+
+    /** @param faults returns, when they are over, the nodes that should be serving */
+    private void run(Gateways gateways, Recorder recorder, Callable<List<Integer>> faults) throws Exception {
+        Workload workload = new Workload(gateways, recorder, seed);
+        workload.start();
+        List<Integer> serving;
+        try {
+            serving = faults.call();
+        } finally {
+            workload.stop();
+        }
+        String trouble = new Observer(gateways).awaitWhole(serving);
+        recorder.add(new Event.Audit(recorder.now(), trouble));
+        workload.audit(serving);
+    }
+}

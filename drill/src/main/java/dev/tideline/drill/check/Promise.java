@@ -1,0 +1,29 @@
+package dev.tideline.drill.check;
+
+/** What Tideline's documents promise a client, as far as a client can tell. */
+public enum Promise {
+    EXACT("A final result equals single-node evaluation over one committed snapshot."),
+    EARLY_ROWS("Rows sent before an error are true, and none is sent twice."),
+    OVERFLOW("A sum fails with 22003 if, and only if, its exact total does not fit."),
+    ATOMIC("A write is seen whole and once, or not at all, however often its load_id is repeated."),
+    FRESH("A query holds every write acknowledged, or seen by another query, before it began."),
+    ONE_ORDER("All snapshots, across tables and gateways, follow one order of writes."),
+    REFUSED("A write that was refused, with 58000 or for a bad row, is not saved."),
+    DURABLE("Every acknowledged write is there after the last fault."),
+    THREE_COPIES("An acknowledged write has three copies."),
+    DROPPED("A table is there until it is dropped, and stays gone afterwards."),
+    EXPLICIT_ERRORS("A statement ends, with a documented error if it fails; an unreachable partition is named."),
+    AVAILABLE("With any two nodes down, reading and writing go on."),
+    HEALS("With no operator, the cluster returns to five voters and three copies of everything."),
+    ENOUGH_EVIDENCE("Enough succeeded for the checks above to mean something.");
+
+    private final String text;
+
+    Promise(String text) {
+        this.text = text;
+    }
+
+    public String text() {
+        return text;
+    }
+}

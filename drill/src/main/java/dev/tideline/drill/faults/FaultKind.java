@@ -1,0 +1,25 @@
+package dev.tideline.drill.faults;
+
+/** What the drill can do to a cluster on its own machine. Never more than two disks are harmed between healings. */
+public enum FaultKind {
+    /** kill -9 of one or two nodes. */
+    CRASH,
+    /** One or two nodes are stopped, for up to 45 seconds. */
+    PAUSE,
+    /** One or two nodes run for 5 ms in every 100. */
+    SLOW,
+    /** One or two nodes come back with nothing. */
+    EMPTY_DISK,
+    /** One or two nodes come back with what they had some seconds earlier. */
+    OLD_DISK,
+    /** Bytes are inverted in any files of one or two nodes, which may then restart. */
+    FLIPPED_BYTES,
+    /** All three holders of a partition are stopped. */
+    BLACKOUT,
+    /** One holder of a partition stalls under writes and is killed. At that moment the other two lose their disks. */
+    AMBUSH,
+    /** kill -9 of every node at once. */
+    RESTART_ALL,
+    /** Two nodes are lost, and the rest must heal without them. Empty machines take their places if the drill goes on. */
+    LOSE_TWO
+}

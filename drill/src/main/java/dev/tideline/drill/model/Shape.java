@@ -1,0 +1,58 @@
+package dev.tideline.drill.model;
+
+import static dev.tideline.drill.model.Load.EVENTS;
+import static dev.tideline.drill.model.Load.LINKS;
+import static dev.tideline.drill.model.Load.NOTES;
+
+import java.util.List;
+
+/** The queries that the drill asks. {@link Oracle} answers each of them without the engine. */
+public enum Shape {
+    /** A count and a checksum for each write, across tables. The answer spells out the snapshot that was read. */
+    CENSUS("SELECT w, COUNT(*), SUM(amount * (n + 1) + a + b) FROM $table t GROUP BY w"),
+    FILTER("SELECT w, n, b FROM $events e WHERE amount < $p", EVENTS),
+    TOTALS(
+            "SELECT a % 7, COUNT(*), SUM(amount), MAX(b) FROM (SELECT * FROM $events e UNION ALL SELECT * FROM $notes o) u"
+                    + " GROUP BY a % 7",
+            EVENTS, NOTES),
+    DOUBLE_SUM("SELECT SUM(CAST(amount AS DOUBLE PRECISION) / 7) FROM $events e", EVENTS),
+    /** Terms near the limits of BIGINT, of both signs. The total sometimes fits. */
+    HUGE_SUM("SELECT SUM((amount - 1000) * 9000000000000000) FROM $events e WHERE n = 0", EVENTS),
+    DISTINCT("SELECT DISTINCT b % 5000 FROM $events e WHERE amount < $p", EVENTS),
+    COUNT_DISTINCT("SELECT n % 3, COUNT(DISTINCT b) FROM $events e GROUP BY n % 3", EVENTS),
+    THRESHOLD("SELECT b % 1000 FROM $events e WHERE amount < $p GROUP BY b % 1000 HAVING COUNT(*) > 1", EVENTS),
+    BY_PARTITION_KEY("SELECT a, SUM(amount) FROM $events e GROUP BY a", EVENTS),
+    MANY_GROUPS("SELECT b, COUNT(*), SUM(amount) FROM $events e GROUP BY b", EVENTS),
+    TOP_GROUPS("SELECT b, SUM(amount) AS total FROM $events e GROUP BY b ORDER BY total DESC, b LIMIT 20", EVENTS),
+    /** Its answer rightly repeats rows, so dropping a repeat is as wrong as adding one. */
+    JOIN("SELECT e.a, l.a % 2 FROM $events e JOIN $links l ON l.b = e.a WHERE e.amount < $p", EVENTS, LINKS),
+    LARGE_JOIN("SELECT COUNT(*), SUM(x.amount) FROM $events x JOIN $events y ON x.b = y.b", EVENTS),
+    NOT_IN("SELECT DISTINCT a FROM $events e WHERE a NOT IN (SELECT b FROM $links l)", EVENTS, LINKS),
+    REACH(
+            "WITH RECURSIVE reach(place) AS (SELECT $p UNION SELECT l.b FROM reach r JOIN $links l ON l.a = r.place)"
+                    + " SELECT place FROM reach",
+            LINKS);
+
+    private final String template;
+    private final List<String> tables;
+
+    Shape(String template, String... tables) {
+        this.template = template;
+        this.tables = List.of(tables);
+    }
+
+    String template() {
+        return template;
+    }
+
+    List<String> tables() {
+        return tables;
+    }
+
+    /** A row from the wire, in the oracle's form. */
+    public String line(String[] values) {
+        return this == DOUBLE_SUM && values[0] != null
+                ? Double.valueOf(values[0]).toString()
+                : String.join("|", values);
+    }
+}
