@@ -70,6 +70,21 @@ class ClusterCommandsTest {
     }
 
     @Test
+    void upWithMoreNodesAddsThemInOrder() throws SQLException {
+        try (TestCluster cluster = TestCluster.create(7, "768m")) {
+            String folder = cluster.directory().toString();
+            succeeds(tideline("up", "--dir", folder, "--nodes", "5"));
+            cluster.execute(0, "CREATE TABLE t AS SELECT 1 AS x");
+            succeeds(tideline("up", "--dir", folder, "--nodes", "7"));
+            assertThat(cluster.query(6, "SELECT port FROM system.nodes, t WHERE node >= 5 ORDER BY node"))
+                    .containsExactly(
+                            "" + cluster.local().sqlPort(5),
+                            "" + cluster.local().sqlPort(6));
+            assertThat(tideline("up", "--dir", folder, "--nodes", "6").errors()).contains("cannot shrink");
+        }
+    }
+
+    @Test
     void theSameNodeCommandOnEveryHostFormsACluster() throws Exception {
         List<Process> nodes = new ArrayList<>();
         try (TestCluster place = TestCluster.create(5, "768m")) {

@@ -1,5 +1,6 @@
 package dev.tideline.acceptance;
 
+import static dev.tideline.acceptance.TestCluster.assertFails;
 import static dev.tideline.acceptance.TestCluster.query;
 import static dev.tideline.acceptance.TestCluster.rows;
 import static org.assertj.core.api.Assertions.assertThat;

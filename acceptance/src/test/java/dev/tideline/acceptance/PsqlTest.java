@@ -77,6 +77,15 @@ class PsqlTest extends SharedCluster {
         assertThat(CLUSTER.query(0, "SELECT x FROM steps")).containsExactly("1");
     }
 
+    @Test
+    void tablesCanBeListedAndDescribed() throws SQLException {
+        CLUSTER.execute(
+                0, "CREATE TABLE listed (id BIGINT NOT NULL, price DECIMAL(5,2)) PARTITION BY HASH (id) PARTITIONS 3");
+        Finished run = psql(0, "\\dt list*\n\\d listed\n");
+        assertThat(run.errors()).isEmpty();
+        assertThat(run.lines()).containsExactly("listed|id|3|0", "id|bigint||not null|", "price|decimal(5,2)|||");
+    }
+
     private static Finished psql(int node, String input, String... options) {
         List<String> command = List.of("psql", "-X", "-A", "-t", CLUSTER.url(node));
         return Finished.run(

@@ -1,5 +1,8 @@
 package dev.tideline.acceptance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
 import dev.tideline.cli.Connections;
 import dev.tideline.cli.LocalCluster;
 import java.io.IOException;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** Real node processes on free ports in a temporary folder. Closing it kills them and deletes the folder. */
 public final class TestCluster implements AutoCloseable {
@@ -116,6 +120,14 @@ public final class TestCluster implements AutoCloseable {
             rows.add(String.join("|", values));
         }
         return rows;
+    }
+
+    /** Fails unless the action does, with that SQLSTATE. Returns the message. */
+    public static String assertFails(String state, ThrowingCallable action) {
+        SQLException error = catchThrowableOfType(SQLException.class, action);
+        assertThat((Throwable) error).as("an error with SQLSTATE " + state).isNotNull();
+        assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo(state);
+        return error.getMessage();
     }
 
     public void kill(int... nodes) {

@@ -3,8 +3,6 @@ package dev.tideline.cli;
 import dev.tideline.server.NodeOptions;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
@@ -18,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -30,7 +27,6 @@ public final class LocalCluster {
     public static final int NOT_PINNED = -1;
 
     private static final String HOST = "127.0.0.1";
-    private static final String SETTINGS_FILE = "cluster.properties";
     private static final Duration START_LIMIT = Duration.ofMinutes(5);
     private static final Duration GRACE = Duration.ofSeconds(10);
 
@@ -54,51 +50,40 @@ public final class LocalCluster {
 
     private final Path directory;
     private final Settings settings;
+    private final int seeds;
     private final NodeResources resources;
 
-    private LocalCluster(Path directory, Settings settings) throws IOException {
-        this.directory = directory.toRealPath();
-        this.settings = settings;
-        this.resources = new NodeResources(NodeResources.parseBytes(settings.memory()), settings.cores());
-    }
-
-    /** Records the settings in the folder, which may hold data already. Starts nothing. */
-    public static LocalCluster create(Path directory, Settings settings) {
-        Properties properties = new Properties();
-        properties.setProperty("nodes", Integer.toString(settings.nodes()));
-        properties.setProperty("port", Integer.toString(settings.port()));
-        properties.setProperty("memory", settings.memory());
-        properties.setProperty("cores", Integer.toString(settings.cores()));
-        properties.setProperty("firstCpu", Integer.toString(settings.firstCpu()));
+    private LocalCluster(Path directory, ClusterFile file) {
         try {
-            LocalCluster cluster = new LocalCluster(Files.createDirectories(directory), settings);
-            try (OutputStream out = Files.newOutputStream(directory.resolve(SETTINGS_FILE))) {
-                properties.store(out, "A local Tideline cluster");
-            }
-            return cluster;
+            this.directory = Files.createDirectories(directory).toRealPath();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        this.settings = file.settings();
+        this.seeds = file.seeds();
+        this.resources = new NodeResources(NodeResources.parseBytes(settings.memory()), settings.cores());
+    }
+
+    /** Records the settings in the folder, and starts nothing. A cluster that is there already may grow, but not shrink or move. */
+    public static LocalCluster create(Path directory, Settings settings) {
+        Optional<LocalCluster> before = open(directory).filter(LocalCluster::hasData);
+        before.map(LocalCluster::settings).ifPresent(old -> {
+            if (settings.port() != old.port() || settings.nodes() < old.nodes()) {
+                throw new IllegalArgumentException(
+                        "%s holds a cluster of %d nodes on port %d. It cannot shrink or move."
+                                .formatted(directory, old.nodes(), old.port()));
+            }
+        });
+        ClusterFile file =
+                new ClusterFile(settings, before.map(old -> old.seeds).orElse(settings.nodes()));
+        LocalCluster cluster = new LocalCluster(directory, file);
+        file.write(directory);
+        return cluster;
     }
 
     /** The cluster that was created in this folder, if one was. */
     public static Optional<LocalCluster> open(Path directory) {
-        try (InputStream in = Files.newInputStream(directory.resolve(SETTINGS_FILE))) {
-            Properties properties = new Properties();
-            properties.load(in);
-            return Optional.of(new LocalCluster(
-                    directory,
-                    new Settings(
-                            Integer.parseInt(properties.getProperty("nodes")),
-                            Integer.parseInt(properties.getProperty("port")),
-                            properties.getProperty("memory"),
-                            Integer.parseInt(properties.getProperty("cores")),
-                            Integer.parseInt(properties.getProperty("firstCpu")))));
-        } catch (NoSuchFileException e) {
-            return Optional.empty();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return ClusterFile.read(directory).map(file -> new LocalCluster(directory, file));
     }
 
     public Settings settings() {
@@ -155,8 +140,26 @@ public final class LocalCluster {
 
     /** With {@code trustDisk}, voters do not wait to hear from others. Saved writes are lost if their disks are old. */
     public boolean start(List<Integer> nodes, boolean trustDisk) {
-        List<Integer> starting =
+        List<Integer> stopped =
                 nodes.stream().filter(node -> process(node).isEmpty()).toList();
+        for (int node : stopped) {
+            if (!await(() -> isFree(sqlPort(node)), Duration.ofSeconds(3))) {
+                throw new IllegalStateException("Port " + sqlPort(node) + " is in use.");
+            }
+        }
+        // Newcomers are numbered as they join, so they join one at a time.
+        List<Integer> newcomers = stopped.stream()
+                .filter(node -> node >= seeds && !Files.exists(dataDirectory(node)))
+                .toList();
+        boolean serving = startTogether(
+                stopped.stream().filter(node -> !newcomers.contains(node)).toList(), trustDisk);
+        for (int node : newcomers) {
+            serving = serving && startTogether(List.of(node), trustDisk);
+        }
+        return serving;
+    }
+
+    private boolean startTogether(List<Integer> starting, boolean trustDisk) {
         List<Process> processes =
                 starting.stream().map(node -> launch(node, trustDisk)).toList();
         BooleanSupplier serving = () -> allAnswer(starting, processes, "ready");
@@ -212,11 +215,9 @@ public final class LocalCluster {
     }
 
     private Process launch(int node, boolean trustDisk) {
-        if (!await(() -> isFree(sqlPort(node)), Duration.ofSeconds(3))) {
-            throw new IllegalStateException("Port " + sqlPort(node) + " is in use. Choose another with --port.");
-        }
-        List<String> seeds =
-                nodes().stream().map(seed -> HOST + ":" + sqlPort(seed)).toList();
+        List<String> addresses = IntStream.range(0, seeds)
+                .mapToObj(seed -> HOST + ":" + sqlPort(seed))
+                .toList();
         List<String> command = new ArrayList<>();
         if (Files.isExecutable(Path.of("/usr/bin/setsid"))) {
             command.add("/usr/bin/setsid");
@@ -226,7 +227,7 @@ public final class LocalCluster {
             command.addAll(List.of("taskset", "-c", first + "-" + (first + settings.cores() - 1)));
         }
         command.addAll(resources.command(new NodeOptions(
-                dataDirectory(node), HOST, sqlPort(node), seeds, resources.cacheBytes(), false, trustDisk)));
+                dataDirectory(node), HOST, sqlPort(node), addresses, resources.cacheBytes(), false, trustDisk)));
         try {
             Process process = new ProcessBuilder(command)
                     .redirectInput(new File("/dev/null"))
@@ -261,6 +262,10 @@ public final class LocalCluster {
         } catch (IOException e) {
             return false;
         }
+    }
+
+    private boolean hasData() {
+        return nodes().stream().map(this::dataDirectory).anyMatch(Files::exists);
     }
 
     private Path pidFile(int node) {

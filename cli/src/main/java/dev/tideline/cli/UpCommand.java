@@ -17,7 +17,10 @@ final class UpCommand implements Runnable {
     @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Holds the data, logs and process ids.")
     private Path directory;
 
-    @Option(names = "--nodes", paramLabel = "N", description = "At least five, which is the default.")
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description = "At least five, which is the default. A larger number adds nodes.")
     private Integer nodes;
 
     @Option(names = "--port", paramLabel = "P", description = "Node K serves SQL on P + 10*K. The default is 5439.")
@@ -62,16 +65,11 @@ final class UpCommand implements Runnable {
         int count = requireNonNullElse(nodes, LocalCluster.VOTERS);
         Settings base = saved.orElseGet(() -> new Settings(
                 count, Connections.DEFAULT_PORT, "2g", Settings.defaultCores(count), LocalCluster.NOT_PINNED));
-        Settings settings = new Settings(
+        return new Settings(
                 requireNonNullElse(nodes, base.nodes()),
                 requireNonNullElse(port, base.port()),
                 requireNonNullElse(memory, base.memory()),
                 requireNonNullElse(cores, base.cores()),
                 requireNonNullElse(firstCpu, base.firstCpu()));
-        if (saved.isPresent() && (settings.port() != base.port() || settings.nodes() < base.nodes())) {
-            throw new IllegalArgumentException("%s holds a cluster of %d nodes on port %d. It cannot shrink or move."
-                    .formatted(directory, base.nodes(), base.port()));
-        }
-        return settings;
     }
 }

@@ -3,6 +3,7 @@ package dev.tideline.server.gateway;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.sql.Planner;
@@ -20,10 +21,12 @@ final class View implements AutoCloseable {
     private static final Snapshot NO_TABLES = new Snapshot(0, Map.of());
 
     private final Storage storage;
+    private final Interruption interruption;
     private PinnedSnapshot pinned;
 
-    View(Storage storage) {
+    View(Storage storage, Interruption interruption) {
         this.storage = storage;
+        this.interruption = interruption;
     }
 
     Planner.Context context(Request request) {
@@ -37,7 +40,7 @@ final class View implements AutoCloseable {
 
     Snapshot take() {
         if (pinned == null) {
-            pinned = storage.pinSnapshot();
+            pinned = interruption.whileWatching(storage::pinSnapshot);
         }
         return pinned.snapshot();
     }

@@ -3,7 +3,10 @@ package dev.tideline.server.session;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * The three reasons to stop a statement early: a cancel request, its timeout, and a client that has
@@ -16,7 +19,8 @@ public final class Interruption {
     private static final long PROBE_NANOS = Duration.ofMillis(250).toNanos();
 
     private final Client client;
-    private final AtomicBoolean cancelled = new AtomicBoolean();
+    private volatile boolean cancelled;
+    private Thread sleeper;
     private boolean timing;
     private long startNanos;
     private long timeoutNanos;
@@ -28,11 +32,34 @@ public final class Interruption {
 
     /** From any thread. */
     public void cancel() {
-        cancelled.set(true);
+        cancelled = true;
+        wake();
+    }
+
+    /** Runs something that blocks and is safe to interrupt, such as a read of the catalog. */
+    public <T> T whileWatching(Supplier<T> blocking) {
+        setSleeper(Thread.currentThread());
+        Future<?> alarm = timing && timeoutNanos > 0
+                ? ForkJoinPool.commonPool()
+                        .schedule(this::wake, startNanos + timeoutNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+                : null;
+        try {
+            check();
+            return blocking.get();
+        } catch (SqlException e) {
+            check();
+            throw e;
+        } finally {
+            if (alarm != null) {
+                alarm.cancel(false);
+            }
+            setSleeper(null);
+            Thread.interrupted();
+        }
     }
 
     public void forgetCancel() {
-        cancelled.set(false);
+        cancelled = false;
     }
 
     /** Does nothing if the statement's clock is already running. Zero means no timeout. */
@@ -50,7 +77,7 @@ public final class Interruption {
     }
 
     public void check() {
-        if (cancelled.get()) {
+        if (cancelled) {
             throw new SqlException(SqlState.CANCELLED, "canceling statement due to user request");
         }
         if (timing && timeoutNanos > 0 && System.nanoTime() - startNanos >= timeoutNanos) {
@@ -71,5 +98,15 @@ public final class Interruption {
         }
         long left = timing && timeoutNanos > 0 ? startNanos + timeoutNanos - now : Long.MAX_VALUE;
         return Duration.ofNanos(Math.clamp(left, 0, CHECK_MILLIS * 1_000_000L));
+    }
+
+    private synchronized void setSleeper(Thread thread) {
+        sleeper = thread;
+    }
+
+    private synchronized void wake() {
+        if (sleeper != null) {
+            sleeper.interrupt();
+        }
     }
 }

@@ -120,6 +120,10 @@ public final class SystemTables {
                             .column("ordinal_position", INTEGER, entry -> entry.ordinal() + 1)
                             .column("column_name", TEXT, entry -> entry.column().name())
                             .column(
+                                    "data_type",
+                                    TEXT,
+                                    entry -> entry.column().type().toString())
+                            .column(
                                     "kind",
                                     TEXT,
                                     entry -> entry.column().type().kind().name())

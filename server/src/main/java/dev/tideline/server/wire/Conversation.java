@@ -5,6 +5,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Session;
+import dev.tideline.server.system.PsqlQueries;
 import dev.tideline.sql.Planner.Parameter;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
@@ -107,7 +108,7 @@ final class Conversation implements AutoCloseable {
 
     private void handle(Message message) throws IOException {
         switch (message.type()) {
-            case 'Q' -> simpleQuery(message.string());
+            case 'Q' -> simpleQuery(PsqlQueries.translate(message.string()));
             case 'P' -> parse(message);
             case 'B' -> bind(message);
             case 'D' -> describe(message.character(), message.string());

@@ -1,0 +1,63 @@
+package dev.tideline.server.system;
+
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * psql's {@code \dt} and {@code \d} send fixed queries over PostgreSQL's own catalog, which we do not
+ * have. Those queries are recognised, and put again in terms of the system tables. A table's name
+ * serves as its object id, since psql only ever quotes an id back to us.
+ */
+public final class PsqlQueries {
+    private static final String LITERAL = "(E?'(?:[^']|'')*+')";
+    private static final Pattern NAME_FILTER =
+            Pattern.compile("\\.(relname|nspname) OPERATOR\\(pg_catalog\\.~\\) " + LITERAL);
+    private static final Pattern TABLE_ID = Pattern.compile("WHERE a\\.attrelid = " + LITERAL);
+    /** Policies, statistics, publications, parents and children: no table has any. */
+    private static final List<String> ALWAYS_EMPTY = List.of(
+            "SELECT pol.polname, pol.polpermissive,",
+            "SELECT oid, stxrelid::pg_catalog.regclass,",
+            "SELECT pubname\n",
+            "SELECT c.oid::pg_catalog.regclass\nFROM pg_catalog.pg_class c, pg_catalog.pg_inherits",
+            "SELECT c.oid::pg_catalog.regclass, c.relkind, inhdetachpending,");
+
+    private PsqlQueries() {}
+
+    /** Any other text is returned as it is. */
+    public static String translate(String text) {
+        if (!text.contains("FROM pg_catalog.")) {
+            return text;
+        }
+        if (text.startsWith("SELECT n.nspname as \"Schema\",\n  c.relname as \"Name\",")
+                && text.contains("relkind IN ('r',")) {
+            return """
+                    SELECT table_name AS "Name", partition_key AS "Partition key", partitions AS "Partitions", row_count AS "Rows" \
+                    """ + matchingTables(text);
+        }
+        if (text.startsWith("SELECT c.oid,\n  n.nspname,\n  c.relname\nFROM")) {
+            return "SELECT table_name AS id, 'public' AS schema_name, table_name " + matchingTables(text);
+        }
+        if (text.startsWith("SELECT c.relchecks, c.relkind, c.relhasindex,")) {
+            // An ordinary, permanent table with no indexes, rules or triggers.
+            return "VALUES (0, 'r', false, false, false, false, false, false, false, '', 0, '', 'p', 'd', '')";
+        }
+        Matcher table = TABLE_ID.matcher(text);
+        if (text.startsWith("SELECT a.attname,\n  pg_catalog.format_type(") && table.find()) {
+            // The blanks are the default, the collation and so on, including those that only \d+ asks for.
+            return "SELECT column_name, lower(data_type), '', NOT nullable, '', '', '', 'p', '', '', '' FROM system.columns"
+                    + " WHERE table_name = " + table.group(1) + " ORDER BY ordinal_position";
+        }
+        return ALWAYS_EMPTY.stream().anyMatch(text::startsWith) ? "VALUES (1) LIMIT 0" : text;
+    }
+
+    private static String matchingTables(String text) {
+        StringBuilder query = new StringBuilder("FROM system.tables WHERE true");
+        for (MatchResult filter : NAME_FILTER.matcher(text).results().toList()) {
+            query.append(filter.group(1).equals("relname") ? " AND table_name ~ " : " AND 'public' ~ ")
+                    .append(filter.group(2));
+        }
+        return query + " ORDER BY table_name";
+    }
+}
