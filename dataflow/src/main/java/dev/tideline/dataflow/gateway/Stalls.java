@@ -24,7 +24,9 @@ final class Stalls {
     private final Runnable reroute = this::reroute;
     private final Set<Integer> beingAsked = new HashSet<>();
     private final Set<Integer> answered = new HashSet<>();
+    private long firstStallAt = Long.MAX_VALUE;
     private long reroutedAt;
+    private boolean reroutePending;
 
     Stalls(Query query, Supplier<Stream<Holding>> holdings, Runnable sendNewList) {
         this.query = query;
@@ -58,10 +60,12 @@ final class Stalls {
             return;
         }
         boolean hedging = query.options().hedging();
+        // Patience grows with the trouble, or a lossy network would have remade pieces remade without end.
+        firstStallAt = Math.min(firstStallAt, query.ageNanos());
         query.suspicion()
                 .challenge(
                         holder,
-                        hedging ? HEDGE_AFTER : SECOND,
+                        hedging ? Math.min(HEDGE_AFTER + query.ageNanos() - firstStallAt, SECOND) : SECOND,
                         prompt -> query.decide(() -> {
                             beingAsked.remove(holder);
                             if (prompt) {
@@ -76,8 +80,20 @@ final class Stalls {
                         }));
     }
 
+    /** The list is long and goes to every reducer, so changes that come close together share one. */
     private void reroute() {
-        reroutedAt = query.ageNanos();
-        sendNewList.run();
+        if (reroutePending) {
+            return;
+        }
+        reroutePending = true;
+        long gap = Math.min(query.ageNanos() / 8, RESEND_LIST_AFTER);
+        query.host()
+                .controlAfter(
+                        Math.max(0, reroutedAt + gap - query.ageNanos()),
+                        () -> query.decide(() -> {
+                            reroutePending = false;
+                            reroutedAt = query.ageNanos();
+                            sendNewList.run();
+                        }));
     }
 }

@@ -8,6 +8,7 @@ import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Post;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -20,6 +21,7 @@ public final class Suspicion {
     private static final long LATE_ANSWER = 20 * MILLISECOND;
     private static final long FIRST_PENALTY = 50 * MILLISECOND;
     private static final long LATE_PENALTY = 300 * MILLISECOND;
+    private static final int CHALLENGE_PINGS = 3;
     private static final int MOST_DOUBLINGS = 7;
     private static final long INTEREST = 5 * SECOND;
 
@@ -97,9 +99,15 @@ public final class Suspicion {
     /** Asks a node for a sign of life, and says after so long whether it has given one. */
     public void challenge(int node, long patienceNanos, Consumer<Boolean> verdict) {
         long sentAt = host.nanos();
-        post.send(node, new Message.Ping(sentAt));
-        host.controlAfter(
-                patienceNanos, () -> verdict.accept(latestPingAnswered.getOrDefault(node, sentAt - 1) >= sentAt));
+        BooleanSupplier answered = () -> latestPingAnswered.getOrDefault(node, sentAt - 1) >= sentAt;
+        for (int ping = 0; ping < CHALLENGE_PINGS; ping++) {
+            host.controlAfter(ping * patienceNanos / CHALLENGE_PINGS, () -> {
+                if (!answered.getAsBoolean()) {
+                    post.send(node, new Message.Ping(host.nanos()));
+                }
+            });
+        }
+        host.controlAfter(patienceNanos, () -> verdict.accept(answered.getAsBoolean()));
     }
 
     public void answered(int node, Message.Pong pong) {

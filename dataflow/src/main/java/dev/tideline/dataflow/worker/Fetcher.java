@@ -12,6 +12,7 @@ import dev.tideline.dataflow.protocol.Work;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +35,7 @@ final class Fetcher {
     private final Work.Buckets buckets;
     private final Consumer<Optional<Map<Integer, List<Batch>>>> whenOver;
     private final Map<Long, List<Batch>> arrived = new HashMap<>();
+    private final Map<Long, Piece.Held> outstanding = new LinkedHashMap<>();
     private final Set<Long> asked = new HashSet<>();
     private Map<Integer, List<Piece.Held>> needed;
     private long waited;
@@ -59,12 +61,16 @@ final class Fetcher {
             checkAfter(FIRST_PATIENCE);
         }
         needed = pieces;
+        outstanding.clear();
+        pieces.values().forEach(input -> input.forEach(piece -> outstanding.put(piece.id(), piece)));
+        arrived.keySet().forEach(outstanding::remove);
         ask();
         completeIfArrived();
     }
 
     void receive(Message.Fetched fetched) {
         arrived.putAll(fetched.slices());
+        fetched.slices().keySet().forEach(outstanding::remove);
         lastArrivalAt = fetched.slices().isEmpty() ? lastArrivalAt : waited;
         if (!fetched.missing().isEmpty()) {
             post.reply(new Message.Stalled(job, fetched.missing(), true));
@@ -78,7 +84,7 @@ final class Fetcher {
 
     private void ask() {
         Map<Integer, List<Long>> byHolder = new TreeMap<>();
-        for (Piece.Held piece : outstanding()) {
+        for (Piece.Held piece : outstanding.values()) {
             if (asked.add(piece.id())) {
                 byHolder.computeIfAbsent(piece.node(), _ -> new ArrayList<>()).add(piece.id());
             }
@@ -102,11 +108,10 @@ final class Fetcher {
             whenOver.accept(Optional.empty());
             return;
         }
-        List<Piece.Held> outstanding = outstanding();
+
         // If most holders are late, it is more likely this node that is slow.
         if (arrived.size() >= outstanding.size() || waited > 4 * FIRST_PATIENCE) {
-            post.reply(new Message.Stalled(
-                    job, outstanding.stream().map(Piece.Held::id).toList(), false));
+            post.reply(new Message.Stalled(job, List.copyOf(outstanding.keySet()), false));
         }
         if (delay >= ASK_AGAIN) {
             asked.clear();
@@ -115,15 +120,8 @@ final class Fetcher {
         checkAfter(Math.min(waited, ASK_AGAIN));
     }
 
-    private List<Piece.Held> outstanding() {
-        return needed.values().stream()
-                .flatMap(List::stream)
-                .filter(piece -> !arrived.containsKey(piece.id()))
-                .toList();
-    }
-
     private void completeIfArrived() {
-        if (over || !outstanding().isEmpty()) {
+        if (over || !outstanding.isEmpty()) {
             return;
         }
         over = true;
