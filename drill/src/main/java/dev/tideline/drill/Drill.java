@@ -24,8 +24,9 @@ record Drill(Path historyFile, Duration duration, long seed) {
             cluster.start();
             Gateways gateways =
                     new Gateways(cluster.nodes().stream().map(cluster::url).toList(), recorder);
-            Saboteur saboteur = new Saboteur(cluster, new Observer(gateways), recorder, seed);
-            run(gateways, recorder, () -> {
+            Workload workload = new Workload(gateways, recorder, seed);
+            Saboteur saboteur = new Saboteur(cluster, workload, new Observer(gateways), recorder, seed);
+            run(workload, gateways, recorder, () -> {
                 saboteur.run(faults, duration);
                 return saboteur.survivors();
             });
@@ -38,16 +39,22 @@ record Drill(Path historyFile, Duration duration, long seed) {
     /** Somebody else imposes the faults, and has every node running again by the end. */
     void runOn(List<String> urls) throws Exception {
         try (Recorder recorder = new Recorder(historyFile)) {
-            run(new Gateways(urls, recorder), recorder, () -> {
-                Thread.sleep(duration);
+            Gateways gateways = new Gateways(urls, recorder);
+            Workload workload = new Workload(gateways, recorder, seed);
+            run(workload, gateways, recorder, () -> {
+                long end = System.nanoTime() + duration.toNanos();
+                while (System.nanoTime() - end < 0) {
+                    Thread.sleep(Duration.ofSeconds(3));
+                    workload.rush();
+                }
                 return IntStream.range(0, urls.size()).boxed().toList();
             });
         }
     }
 
     /** @param faults returns, when they are over, the nodes that should be serving */
-    private void run(Gateways gateways, Recorder recorder, Callable<List<Integer>> faults) throws Exception {
-        Workload workload = new Workload(gateways, recorder, seed);
+    private void run(Workload workload, Gateways gateways, Recorder recorder, Callable<List<Integer>> faults)
+            throws Exception {
         workload.start();
         List<Integer> serving;
         try {

@@ -17,12 +17,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A writer and two readers on every node, so that each fault hits somebody's gateway and spares somebody else's. */
 public final class Workload {
     private static final int WINDOW = 60;
     private static final int MOST_ATTEMPTS = 4;
+    private static final Duration RUSH = Duration.ofMillis(300);
 
     private final Client client;
     private final int nodes;
@@ -52,6 +54,18 @@ public final class Workload {
             repeat(Duration.ofMillis(700), random -> client.read(node, anyCensus(random), anySettings(random)));
         }
         repeat(Duration.ofSeconds(2), this::useScratchTable);
+    }
+
+    /** Writes and reads without pause through every node, for a moment. Returns when that is in full swing. */
+    public void rush() throws InterruptedException {
+        long end = System.nanoTime() + RUSH.toNanos();
+        BooleanSupplier over = () -> System.nanoTime() - end > 0;
+        for (int each = 0; each < nodes; each++) {
+            int node = each;
+            repeat(Duration.ofMillis(5), over, random -> write(node, random));
+            repeat(Duration.ofMillis(5), over, random -> client.read(node, anyQuery(random), anySettings(random)));
+        }
+        Thread.sleep(RUSH.multipliedBy(3).dividedBy(4));
     }
 
     /** Waits for what is under way, so that the history holds every write that was sent. */
@@ -146,10 +160,14 @@ public final class Workload {
     }
 
     private void repeat(Duration meanPause, Consumer<SplittableRandom> step) {
+        repeat(meanPause, () -> stopping, step);
+    }
+
+    private void repeat(Duration meanPause, BooleanSupplier over, Consumer<SplittableRandom> step) {
         SplittableRandom random = seeds.split();
         running.add(CompletableFuture.runAsync(
                 () -> {
-                    while (!stopping) {
+                    while (!over.getAsBoolean()) {
                         step.accept(random);
                         LockSupport.parkNanos(random.nextLong(2 * meanPause.toNanos()));
                     }

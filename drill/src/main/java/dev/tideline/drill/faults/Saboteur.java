@@ -2,6 +2,7 @@ package dev.tideline.drill.faults;
 
 import dev.tideline.cli.LocalCluster;
 import dev.tideline.drill.clients.Observer;
+import dev.tideline.drill.clients.Workload;
 import dev.tideline.drill.history.Event;
 import dev.tideline.drill.history.Event.Demand;
 import dev.tideline.drill.history.Recorder;
@@ -25,6 +26,7 @@ public final class Saboteur {
     private static final Duration CALM = Duration.ofSeconds(2);
 
     private final LocalCluster cluster;
+    private final Workload workload;
     private final Observer observer;
     private final Recorder recorder;
     private final Random random;
@@ -33,8 +35,9 @@ public final class Saboteur {
     /** A fault that has been lifted, but not yet healed. */
     private record Blow(List<Integer> nodes, Demand demand, long start, long lifted) {}
 
-    public Saboteur(LocalCluster cluster, Observer observer, Recorder recorder, long seed) {
+    public Saboteur(LocalCluster cluster, Workload workload, Observer observer, Recorder recorder, long seed) {
         this.cluster = cluster;
+        this.workload = workload;
         this.observer = observer;
         this.recorder = recorder;
         this.random = new Random(seed);
@@ -102,6 +105,8 @@ public final class Saboteur {
             case LOSE_TWO -> victims(2);
             default -> victims(random.nextInt(4) == 0 ? 1 : 2);
         };
+        // A statement takes milliseconds, so at the usual pace a fault would seldom catch one half done.
+        workload.rush();
         long start = recorder.now();
         switch (kind) {
             case CRASH -> crash(nodes);
@@ -160,6 +165,7 @@ public final class Saboteur {
         }
         signal(nodes, Signal.CONTINUE);
         Thread.sleep(HOLD);
+        workload.rush();
         cluster.kill(nodes);
         wipe(nodes);
         for (int node : nodes) {
