@@ -141,6 +141,19 @@ class HealingTest {
         assertHealed();
     }
 
+    @Test
+    void aPartitionThatGrowsFarBeyondANodesShareIsSpreadOverMoreNodes() {
+        cluster = new StorageCluster(directory, 6);
+        Table table = cluster.create("t", 1);
+        for (int slice = 0; slice < 2; slice++) {
+            cluster.insert(slice, table, slice * 1_000_000L, (slice + 1) * 1_000_000L);
+        }
+        cluster.awaitSettled();
+
+        assertThat(segments().stream().flatMap(segment -> segment.replicas().stream()))
+                .containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5);
+    }
+
     private void loadAndSettle(int nodes) {
         cluster = new StorageCluster(directory, nodes);
         cluster.insert(0, cluster.create("t", 20), 0, 2000);

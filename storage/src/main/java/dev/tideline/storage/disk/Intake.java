@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /** Makes arriving files durable: write, verify, sync, rename, and sync the directory. */
 public final class Intake {
@@ -32,6 +33,7 @@ public final class Intake {
     private final Path directory;
     private final ExecutorService syncers;
     private final Map<Path, Long> uploadOfPartialFile = new ConcurrentHashMap<>();
+private final Object[] uploadLocks = Stream.generate(Object::new).limit(61).toArray();
 
     /**
      * @param directory for partial files, on the store's file system; what it holds now is deleted
@@ -49,6 +51,13 @@ public final class Intake {
 
     /** On return, every file that these pieces complete would survive a power loss. */
     public void accept(long upload, List<Piece> pieces) throws IOException, InterruptedException {
+        // A repeated parcel must not touch a partial file between its verification and its renaming.
+        synchronized (uploadLocks[Math.floorMod(upload, uploadLocks.length)]) {
+            save(upload, pieces);
+        }
+    }
+
+    private void save(long upload, List<Piece> pieces) throws IOException, InterruptedException {
         createDurably(directory);
         createDurably(store.directory());
         requireRoom(pieces.stream().mapToLong(piece -> piece.bytes().length).sum());
