@@ -1,5 +1,8 @@
 package dev.tideline.algebra;
 
+import dev.tideline.algebra.defined.Definition;
+import java.util.List;
+
 /** Names an aggregate in a plan, in a form that can travel between nodes. */
 public sealed interface AggregateFunction {
     /** COUNT without arguments counts rows. ARG_MIN and ARG_MAX take the value, then what to compare. */
@@ -21,5 +24,18 @@ public sealed interface AggregateFunction {
         STDDEV_SAMP,
         /** The value of a scalar subquery: NULL for no row, and an error for more than one. */
         SINGLE_VALUE
+    }
+
+    /**
+     * An analyst's own aggregate, whole, since workers have no catalog to look it up in.
+     *
+     * @param laws what was proved when it was created
+     * @param objection the counterexample or other reason why it is not mergeable; null if it is
+     */
+    record Defined(Definition definition, List<Law> laws, String objection) implements AggregateFunction {
+        @Override
+        public String toString() {
+            return definition.name();
+        }
     }
 }

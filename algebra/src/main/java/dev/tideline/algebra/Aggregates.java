@@ -1,6 +1,12 @@
 package dev.tideline.algebra;
 
+import dev.tideline.algebra.defined.Definition;
+import dev.tideline.algebra.defined.MergedInOrder;
+import dev.tideline.algebra.defined.MergedOnArrival;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +26,27 @@ public final class Aggregates {
                 BOUND.computeIfAbsent(
                         new Signature(builtIn, List.copyOf(argumentTypes)),
                         signature -> BuiltIns.bind(builtIn, signature.argumentTypes()));
+            case AggregateFunction.Defined defined -> bindDefined(defined, argumentTypes);
         };
+    }
+
+    private static Aggregate bindDefined(AggregateFunction.Defined function, List<Type> argumentTypes) {
+        Definition definition = function.definition();
+        if (!definition.accepts(argumentTypes)) {
+            throw notSupported(function, argumentTypes);
+        }
+        Set<Law> laws = Set.copyOf(function.laws());
+        return new ProvedAggregate(
+                definition.resultType(),
+                List.of(Type.TEXT),
+                laws,
+                () -> laws.containsAll(Law.MERGEABLE)
+                        ? new MergedOnArrival(definition, argumentTypes)
+                        : new MergedInOrder(definition, argumentTypes));
+    }
+
+    static SqlException notSupported(AggregateFunction function, List<Type> types) {
+        return SqlException.notSupported(
+                types.stream().map(Type::toString).collect(Collectors.joining(", ", function + "(", ")")));
     }
 }

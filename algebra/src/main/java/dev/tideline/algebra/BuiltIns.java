@@ -30,8 +30,7 @@ final class BuiltIns {
 
     static ProvedAggregate bind(BuiltIn function, List<Type> types) {
         if (!accepts(function, types)) {
-            throw SqlException.notSupported(
-                    types.stream().map(Type::toString).collect(Collectors.joining(", ", function + "(", ")")));
+            throw Aggregates.notSupported(function, types);
         }
         return switch (function) {
             case COUNT -> count();
@@ -57,12 +56,8 @@ final class BuiltIns {
             case BOOL_AND, BOOL_OR -> types.equals(List.of(Type.BOOLEAN));
             case BIT_AND, BIT_OR -> types.size() == 1 && types.getFirst().isInteger();
             case SUM, AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP ->
-                types.size() == 1 && isNumber(types.getFirst());
+                types.size() == 1 && types.getFirst().isNumber();
         };
-    }
-
-    private static boolean isNumber(Type type) {
-        return type.isInteger() || type.kind() == Type.Kind.DECIMAL || type.kind() == Type.Kind.DOUBLE;
     }
 
     private static ProvedAggregate count() {

@@ -8,7 +8,10 @@ public enum Law {
     COMMUTATIVE,
     /** Merging with the empty state changes nothing. */
     IDENTITY,
-    /** Lift and merge compute what the aggregate means, as stated in ordinary mathematics. */
+    /**
+     * Lift and merge compute what the aggregate means, as stated in ordinary mathematics. An analyst's
+     * formulas are their own meaning, and need only have one for every input: no division by zero.
+     */
     SPECIFIED,
     IDEMPOTENT,
     RISES,

@@ -55,6 +55,10 @@ public record Type(Kind kind, int precision, int scale) {
         return kind == Kind.SMALLINT || kind == Kind.INTEGER || kind == Kind.BIGINT;
     }
 
+    public boolean isNumber() {
+        return isInteger() || kind == Kind.DECIMAL || kind == Kind.DOUBLE;
+    }
+
     @Override
     public String toString() {
         return switch (kind) {

@@ -8,7 +8,7 @@ import java.math.BigInteger;
  * Rounds an exact result to the nearest double, once. Each method works out more bits than a double
  * holds and sets the last of them if anything was left over, which is all that rounding needs to know.
  */
-final class Rounding {
+public final class Rounding {
     private static final int SIGNIFICAND_BITS = 53;
     private static final int LEAST_EXPONENT = -1074;
 
@@ -39,6 +39,11 @@ final class Rounding {
         long second = dividend / divisor;
         boolean exact = second * divisor == dividend && rest << more == 0;
         return Math.scalb((double) (first << more | second | (exact ? 0 : 1)), 64 - zeros - more);
+    }
+
+    /** Takes a positive divisor. Throws if the result is out of range. */
+    public static double quotient(BigInteger dividend, BigInteger divisor) {
+        return quotient(new Dyadic(dividend, 0), divisor);
     }
 
     static double quotient(Dyadic dividend, BigInteger divisor) {
