@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.tideline</groupId>
+      <artifactId>tideline-solver</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tideline</groupId>
       <artifactId>tideline-sql</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -13,6 +13,7 @@ class ModuleOrderTest {
     private static final List<String> MODULES = List.of(
             "columns",
             "algebra",
+            "solver",
             "plan",
             "sql",
             "operators",
@@ -57,6 +58,7 @@ class ModuleOrderTest {
         confine("org.apache.calcite..", "sql");
         confine("org.apache.ratis..", "catalog");
         confine("io.netty..", "transport");
+        confine("com.microsoft.z3..", "solver");
         confine("org.duckdb..", "bench");
     }
 

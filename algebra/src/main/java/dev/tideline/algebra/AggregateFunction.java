@@ -33,6 +33,10 @@ public sealed interface AggregateFunction {
      * @param objection the counterexample or other reason why it is not mergeable; null if it is
      */
     record Defined(Definition definition, List<Law> laws, String objection) implements AggregateFunction {
+        public boolean isMergeable() {
+            return laws.containsAll(Law.MERGEABLE);
+        }
+
         @Override
         public String toString() {
             return definition.name();

@@ -5,11 +5,11 @@ import dev.tideline.algebra.defined.MergedInOrder;
 import dev.tideline.algebra.defined.MergedOnArrival;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /** Finds the aggregate that a function and its argument types name. */
 public final class Aggregates {
@@ -35,12 +35,11 @@ public final class Aggregates {
         if (!definition.accepts(argumentTypes)) {
             throw notSupported(function, argumentTypes);
         }
-        Set<Law> laws = Set.copyOf(function.laws());
         return new ProvedAggregate(
                 definition.resultType(),
                 List.of(Type.TEXT),
-                laws,
-                () -> laws.containsAll(Law.MERGEABLE)
+                Set.copyOf(function.laws()),
+                () -> function.isMergeable()
                         ? new MergedOnArrival(definition, argumentTypes)
                         : new MergedInOrder(definition, argumentTypes));
     }

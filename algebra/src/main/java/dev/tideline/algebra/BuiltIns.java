@@ -15,14 +15,12 @@ import dev.tideline.algebra.state.Total;
 import dev.tideline.algebra.state.Variance;
 import dev.tideline.algebra.state.WordExtreme;
 import dev.tideline.algebra.term.Fold;
-import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Assembles each built-in aggregate from folds, and gives it the laws that hold of all of them. */
 final class BuiltIns {

@@ -40,6 +40,11 @@ final class ResultPrinter implements StreamingClient.Listener {
     }
 
     @Override
+    public void notice(String message) {
+        System.err.println("NOTICE: " + message);
+    }
+
+    @Override
     public void copied(byte[] line) {
         out.writeBytes(line);
         counted();

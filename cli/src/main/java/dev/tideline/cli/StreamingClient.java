@@ -34,6 +34,8 @@ public final class StreamingClient implements AutoCloseable {
 
         default void columns(List<String> names) {}
 
+        default void notice(String message) {}
+
         /** One line of a COPY TO. */
         default void copied(byte[] line) {}
 
@@ -78,6 +80,7 @@ public final class StreamingClient implements AutoCloseable {
                     case 'T' -> listener.columns(names(message));
                     case 'd' -> listener.copied(message.rest());
                     case 'C' -> listener.completed(message.string());
+                    case 'N' -> listener.notice(error(message).getMessage());
                     case 'E' -> failure = error(message);
                     case 'G' ->
                         out.begin('f')

@@ -5,7 +5,6 @@ import com.microsoft.z3.Context;
 import dev.tideline.algebra.Law;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.solver.Symbols.Value;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -16,7 +15,9 @@ record Claims(Context z3, Symbols symbols, Definition definition) {
     }
 
     List<Value> merge(List<Value> first, List<Value> second) {
-        return symbols.of(definition.merge(), Stream.concat(first.stream(), second.stream()).toList());
+        return symbols.of(
+                definition.merge(),
+                Stream.concat(first.stream(), second.stream()).toList());
     }
 
     BoolExpr of(Law law, List<Value> a, List<Value> b, List<Value> c) {
@@ -25,8 +26,7 @@ record Claims(Context z3, Symbols symbols, Definition definition) {
             case COMMUTATIVE -> symbols.same(merge(a, b), merge(b, a));
             case ASSOCIATIVE -> symbols.same(merge(merge(a, b), c), merge(a, merge(b, c)));
             case IDEMPOTENT -> symbols.same(merge(a, a), a);
-            case RISES, FALLS -> z3.mkAnd(
-                    moves(law, a, merge(a, b)), moves(law, Collections.nCopies(a.size(), symbols.nothing()), a));
+            case RISES, FALLS -> moves(law, a, merge(a, b));
             case IDENTITY, FOLLOWS_SIGN -> throw new IllegalArgumentException(law + " is not about three states");
         };
     }
@@ -35,8 +35,9 @@ record Claims(Context z3, Symbols symbols, Definition definition) {
     private BoolExpr moves(Law direction, List<Value> earlier, List<Value> later) {
         Value before = symbols.of(definition.finalizer(), earlier);
         Value after = symbols.of(definition.finalizer(), later);
-        BoolExpr ordered =
-                direction == Law.RISES ? z3.mkLe(before.number(), after.number()) : z3.mkGe(before.number(), after.number());
+        BoolExpr ordered = direction == Law.RISES
+                ? z3.mkLe(before.number(), after.number())
+                : z3.mkGe(before.number(), after.number());
         return z3.mkImplies(isValue(before), z3.mkAnd(isValue(after), ordered));
     }
 

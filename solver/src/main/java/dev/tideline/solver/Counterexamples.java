@@ -65,12 +65,14 @@ final class Counterexamples {
                 if (!parameter.type().isNumber()) {
                     inRange.add(z3.mkAnd(z3.mkGe(units, z3.mkInt(0)), z3.mkLe(units, z3.mkInt(1))));
                 }
-                String unit = BigDecimal.ONE.movePointLeft(scale(parameter.type())).toPlainString();
+                String unit =
+                        BigDecimal.ONE.movePointLeft(scale(parameter.type())).toPlainString();
                 values.add(claims.symbols().known(z3.mkMul(z3.mkInt2Real(units), z3.mkReal(unit))));
             }
             states.add(claims.lift(values));
         }
-        BoolExpr claim = z3.mkImplies(claims.symbols().all(inRange), claims.of(law, states.get(0), states.get(1), states.get(2)));
+        BoolExpr claim = z3.mkImplies(
+                claims.symbols().all(inRange), claims.of(law, states.get(0), states.get(1), states.get(2)));
         if (!(Verdict.on(z3, claim, limit) instanceof Verdict.Refuted refuted)) {
             return Optional.empty();
         }
@@ -88,7 +90,8 @@ final class Counterexamples {
                 rows.add(new Ratio[width]);
             }
             Type type = definition.parameters().get(at % width).type();
-            BigDecimal value = type.isNumber() ? units.get(at) : units.get(at).abs().remainder(BigDecimal.TWO);
+            BigDecimal value =
+                    type.isNumber() ? units.get(at) : units.get(at).abs().remainder(BigDecimal.TWO);
             rows.getLast()[at % width] = Ratio.of(value.movePointLeft(scale(type)));
         }
         return rows;
@@ -118,7 +121,8 @@ final class Counterexamples {
             }
             return Optional.empty();
         } catch (SqlException failure) {
-            return Optional.of("The lift or merge can fail. With %s: %s.".formatted(describe(rows), failure.getMessage()));
+            return Optional.of(
+                    "The lift or merge can fail. With %s: %s.".formatted(describe(rows), failure.getMessage()));
         }
     }
 
@@ -134,7 +138,8 @@ final class Counterexamples {
 
     private static String named(List<Column> columns, Ratio[] values) {
         return IntStream.range(0, values.length)
-                .mapToObj(i -> columns.get(i).name() + " " + text(values[i], columns.get(i).type()))
+                .mapToObj(i -> columns.get(i).name() + " "
+                        + text(values[i], columns.get(i).type()))
                 .collect(Collectors.joining(", ", "(", ")"));
     }
 

@@ -34,7 +34,9 @@ final class DefinitionProver {
         this.z3 = z3;
         this.definition = definition;
         this.claims = new Claims(z3, new Symbols(z3), definition);
-        this.row = IntStream.range(0, definition.parameters().size()).mapToObj(this::anyArgument).toList();
+        this.row = IntStream.range(0, definition.parameters().size())
+                .mapToObj(this::anyArgument)
+                .toList();
         this.a = anyState("a");
         this.b = anyState("b");
         this.c = anyState("c");
@@ -55,9 +57,12 @@ final class DefinitionProver {
     private void prove(Consumer<Defined> answers) {
         Invariant invariant = invariant(_ -> z3.mkTrue());
         for (Law law : List.of(Law.SPECIFIED, Law.COMMUTATIVE, Law.ASSOCIATIVE)) {
-            boolean liftMayFail = law == Law.SPECIFIED && !proves(claims.symbols().succeeds(claims.lift(row)));
+            boolean liftMayFail =
+                    law == Law.SPECIFIED && !proves(claims.symbols().succeeds(claims.lift(row)));
             if (liftMayFail || !holds(law, invariant)) {
-                String objection = new Counterexamples(definition).fromZ3(claims, law, FOR_ONE_CLAIM).orElse(undecided(law));
+                String objection = new Counterexamples(definition)
+                        .fromZ3(claims, law, FOR_ONE_CLAIM)
+                        .orElse(undecided(law));
                 answers.accept(new Defined(definition, List.of(), objection));
                 return;
             }
@@ -79,12 +84,11 @@ final class DefinitionProver {
     }
 
     private String undecided(Law law) {
-        String claim =
-                switch (law) {
-                    case COMMUTATIVE -> "the merge is commutative";
-                    case ASSOCIATIVE -> "the merge is associative";
-                    default -> "the lift and merge never divide by zero";
-                };
+        String claim = switch (law) {
+            case COMMUTATIVE -> "the merge is commutative";
+            case ASSOCIATIVE -> "the merge is associative";
+            default -> "the lift and merge never divide by zero";
+        };
         boolean rounds = definition.state().stream().map(Column::type).anyMatch(Type.DOUBLE::equals);
         return "The solver found neither a proof that " + claim + ", nor rows that show otherwise."
                 + (rounds ? " A DOUBLE PRECISION state is rounded at every step; try NUMERIC, which is exact." : "");

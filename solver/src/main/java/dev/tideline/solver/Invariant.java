@@ -21,7 +21,12 @@ record Invariant(Symbols symbols, List<Function<List<Value>, BoolExpr>> facts) {
 
     /** Takes any row, what may be assumed of it, and any two states. */
     static Invariant find(
-            Claims claims, List<Value> row, BoolExpr assumed, List<Value> a, List<Value> b, Predicate<BoolExpr> proves) {
+            Claims claims,
+            List<Value> row,
+            BoolExpr assumed,
+            List<Value> a,
+            List<Value> b,
+            Predicate<BoolExpr> proves) {
         Context z3 = claims.z3();
         Invariant invariant = new Invariant(claims.symbols(), guesses(z3, a.size()));
         List<Value> lifted = claims.lift(row);

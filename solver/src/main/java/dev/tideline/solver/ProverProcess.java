@@ -3,6 +3,8 @@ package dev.tideline.solver;
 import com.microsoft.z3.Global;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.algebra.defined.Definition;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.Codec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,7 +36,16 @@ public final class ProverProcess {
     private ProverProcess() {}
 
     /** Always gives a usable aggregate, unless {@code checkCancelled} throws. */
-    public static Defined prove(Definition definition, Duration limit, Runnable checkCancelled)
+    public static Defined prove(Definition definition, Duration limit, Runnable checkCancelled) {
+        try {
+            return proveInTurn(definition, limit, checkCancelled);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new SqlException(SqlState.CANCELLED, "The proof was interrupted.");
+        }
+    }
+
+    private static Defined proveInTurn(Definition definition, Duration limit, Runnable checkCancelled)
             throws InterruptedException {
         while (!TURN.tryAcquire(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
             checkCancelled.run();
@@ -100,7 +111,8 @@ public final class ProverProcess {
 
     private static void delete(Path folder) throws IOException {
         try (Stream<Path> paths = Files.walk(folder)) {
-            paths.sorted(Comparator.reverseOrder()).forEach(path -> path.toFile().delete());
+            paths.sorted(Comparator.reverseOrder())
+                    .forEach(path -> path.toFile().delete());
         }
     }
 

@@ -38,14 +38,17 @@ final class Symbols {
 
     Value of(Formula formula, List<Value> variables) {
         return switch (formula) {
-            case Formula.Constant(String text) -> text == null ? nothing() : known(z3.mkReal(Ratio.parse(text).toString()));
+            case Formula.Constant(String text) ->
+                text == null ? nothing() : known(z3.mkReal(Ratio.parse(text).toString()));
             case Formula.Variable(int index) -> variables.get(index);
             case Formula.Apply apply -> apply(apply.operation(), of(apply.operands(), variables));
         };
     }
 
     BoolExpr same(List<Value> left, List<Value> right) {
-        return all(IntStream.range(0, left.size()).mapToObj(field -> same(left.get(field), right.get(field))).toList());
+        return all(IntStream.range(0, left.size())
+                .mapToObj(field -> same(left.get(field), right.get(field)))
+                .toList());
     }
 
     BoolExpr succeeds(List<Value> values) {
@@ -69,12 +72,18 @@ final class Symbols {
             case ADD -> new Value(z3.mkAdd(a.number, b.number), anyNull, anyFails);
             case SUBTRACT -> new Value(z3.mkSub(a.number, b.number), anyNull, anyFails);
             case MULTIPLY -> new Value(z3.mkMul(a.number, b.number), anyNull, anyFails);
-            case DIVIDE -> new Value(
-                    z3.mkDiv(a.number, b.number), anyNull, z3.mkOr(anyFails, z3.mkAnd(z3.mkNot(a.isNull), isZero(b))));
+            case DIVIDE ->
+                new Value(
+                        z3.mkDiv(a.number, b.number),
+                        anyNull,
+                        z3.mkOr(anyFails, z3.mkAnd(z3.mkNot(a.isNull), isZero(b))));
             case LESS -> new Value(truth(z3.mkLt(a.number, b.number)), anyNull, anyFails);
             case EQUAL -> new Value(truth(z3.mkEq(a.number, b.number)), anyNull, anyFails);
-            case ABS -> new Value(
-                    z3.mkITE(z3.mkLt(a.number, z3.mkReal(0)), z3.mkUnaryMinus(a.number), a.number), a.isNull, a.fails);
+            case ABS ->
+                new Value(
+                        z3.mkITE(z3.mkLt(a.number, z3.mkReal(0)), z3.mkUnaryMinus(a.number), a.number),
+                        a.isNull,
+                        a.fails);
             case TO_DOUBLE -> new Value(z3.mkApp(toDouble, a.number), a.isNull, a.fails);
             case IS_NULL -> new Value(truth(a.isNull), z3.mkFalse(), a.fails);
             case AND -> {
@@ -83,7 +92,8 @@ final class Symbols {
             }
             case IF -> choose(z3.mkOr(a.isNull, isZero(a)), b, operands.get(1), a.fails);
             case COALESCE -> choose(a.isNull, b, a, a.fails);
-            case GREATEST -> choose(z3.mkOr(a.isNull, z3.mkAnd(z3.mkNot(b.isNull), z3.mkLt(a.number, b.number))), b, a, anyFails);
+            case GREATEST ->
+                choose(z3.mkOr(a.isNull, z3.mkAnd(z3.mkNot(b.isNull), z3.mkLt(a.number, b.number))), b, a, anyFails);
             case NULLIF -> choose(same(a, b), nothing(), a, anyFails);
         };
     }

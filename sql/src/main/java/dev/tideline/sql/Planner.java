@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -27,7 +28,16 @@ public final class Planner {
 
     /** @param now the one moment that now() gives, in every attempt at every piece of the query */
     public record Context(
-            java.util.function.Function<String, Optional<Table>> tables, List<Parameter> parameters, Instant now) {}
+            java.util.function.Function<String, Optional<Table>> tables,
+            java.util.function.Function<String, Optional<Defined>> aggregates,
+            List<Parameter> parameters,
+            Instant now) {
+        /** Where no aggregates have been created. */
+        public Context(
+                java.util.function.Function<String, Optional<Table>> tables, List<Parameter> parameters, Instant now) {
+            this(tables, _ -> Optional.empty(), parameters, now);
+        }
+    }
 
     public record Description(List<Type> parameterTypes, List<Column> columns) {}
 
@@ -75,7 +85,7 @@ public final class Planner {
     }
 
     private Binding binding(Context context, Parameters parameters) {
-        return new Binding(context.tables(), parameters::term, context.now(), folder);
+        return new Binding(context.tables(), context.aggregates(), parameters::term, context.now(), folder);
     }
 
     private static Plan guarded(Supplier<Plan> binding) {

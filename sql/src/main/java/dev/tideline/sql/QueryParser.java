@@ -3,8 +3,11 @@ package dev.tideline.sql;
 import dev.tideline.sql.syntax.Respelling;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
+import java.util.List;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.parser.SqlParseException;
 import org.apache.calcite.sql.parser.SqlParser;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
@@ -19,12 +22,31 @@ final class QueryParser {
     static Statement.Query parse(Tokens tokens) {
         Token first = tokens.peek();
         Respelling respelled = new Respelling(tokens);
+        SqlNode tree = parse(respelled, respelled.text());
+        if (!tree.isA(SqlKind.QUERY)) {
+            throw first.syntaxError();
+        }
+        return new Statement.Query(tree, respelled.parameters());
+    }
+
+    /** Reads expressions between parentheses, separated by commas. */
+    static List<SqlNode> expressions(Tokens tokens) {
+        tokens.expect("(");
+        Token first = tokens.peek();
+        Respelling respelled = new Respelling(tokens);
+        tokens.expect(")");
+        // As the arguments of a call, where no other clause of a query can get in.
+        SqlSelect select = (SqlSelect) parse(respelled, "SELECT list(" + respelled.text() + ")");
+        SqlCall list = (SqlCall) select.getSelectList().getFirst();
+        if (list.getFunctionQuantifier() != null) {
+            throw first.syntaxError();
+        }
+        return list.getOperandList();
+    }
+
+    private static SqlNode parse(Respelling respelled, String text) {
         try {
-            SqlNode tree = SqlParser.create(respelled.text(), CONFIG).parseQuery();
-            if (!tree.isA(SqlKind.QUERY)) {
-                throw first.syntaxError();
-            }
-            return new Statement.Query(tree, respelled.parameters());
+            return SqlParser.create(text, CONFIG).parseQuery();
         } catch (SqlParseException failure) {
             if (failure.getCause() instanceof StackOverflowError overflow) {
                 throw overflow;

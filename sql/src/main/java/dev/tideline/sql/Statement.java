@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import dev.tideline.algebra.defined.Definition;
 import dev.tideline.columns.Column;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +34,10 @@ public sealed interface Statement {
             implements Statement {}
 
     record DropTable(List<String> names, boolean ifExists) implements Statement {}
+
+    record CreateAggregate(Definition definition) implements Statement {}
+
+    record DropAggregate(String name, boolean ifExists) implements Statement {}
 
     /** An empty list of columns means all of them. */
     record Insert(String table, List<String> columns, Query source) implements Statement {}

@@ -67,6 +67,12 @@ public final class Statements {
         if (tokens.accept("drop", "table")) {
             return TableStatements.drop(tokens);
         }
+        if (tokens.accept("create", "aggregate")) {
+            return AggregateStatements.create(tokens);
+        }
+        if (tokens.accept("drop", "aggregate")) {
+            return AggregateStatements.drop(tokens);
+        }
         Token first = tokens.next();
         return switch (first.kind() == Token.Kind.WORD ? first.text() : "") {
             case "insert" -> TableStatements.insert(tokens);

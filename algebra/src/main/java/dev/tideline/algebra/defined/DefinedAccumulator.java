@@ -80,7 +80,7 @@ abstract class DefinedAccumulator<State> implements Accumulator {
         VectorBuilder results = new VectorBuilder(resultType);
         for (int i = 0; i < count; i++) {
             State state = states.get(groups[i]);
-            Ratio result = interpreter.result(state == null ? null : fields(state));
+            Ratio result = state == null ? null : interpreter.result(fields(state));
             results.add(result == null ? null : result.toValue(resultType));
         }
         return results.build();

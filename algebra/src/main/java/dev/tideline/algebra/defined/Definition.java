@@ -5,7 +5,7 @@ import dev.tideline.columns.Type;
 import java.util.List;
 
 /**
- * What CREATE AGGREGATE says. A group with no rows is finalized with every field NULL.
+ * What CREATE AGGREGATE says. As with SUM, a group with no rows gives NULL.
  *
  * @param lift a formula for each field of the state, over the parameters
  * @param merge a formula for each field, over the fields of one state and then those of another

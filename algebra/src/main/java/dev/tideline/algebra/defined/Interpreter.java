@@ -37,7 +37,7 @@ public final class Interpreter {
     }
 
     public Ratio result(Ratio[] state) {
-        return finalizer.run(state == null ? new Ratio[lift.size()] : state);
+        return finalizer.run(state);
     }
 
     private static Ratio[] run(List<Code> fields, Ratio[] variables) {
@@ -53,8 +53,10 @@ public final class Interpreter {
                 yield _ -> value;
             }
             case Formula.Variable(int index) -> variables -> variables[index];
-            case Formula.Apply apply -> compile(
-                    apply.operation(), apply.operands().stream().map(Interpreter::compile).toList());
+            case Formula.Apply apply ->
+                compile(
+                        apply.operation(),
+                        apply.operands().stream().map(Interpreter::compile).toList());
         };
     }
 
@@ -71,15 +73,17 @@ public final class Interpreter {
             case ABS -> strict(first, a -> a.sign() < 0 ? a.negated() : a);
             case TO_DOUBLE -> strict(first, a -> Ratio.of(BigDecimal.valueOf(a.toDouble())));
             case IS_NULL -> variables -> truth(first.run(variables) == null);
-            case AND -> variables -> {
-                Ratio a = first.run(variables);
-                Ratio b = isFalse(a) ? a : last.run(variables);
-                return a == null && !isFalse(b) ? null : b;
-            };
-            case IF -> variables -> {
-                Ratio condition = first.run(variables);
-                return (condition == null || isFalse(condition) ? last : operands.get(1)).run(variables);
-            };
+            case AND ->
+                variables -> {
+                    Ratio a = first.run(variables);
+                    Ratio b = isFalse(a) ? a : last.run(variables);
+                    return a == null && !isFalse(b) ? null : b;
+                };
+            case IF ->
+                variables -> {
+                    Ratio condition = first.run(variables);
+                    return (condition == null || isFalse(condition) ? last : operands.get(1)).run(variables);
+                };
             case COALESCE -> variables -> first.run(variables) instanceof Ratio a ? a : last.run(variables);
             case GREATEST -> both(first, last, (a, b) -> a == null || b != null && a.compareTo(b) < 0 ? b : a);
             case NULLIF -> both(first, last, (a, b) -> a != null && b != null && a.compareTo(b) == 0 ? null : a);

@@ -15,7 +15,10 @@ public final class MergedInOrder extends DefinedAccumulator<List<Ratio[]>> {
 
     public MergedInOrder(Definition definition, List<Type> argumentTypes) {
         super(definition, argumentTypes);
-        this.rowBytes = 32 + argumentTypes.stream().mapToLong(type -> type.layout() == Type.Layout.WIDE ? 144 : 72).sum();
+        this.rowBytes = 32
+                + argumentTypes.stream()
+                        .mapToLong(type -> type.layout() == Type.Layout.WIDE ? 144 : 72)
+                        .sum();
     }
 
     @Override

@@ -36,8 +36,10 @@ public final class Ratio implements Comparable<Ratio> {
             case Long unscaled -> of(BigDecimal.valueOf(unscaled, type.scale()));
             case BigInteger unscaled -> of(new BigDecimal(unscaled, type.scale()));
             case Double number when Double.isFinite(number) -> of(BigDecimal.valueOf(number));
-            case Object other -> throw new SqlException(
-                    SqlState.OVERFLOW, "An aggregate made by CREATE AGGREGATE takes only finite numbers, not " + other + ".");
+            case Object other ->
+                throw new SqlException(
+                        SqlState.OVERFLOW,
+                        "An aggregate made by CREATE AGGREGATE takes only finite numbers, not " + other + ".");
         };
     }
 
@@ -64,7 +66,9 @@ public final class Ratio implements Comparable<Ratio> {
 
     Ratio times(Ratio other) {
         BigDecimal product = numerator.multiply(other.numerator);
-        return isDecimal() && other.isDecimal() ? of(product) : reduced(product, denominator.multiply(other.denominator));
+        return isDecimal() && other.isDecimal()
+                ? of(product)
+                : reduced(product, denominator.multiply(other.denominator));
     }
 
     Ratio over(Ratio other) {
@@ -91,13 +95,12 @@ public final class Ratio implements Comparable<Ratio> {
         }
         BigDecimal rounded = numerator.divide(denominator, type.scale(), RoundingMode.HALF_UP);
         BigInteger unscaled = rounded.unscaledValue();
-        boolean fits =
-                switch (type.kind()) {
-                    case SMALLINT -> unscaled.bitLength() < Short.SIZE;
-                    case INTEGER -> unscaled.bitLength() < Integer.SIZE;
-                    case DECIMAL -> rounded.precision() <= type.precision();
-                    default -> unscaled.bitLength() < Long.SIZE;
-                };
+        boolean fits = switch (type.kind()) {
+            case SMALLINT -> unscaled.bitLength() < Short.SIZE;
+            case INTEGER -> unscaled.bitLength() < Integer.SIZE;
+            case DECIMAL -> rounded.precision() <= type.precision();
+            default -> unscaled.bitLength() < Long.SIZE;
+        };
         if (!fits) {
             throw new SqlException(SqlState.OVERFLOW, "The aggregate is out of range for " + type + ".");
         }
@@ -130,12 +133,16 @@ public final class Ratio implements Comparable<Ratio> {
         BigInteger[] fraction = integers(numerator, denominator);
         BigInteger common = fraction[0].gcd(fraction[1]).multiply(BigInteger.valueOf(denominator.signum()));
         return new Ratio(
-                bounded(new BigDecimal(fraction[0].divide(common))), bounded(new BigDecimal(fraction[1].divide(common))));
+                bounded(new BigDecimal(fraction[0].divide(common))),
+                bounded(new BigDecimal(fraction[1].divide(common))));
     }
 
     private static BigInteger[] integers(BigDecimal numerator, BigDecimal denominator) {
         int scale = Math.max(numerator.scale(), denominator.scale());
-        return new BigInteger[] {numerator.setScale(scale).unscaledValue(), denominator.setScale(scale).unscaledValue()};
+        return new BigInteger[] {
+            numerator.setScale(scale).unscaledValue(),
+            denominator.setScale(scale).unscaledValue()
+        };
     }
 
     private static BigDecimal bounded(BigDecimal number) {

@@ -15,7 +15,7 @@ import org.pcollections.TreePMap;
 /** The whole catalog after some number of commands. Immutable, and shares most of itself with the state before. */
 public final class CatalogState {
     public static final CatalogState EMPTY =
-            new CatalogState(0, 0, List.of(), Tables.EMPTY, TreePMap.empty(), Recent.empty());
+            new CatalogState(0, 0, List.of(), Tables.EMPTY, TreePMap.empty(), TreePMap.empty(), Recent.empty());
 
     /** A state, and the outcome of the command that led to it. */
     public record Step(CatalogState state, Outcome outcome) {}
@@ -24,6 +24,7 @@ public final class CatalogState {
     private final long clockMillis;
     private final List<Member> members;
     private final List<Integer> voters;
+    private final PSortedMap<String, byte[]> aggregates;
     private final PSortedMap<Long, Upload> uploads;
     final Tables tables;
 
@@ -37,6 +38,7 @@ public final class CatalogState {
             long clockMillis,
             List<Member> members,
             Tables tables,
+            PSortedMap<String, byte[]> aggregates,
             PSortedMap<Long, Upload> uploads,
             Recent<String, Long> loads) {
         this.version = version;
@@ -44,6 +46,7 @@ public final class CatalogState {
         this.members = members;
         this.voters = members.stream().filter(Member::voter).map(Member::number).toList();
         this.tables = tables;
+        this.aggregates = aggregates;
         this.uploads = uploads;
         this.loads = loads;
     }
@@ -95,6 +98,11 @@ public final class CatalogState {
     public Optional<Table> tableOf(long segment) {
         return Optional.ofNullable(tables.places().get(segment))
                 .map(place -> tables.byId().get(place.table()).table());
+    }
+
+    /** What CREATE AGGREGATE has saved, by name. */
+    public PSortedMap<String, byte[]> aggregates() {
+        return aggregates;
     }
 
     /** The uploads that may still commit, by id. */

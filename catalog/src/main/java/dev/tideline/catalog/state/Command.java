@@ -54,4 +54,9 @@ public sealed interface Command {
 
     /** Adds or removes one voter, if the voters are still as expected. */
     record ChangeVoter(List<Integer> expected, int node, boolean voter) implements Command {}
+
+    /** The catalog keeps the definition without reading it. */
+    record CreateAggregate(String name, byte[] definition) implements Command {}
+
+    record DropAggregate(String name, boolean ifExists) implements Command {}
 }

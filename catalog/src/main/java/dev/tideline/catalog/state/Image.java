@@ -13,6 +13,7 @@ record Image(
         long clockMillis,
         List<Member> members,
         List<TableImage> tables,
+        Map<String, byte[]> aggregates,
         Map<Long, Upload> uploads,
         List<Load> loads,
         List<Remembered> outcomes,
@@ -35,6 +36,7 @@ record Image(
                         .map(stored ->
                                 new TableImage(stored.table(), stored.snapshot().segments()))
                         .toList(),
+                state.aggregates(),
                 state.uploads(),
                 state.loads.oldestFirst().stream()
                         .map(load -> new Load(load.key(), state.loads.get(load.key()), load.stamp()))
@@ -58,7 +60,8 @@ record Image(
         for (Remembered old : outcomes) {
             remembered = remembered.plus(old.id(), old.outcome(), old.version());
         }
-        var state = new CatalogState(version, clockMillis, members, all, TreePMap.from(uploads), loadIds);
+        var state = new CatalogState(
+                version, clockMillis, members, all, TreePMap.from(aggregates), TreePMap.from(uploads), loadIds);
         return new History(state, remembered, TreePMap.from(unfinished));
     }
 }

@@ -5,8 +5,10 @@ import dev.tideline.catalog.state.Command.BeginUpload;
 import dev.tideline.catalog.state.Command.ChangeReplicas;
 import dev.tideline.catalog.state.Command.ChangeVoter;
 import dev.tideline.catalog.state.Command.CommitLoad;
+import dev.tideline.catalog.state.Command.CreateAggregate;
 import dev.tideline.catalog.state.Command.CreateAndLoad;
 import dev.tideline.catalog.state.Command.CreateTable;
+import dev.tideline.catalog.state.Command.DropAggregate;
 import dev.tideline.catalog.state.Command.DropTable;
 import dev.tideline.catalog.state.Command.Found;
 import dev.tideline.catalog.state.Command.Join;
@@ -36,6 +38,7 @@ final class Rules {
     private final long clockMillis;
     private List<Member> members;
     private Tables tables;
+    private PSortedMap<String, byte[]> aggregates;
     private PSortedMap<Long, Upload> uploads;
     private Recent<String, Long> loads;
 
@@ -44,6 +47,7 @@ final class Rules {
         this.clockMillis = Math.max(before.clockMillis(), clockMillis);
         this.members = before.members();
         this.tables = before.tables;
+        this.aggregates = before.aggregates();
         this.uploads = before.uploads();
         this.loads = before.loads.forgetBefore(this.clockMillis - LOAD_IDS_KEPT.toMillis());
     }
@@ -62,7 +66,8 @@ final class Rules {
     }
 
     private CatalogState.Step finish(Outcome outcome) {
-        return new CatalogState.Step(new CatalogState(version, clockMillis, members, tables, uploads, loads), outcome);
+        return new CatalogState.Step(
+                new CatalogState(version, clockMillis, members, tables, aggregates, uploads, loads), outcome);
     }
 
     private Outcome run(Command command) {
@@ -81,6 +86,8 @@ final class Rules {
             case Join(String host, int port) -> join(host, port);
             case Found(List<Member> seeds) -> found(seeds);
             case ChangeVoter change -> changeVoter(change);
+            case CreateAggregate(String name, byte[] definition) -> createAggregate(name, definition);
+            case DropAggregate(String name, boolean ifExists) -> dropAggregate(name, ifExists);
         };
     }
 
@@ -102,6 +109,22 @@ final class Rules {
                 throw new SqlException(SqlState.UNDEFINED_TABLE, "table \"" + name + "\" does not exist");
             }
         }
+        return saved(0);
+    }
+
+    private Outcome createAggregate(String name, byte[] definition) {
+        if (aggregates.containsKey(name)) {
+            throw new SqlException(SqlState.DUPLICATE_FUNCTION, "aggregate \"" + name + "\" already exists");
+        }
+        aggregates = aggregates.plus(name, definition);
+        return saved(0);
+    }
+
+    private Outcome dropAggregate(String name, boolean ifExists) {
+        if (!aggregates.containsKey(name) && !ifExists) {
+            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "aggregate \"" + name + "\" does not exist");
+        }
+        aggregates = aggregates.minus(name);
         return saved(0);
     }
 

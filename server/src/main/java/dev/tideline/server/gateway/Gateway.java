@@ -28,11 +28,13 @@ public final class Gateway implements Database {
     private static final List<Column> PLAN_COLUMNS = List.of(new Column("QUERY PLAN", Type.TEXT, false));
 
     private final Planner planner = new Planner(Evaluator::fold);
+    private final Catalog catalog;
     private final Storage storage;
     private final Queries queries;
     private final Writes writes;
 
     public Gateway(Catalog catalog, Storage storage, Engine engine, SystemTables system, QueryLog log) {
+        this.catalog = catalog;
         this.storage = storage;
         this.queries = new Queries(engine, system, log);
         this.writes = new Writes(catalog, storage, planner, queries);
@@ -44,7 +46,7 @@ public final class Gateway implements Database {
             return new Shape(
                     describe(request.part(explain.query()), caller).parameterTypes(), Optional.of(PLAN_COLUMNS));
         }
-        try (View view = new View(storage, caller.interruption())) {
+        try (View view = new View(catalog, storage, caller.interruption())) {
             if (request.statement() instanceof Statement.Insert insert) {
                 return new Shape(planner.describe(insert, view.context(request)).parameterTypes(), Optional.empty());
             }
@@ -55,7 +57,7 @@ public final class Gateway implements Database {
 
     @Override
     public Rows read(Request request, Caller caller) {
-        View view = new View(storage, caller.interruption());
+        View view = new View(catalog, storage, caller.interruption());
         if (request.statement() instanceof Statement.Explain explain) {
             try (view) {
                 return explain(explain, request, view, caller);
@@ -68,7 +70,7 @@ public final class Gateway implements Database {
 
     @Override
     public String write(Request request, Optional<String> loadId, Caller caller) throws IOException {
-        try (View view = new View(storage, caller.interruption())) {
+        try (View view = new View(catalog, storage, caller.interruption())) {
             return writes.run(request, view, loadId, caller);
         }
     }

@@ -1,10 +1,13 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.algebra.AggregateFunction.Defined;
+import dev.tideline.catalog.Catalog;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Request;
+import dev.tideline.server.system.SavedAggregate;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.sql.Planner;
 import dev.tideline.storage.PinnedSnapshot;
@@ -20,22 +23,37 @@ import java.util.Optional;
 final class View implements AutoCloseable {
     private static final Snapshot NO_TABLES = new Snapshot(0, Map.of());
 
+    private final Catalog catalog;
     private final Storage storage;
     private final Interruption interruption;
     private PinnedSnapshot pinned;
+    private Map<String, byte[]> aggregates;
 
-    View(Storage storage, Interruption interruption) {
+    View(Catalog catalog, Storage storage, Interruption interruption) {
+        this.catalog = catalog;
         this.storage = storage;
         this.interruption = interruption;
     }
 
     Planner.Context context(Request request) {
         return new Planner.Context(
-                name -> SystemTables.find(name).or(() -> table(name)), request.parameters(), Instant.now());
+                name -> SystemTables.find(name).or(() -> table(name)),
+                this::aggregate,
+                request.parameters(),
+                Instant.now());
     }
 
     Optional<Table> table(String name) {
         return Optional.ofNullable(take().tables().get(name)).map(TableSnapshot::table);
+    }
+
+    private Optional<Defined> aggregate(String name) {
+        if (aggregates == null) {
+            aggregates = interruption.whileWatching(catalog::read).aggregates();
+        }
+        return Optional.ofNullable(aggregates.get(name))
+                .map(SavedAggregate::decode)
+                .map(SavedAggregate::function);
     }
 
     Snapshot take() {

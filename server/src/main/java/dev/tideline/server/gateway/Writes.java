@@ -1,5 +1,7 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.algebra.AggregateFunction.Defined;
+import dev.tideline.algebra.defined.Definition;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
@@ -16,14 +18,17 @@ import dev.tideline.server.copy.RecordReader;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
+import dev.tideline.server.system.SavedAggregate;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.sql.ColumnLists;
+import dev.tideline.solver.ProverProcess;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.Write;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +37,7 @@ import java.util.function.Consumer;
 /** The statements that change something. Each is one commit in the catalog, or none. */
 final class Writes {
     private static final int KEYLESS_PARTITIONS_PER_NODE = 4;
+    private static final Duration PROOF_LIMIT = Duration.ofSeconds(30);
 
     private interface Source {
         void writeTo(Consumer<Batch> out) throws IOException;
@@ -58,6 +64,11 @@ final class Writes {
                 catalog.submit(new Command.DropTable(names, ifExists)).orThrow();
                 yield "DROP TABLE";
             }
+            case Statement.CreateAggregate create -> createAggregate(create.definition(), request.text(), caller);
+            case Statement.DropAggregate(String name, boolean ifExists) -> {
+                catalog.submit(new Command.DropAggregate(name, ifExists)).orThrow();
+                yield "DROP AGGREGATE";
+            }
             case Statement.Insert insert -> {
                 Table table = target(insert.table(), view);
                 Source rows = result(request, planner.plan(insert, view.context(request)), view, caller);
@@ -81,6 +92,16 @@ final class Writes {
             }
             default -> throw SqlException.notSupported("This statement");
         };
+    }
+
+    private String createAggregate(Definition definition, String text, Caller caller) {
+        Defined function = ProverProcess.prove(definition, PROOF_LIMIT, caller.interruption()::beforeWaiting);
+        SavedAggregate saved = new SavedAggregate(text, function);
+        caller.interruption().check();
+        catalog.submit(new Command.CreateAggregate(definition.name(), saved.encode()))
+                .orThrow();
+        caller.client().notice(saved.verdict());
+        return "CREATE AGGREGATE";
     }
 
     private String createTable(Statement.CreateTable create) {

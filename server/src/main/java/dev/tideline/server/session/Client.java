@@ -8,6 +8,9 @@ public interface Client {
     /** No more rows are ready, so those that are buffered should leave. */
     void flushRows();
 
+    /** Tells the client something that is not an error. */
+    void notice(String message);
+
     /** May take a millisecond. */
     boolean hasGone();
 

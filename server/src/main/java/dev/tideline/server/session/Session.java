@@ -117,7 +117,10 @@ public final class Session implements AutoCloseable {
                     return "COPY " + caller.client().copyOut(rows, format);
                 }
             }
-            case Statement.CreateTable _, Statement.DropTable _ -> {
+            case Statement.CreateTable _,
+                    Statement.DropTable _,
+                    Statement.CreateAggregate _,
+                    Statement.DropAggregate _ -> {
                 return write(request, Optional.empty());
             }
             default -> {

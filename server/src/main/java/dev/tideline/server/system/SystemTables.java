@@ -115,6 +115,14 @@ public final class SystemTables {
                                     content -> content.segments().stream()
                                             .mapToLong(Segment::bytes)
                                             .sum()),
+                    new SystemTable<SavedAggregate>("system.aggregates", (system, _) -> system.aggregates())
+                            .column(
+                                    "name",
+                                    TEXT,
+                                    saved -> saved.function().definition().name())
+                            .column("proved", BOOLEAN, SavedAggregate::isProved)
+                            .column("verdict", TEXT, SavedAggregate::verdict)
+                            .column("definition", TEXT, SavedAggregate::text),
                     new SystemTable<TableColumn>("system.columns", (_, snapshot) -> columns(snapshot.get()))
                             .column("table_name", TEXT, entry -> entry.table().name())
                             .column("ordinal_position", INTEGER, entry -> entry.ordinal() + 1)
@@ -167,6 +175,10 @@ public final class SystemTables {
                             .map(row -> scan.ordinals().stream().map(row::get).toList())
                             .toList());
         });
+    }
+
+    private Stream<SavedAggregate> aggregates() {
+        return catalog.read().aggregates().values().stream().map(SavedAggregate::decode);
     }
 
     private Stream<Node> nodes() {

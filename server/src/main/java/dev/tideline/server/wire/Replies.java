@@ -57,6 +57,12 @@ final class Replies implements Client {
     }
 
     @Override
+    public void notice(String message) {
+        out.begin('N').int8('S').string("NOTICE").int8('V').string("NOTICE");
+        out.int8('C').string("00000").int8('M').string(message).int8(0).end();
+    }
+
+    @Override
     public boolean hasGone() {
         return in.isDisconnected();
     }

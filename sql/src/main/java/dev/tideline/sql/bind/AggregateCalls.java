@@ -1,16 +1,20 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.sql.typing.Conditions;
+import dev.tideline.sql.typing.Library;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -49,8 +53,22 @@ final class AggregateCalls {
     private AggregateCalls() {}
 
     /** GROUPING counts too: it also has a value only for groups. */
-    static boolean isAggregate(SqlNode node) {
-        return node.getKind() == SqlKind.FILTER || BY_NAME.containsKey(Syntax.functionName(node)) || isGrouping(node);
+    static boolean isAggregate(SqlNode node, Binding binding) {
+        return node.getKind() == SqlKind.FILTER
+                || isGrouping(node)
+                || function(node, binding).isPresent();
+    }
+
+    static boolean isBuiltIn(String name) {
+        return BY_NAME.containsKey(name) || name.equals("grouping") || name.equals("cast") || Library.has(name);
+    }
+
+    /** Only a name that is not built in is looked up, since that needs the catalog. */
+    private static Optional<? extends AggregateFunction> function(SqlNode node, Binding binding) {
+        String name = Syntax.functionName(node);
+        return name.isEmpty() || isBuiltIn(name)
+                ? Optional.ofNullable(BY_NAME.get(name))
+                : binding.definedAggregate(name);
     }
 
     static boolean isGrouping(SqlNode node) {
@@ -66,11 +84,11 @@ final class AggregateCalls {
         ExpressionBinder binder = new ExpressionBinder(scope);
         boolean filtered = node.getKind() == SqlKind.FILTER;
         SqlCall call = filtered ? node.operand(0) : node;
-        BuiltIn function = BY_NAME.get(Syntax.functionName(call));
-        if (function == null) {
-            throw SqlException.notSupported("The aggregate function " + Syntax.functionName(call));
-        }
-        int expected = function == BuiltIn.ARG_MIN || function == BuiltIn.ARG_MAX ? 2 : 1;
+        AggregateFunction function = function(call, scope.binding())
+                .orElseThrow(() -> SqlException.notSupported("The aggregate function " + Syntax.functionName(call)));
+        int expected = function instanceof Defined defined
+                ? defined.definition().parameters().size()
+                : function == BuiltIn.ARG_MIN || function == BuiltIn.ARG_MAX ? 2 : 1;
         if (call.operandCount() != expected) {
             throw new SqlException(
                     SqlState.UNDEFINED_FUNCTION,
@@ -98,6 +116,7 @@ final class AggregateCalls {
         }
         SqlLiteral quantifier = call.getFunctionQuantifier();
         boolean distinct = quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
-        return new Measure(function, arguments, distinct && COUNTING.contains(function));
+        return new Measure(
+                function, arguments, distinct && (function instanceof Defined || COUNTING.contains(function)));
     }
 }

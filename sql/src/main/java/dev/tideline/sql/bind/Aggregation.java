@@ -63,13 +63,14 @@ final class Aggregation {
                 .toList());
     }
 
-    /** Measures that all have the same DISTINCT argument: a grouping by it goes first. */
+    /** Measures that all have the same DISTINCT arguments: a grouping by them goes first. */
     private static Relation.With distinct(Relation input, List<Expression> keys, List<Measure> measures) {
         List<Expression> finer = new ArrayList<>(keys);
         finer.addAll(measures.getFirst().arguments());
         Relation.With once = plain(input, finer, List.of());
         List<Measure> overDistinct = measures.stream()
-                .map(measure -> Measure.of(measure.function(), once.values().getLast()))
+                .map(measure ->
+                        new Measure(measure.function(), once.values().subList(keys.size(), finer.size()), false))
                 .toList();
         return plain(once.relation(), once.values().subList(0, keys.size()), overDistinct);
     }
@@ -139,7 +140,7 @@ final class Aggregation {
             String of = positions.isEmpty()
                     ? "*"
                     : columns.get(positions.getFirst()).name();
-            String name = measure.function().name().toLowerCase(Locale.ROOT) + "(" + of + ")";
+            String name = measure.function().toString().toLowerCase(Locale.ROOT) + "(" + of + ")";
             calls.add(new AggregateCall(
                     measure.function(),
                     positions,

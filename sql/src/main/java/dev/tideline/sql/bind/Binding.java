@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Table;
@@ -22,6 +23,7 @@ public final class Binding {
     private static final int MOST_VARIABLES = 200_000;
 
     private final java.util.function.Function<String, Optional<Table>> tables;
+    private final java.util.function.Function<String, Optional<Defined>> aggregates;
     private final IntFunction<Term> parameters;
     private final UnaryOperator<Expression> folder;
     private final Library library;
@@ -31,10 +33,12 @@ public final class Binding {
     /** @param parameters by order of appearance in the text, from zero */
     public Binding(
             java.util.function.Function<String, Optional<Table>> tables,
+            java.util.function.Function<String, Optional<Defined>> aggregates,
             IntFunction<Term> parameters,
             Instant now,
             UnaryOperator<Expression> folder) {
         this.tables = tables;
+        this.aggregates = aggregates;
         this.parameters = parameters;
         this.folder = folder;
         this.library = new Library(now, folder);
@@ -44,6 +48,10 @@ public final class Binding {
         return tables.apply(name)
                 .orElseThrow(
                         () -> new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+    }
+
+    Optional<Defined> definedAggregate(String name) {
+        return aggregates.apply(name);
     }
 
     Term parameter(int occurrence) {

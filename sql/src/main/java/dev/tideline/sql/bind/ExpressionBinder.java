@@ -66,7 +66,7 @@ final class ExpressionBinder {
             when OutputNames.isCast(call) ->
                 Coercions.explicit(bind(call.operand(0)), TypeName.read(new Tokens(Syntax.string(call.operand(1)))));
             case SqlCall call
-            when AggregateCalls.isAggregate(call) ->
+            when AggregateCalls.isAggregate(call, scope.binding()) ->
                 throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed here");
             case SqlCall call -> call(call);
             default -> throw Syntax.unsupported(node);

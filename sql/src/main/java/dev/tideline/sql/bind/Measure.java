@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.Aggregates;
 import dev.tideline.columns.SqlException;
@@ -9,7 +10,7 @@ import dev.tideline.plan.Expression;
 import java.util.List;
 
 /** An aggregate of some expressions. */
-record Measure(BuiltIn function, List<Expression> arguments, boolean distinct) {
+record Measure(AggregateFunction function, List<Expression> arguments, boolean distinct) {
     static final Measure ROW_COUNT = new Measure(BuiltIn.COUNT, List.of(), false);
 
     static Measure of(BuiltIn function, Expression argument) {

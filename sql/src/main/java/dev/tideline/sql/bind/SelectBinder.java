@@ -40,7 +40,8 @@ final class SelectBinder {
         List<Item> items = items(scope, select);
         List<SqlNode> aggregates = Stream.of(select.getSelectList(), select.getHaving(), ordering.keys())
                 .filter(Objects::nonNull)
-                .flatMap(clause -> Syntax.find(clause, AggregateCalls::isAggregate).stream())
+                .flatMap(clause ->
+                        Syntax.find(clause, node -> AggregateCalls.isAggregate(node, scope.binding())).stream())
                 .toList();
         if (select.getGroup() != null || select.getHaving() != null || !aggregates.isEmpty()) {
             // The parser gives GROUP BY () as an empty list.

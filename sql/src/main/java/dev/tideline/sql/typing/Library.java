@@ -18,6 +18,13 @@ import java.util.function.UnaryOperator;
 
 /** The scalar functions and the rarer operators, by name. Many are spelled out in terms of others. */
 public final class Library {
+    /** The functions written out in this class. The rest are in {@link Signatures}. */
+    private static final Set<String> NAMES = Set.of("""
+            nullif mod abs sign floor ceil round trunc ceiling log radians degrees + - || & | # ~ ~* !~ !~* position \
+            btrim trim substring date date_trunc extract date_part to_char coalesce greatest least concat \
+            concat_ws now current_timestamp localtimestamp statement_timestamp transaction_timestamp \
+            current_date pi version current_schema current_database current_catalog current_user session_user""".split(" "));
+
     private static final Set<String> TRUNCATION_UNITS =
             Set.of("microsecond millisecond second minute hour day week month quarter year decade century".split(" "));
     private static final Set<String> OTHER_FIELDS = Set.of("dow", "isodow", "doy", "isoyear", "epoch");
@@ -30,7 +37,14 @@ public final class Library {
         this.folder = folder;
     }
 
+    public static boolean has(String name) {
+        return NAMES.contains(name) || Signatures.has(name);
+    }
+
     public Term call(String name, List<Term> arguments) {
+        if (!NAMES.contains(name)) {
+            return Signatures.call(name, arguments);
+        }
         Term first = arguments.isEmpty() ? null : arguments.getFirst();
         Term last = arguments.isEmpty() ? null : arguments.getLast();
         if (first == null) {

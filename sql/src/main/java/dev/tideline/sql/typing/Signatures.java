@@ -68,6 +68,10 @@ final class Signatures {
         BY_NAME.put(name, new Signature(function, result, parameters, List.of(defaults)));
     }
 
+    static boolean has(String name) {
+        return BY_NAME.containsKey(name);
+    }
+
     static Term call(String name, Term... arguments) {
         return call(name, List.of(arguments));
     }
