@@ -67,7 +67,7 @@ class CreateAggregateTest extends SharedCluster {
     void anAverageOfAveragesIsRefutedAndRunsInOrder() throws SQLException {
         assertThat(create("""
                 halving(x INTEGER) RETURNS DOUBLE PRECISION STATE (mean DOUBLE PRECISION) LIFT (x)
-                MERGE ((a.mean + b.mean) / 2) FINALIZE (mean)""")).contains("not associative", "x = (x ", "ascending order");
+                MERGE ((a.mean + b.mean) / 2) FINALIZE (mean)""")).contains("not associative", "p = (x: ", "ascending order");
         // 1, 2, 3, 4 gives ((1 + 2) / 2 + 3) / 2 and then 3.125; each call sorts by its own argument.
         assertSameRows(
                 "SELECT halving(id), halving(-id) FROM parcels WHERE id <= 4", "SELECT 3.125::float8, -1.875::float8");
@@ -84,7 +84,8 @@ class CreateAggregateTest extends SharedCluster {
                 .contains("not associative");
         assertThat(create(shape.formatted("parallel", "BIGINT", "a.s * b.s / (a.s + b.s)")))
                 .contains("division by zero");
-        assertThat(create(shape.formatted("rounded", "DOUBLE PRECISION", "a.s + b.s")))
+        assertThat(create(shape.formatted("floating", "DOUBLE PRECISION", "a.s + b.s"))).contains("not associative");
+        assertThat(create(shape.formatted("rounded", "DOUBLE PRECISION", "greatest(a.s, b.s)")))
                 .contains("neither a proof", "try NUMERIC");
         assertThat(CLUSTER.query(4, "SELECT name FROM system.aggregates WHERE NOT proved"))
                 .contains("first_seen", "capped", "parallel", "rounded");

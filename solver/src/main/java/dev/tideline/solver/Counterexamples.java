@@ -36,20 +36,30 @@ final class Counterexamples {
         this.interpreter = new Interpreter(definition);
     }
 
-    /** Small numbers expose most mistakes, rounding among them, and are the easiest to follow. */
-    Optional<String> amongSmallRows() {
+    /** Small numbers expose most mistakes, and are the easiest to follow. Z3 cannot expose rounding, but these can. */
+    Optional<String> amongSamples() {
         Random random = new Random(0);
         for (int sample = 0; sample < SAMPLES; sample++) {
-            int most = 2 + sample / 30;
-            int least = sample < SAMPLES / 2 ? 0 : -most;
-            Optional<String> found = replay(rows(Stream.generate(() -> BigDecimal.valueOf(random.nextInt(least, most)))
-                    .limit((long) ROWS * definition.parameters().size())
-                    .toList()));
+            List<BigDecimal> units = new ArrayList<>();
+            for (int row = 0; row < ROWS; row++) {
+                for (Column parameter : definition.parameters()) {
+                    units.add(sample(sample, parameter.type(), random));
+                }
+            }
+            Optional<String> found = replay(rows(units));
             if (found.isPresent()) {
                 return found;
             }
         }
         return Optional.empty();
+    }
+
+    /** Later samples may be negative, and the last doubles may be large enough to swallow the others. */
+    private static BigDecimal sample(int number, Type type, Random random) {
+        int most = 2 + number / 30;
+        BigDecimal small = BigDecimal.valueOf(random.nextInt(number < SAMPLES / 3 ? 0 : -most, most));
+        boolean large = type.equals(Type.DOUBLE) && number > 2 * SAMPLES / 3 && random.nextBoolean();
+        return large ? small.movePointRight(17) : small;
     }
 
     Optional<String> fromZ3(Claims claims, Law law, Duration limit) {
@@ -109,14 +119,14 @@ final class Counterexamples {
             Ratio[] xy = interpreter.merge(x, y);
             Ratio[] yx = interpreter.merge(y, x);
             if (Arrays.compare(xy, yx) != 0) {
-                return Optional.of("The merge is not commutative. With %s: merge(x, y) is %s, but merge(y, x) is %s."
+                return Optional.of("The merge is not commutative. With %s: merge(p, q) is %s, but merge(q, p) is %s."
                         .formatted(describe(rows.subList(0, 2)), state(xy), state(yx)));
             }
             Ratio[] leftFirst = interpreter.merge(xy, z);
             Ratio[] rightFirst = interpreter.merge(x, interpreter.merge(y, z));
             if (Arrays.compare(leftFirst, rightFirst) != 0) {
                 return Optional.of(
-                        "The merge is not associative. With %s: merge(merge(x, y), z) is %s, but merge(x, merge(y, z)) is %s."
+                        "The merge is not associative. With %s: merge(merge(p, q), r) is %s, but merge(p, merge(q, r)) is %s."
                                 .formatted(describe(rows), state(leftFirst), state(rightFirst)));
             }
             return Optional.empty();
@@ -128,7 +138,7 @@ final class Counterexamples {
 
     private String describe(List<Ratio[]> rows) {
         return IntStream.range(0, rows.size())
-                .mapToObj(row -> "xyz".charAt(row) + " = " + named(definition.parameters(), rows.get(row)))
+                .mapToObj(row -> "pqr".charAt(row) + " = " + named(definition.parameters(), rows.get(row)))
                 .collect(Collectors.joining(", ", "the rows ", ""));
     }
 

@@ -44,7 +44,7 @@ final class DefinitionProver {
 
     /** Reports ever better answers, so that running out of time on an extra law does not lose the others. */
     static void prove(Definition definition, Consumer<Defined> answers) {
-        Optional<String> counterexample = new Counterexamples(definition).amongSmallRows();
+        Optional<String> counterexample = new Counterexamples(definition).amongSamples();
         if (counterexample.isPresent()) {
             answers.accept(new Defined(definition, List.of(), counterexample.get()));
             return;
