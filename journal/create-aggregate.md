@@ -12,7 +12,7 @@ fast, but Z3 is poor at multiplying bit-vectors, and any fixed width overflows f
 fractions instead: Z3 sees real arithmetic, and an interpreter runs the same trees. A weighted average costs
 113 ns a row (on a very busy machine), against 1.5 for a built-in sum. That is the main thing left to improve.
 
-**No initial state.** We began with one, as in PostgreSQL. But a running mean would then divide zero by zero when two
+**No initial state.** We first planned one, as in PostgreSQL. But a running mean would then divide zero by zero when two
 empty states meet, and a minimum needs a NULL case in every formula. The formulas now never see an empty state, so the
 identity law holds by construction, and an empty group is NULL, as for `SUM`.
 

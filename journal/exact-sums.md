@@ -5,7 +5,7 @@
 A sum must be the same in any order, and fail only if its total does not fit. It is also the inner loop of about a
 third of the freight mix, with up to 200,000 groups whose states cross the network. Figures are ns a row on one
 core of a shared, busy machine, best of 30 passes over 2 million rows, with group numbers given and 1% NULLs
-(none for the first two rows of the next table).
+(none for the plain and carrying baselines).
 
 ## Integers and decimals: count the wraps
 

@@ -59,7 +59,7 @@ final class Counterexamples {
         int most = 2 + number / 30;
         BigDecimal small = BigDecimal.valueOf(random.nextInt(number < SAMPLES / 3 ? 0 : -most, most));
         boolean large = type.equals(Type.DOUBLE) && number > 2 * SAMPLES / 3 && random.nextBoolean();
-        return large ? small.movePointRight(17) : small;
+        return large ? BigDecimal.valueOf(small.signum()).movePointRight(17) : small;
     }
 
     Optional<String> fromZ3(Claims claims, Law law, Duration limit) {
@@ -148,7 +148,7 @@ final class Counterexamples {
 
     private static String named(List<Column> columns, Ratio[] values) {
         return IntStream.range(0, values.length)
-                .mapToObj(i -> columns.get(i).name() + " "
+                .mapToObj(i -> columns.get(i).name() + ": "
                         + text(values[i], columns.get(i).type()))
                 .collect(Collectors.joining(", ", "(", ")"));
     }
