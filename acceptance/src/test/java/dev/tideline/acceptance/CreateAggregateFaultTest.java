@@ -1,6 +1,6 @@
 package dev.tideline.acceptance;
 
-import static dev.tideline.acceptance.SharedCluster.assertFails;
+import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.cli.StreamingClient;
@@ -39,11 +39,17 @@ class CreateAggregateFaultTest {
                     SELECT min(partition_id) FROM (
                       SELECT partition_id FROM system.replicas JOIN system.nodes USING (node)
                       GROUP BY partition_id HAVING NOT bool_and(voter) AND min(node) > 0) away""").getFirst();
-            cluster.pause(cluster.query(0, "SELECT DISTINCT node FROM system.replicas WHERE partition_id = " + partition).stream()
-                    .mapToInt(Integer::parseInt)
-                    .toArray());
+            cluster.pause(
+                    cluster
+                            .query(0, "SELECT DISTINCT node FROM system.replicas WHERE partition_id = " + partition)
+                            .stream()
+                            .mapToInt(Integer::parseInt)
+                            .toArray());
 
-            assertThat(earlyRows(cluster, "proved")).isNotEmpty().doesNotHaveDuplicates().isSubsetOf(answer);
+            assertThat(earlyRows(cluster, "proved"))
+                    .isNotEmpty()
+                    .doesNotHaveDuplicates()
+                    .isSubsetOf(answer);
             assertThat(earlyRows(cluster, "unproved")).isEmpty();
         }
     }
@@ -52,7 +58,8 @@ class CreateAggregateFaultTest {
         List<String> rows = new ArrayList<>();
         try (StreamingClient client = new StreamingClient(cluster.url(0))) {
             client.run("SET tideline.partition_deadline = '5s'");
-            String message = assertFails("58000", () -> client.run(QUERY.formatted(aggregate), row -> rows.add(row[0])));
+            String message =
+                    assertFails("58000", () -> client.run(QUERY.formatted(aggregate), row -> rows.add(row[0])));
             assertThat(message).contains("partition_id");
         }
         return rows;

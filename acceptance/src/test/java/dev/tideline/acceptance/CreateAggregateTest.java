@@ -1,5 +1,6 @@
 package dev.tideline.acceptance;
 
+import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
@@ -84,7 +85,8 @@ class CreateAggregateTest extends SharedCluster {
                 .contains("not associative");
         assertThat(create(shape.formatted("parallel", "BIGINT", "a.s * b.s / (a.s + b.s)")))
                 .contains("division by zero");
-        assertThat(create(shape.formatted("floating", "DOUBLE PRECISION", "a.s + b.s"))).contains("not associative");
+        assertThat(create(shape.formatted("floating", "DOUBLE PRECISION", "a.s + b.s")))
+                .contains("not associative");
         assertThat(create(shape.formatted("rounded", "DOUBLE PRECISION", "greatest(a.s, b.s)")))
                 .contains("neither a proof", "try NUMERIC");
         assertThat(CLUSTER.query(4, "SELECT name FROM system.aggregates WHERE NOT proved"))
@@ -130,7 +132,7 @@ class CreateAggregateTest extends SharedCluster {
 
         create(shape.formatted("brief", "x"));
         assertFails("42723", () -> create(shape.formatted("brief", "x")));
-        assertFails("0A000", () -> CLUSTER.query(1, "SELECT brief(id > 0) FROM parcels"));
+        assertFails("42883", () -> CLUSTER.query(1, "SELECT brief(id > 0) FROM parcels"));
         CLUSTER.execute(2, "DROP AGGREGATE brief(bigint)", "DROP AGGREGATE IF EXISTS brief");
         assertFails("42883", () -> CLUSTER.execute(2, "DROP AGGREGATE brief"));
         assertFails("0A000", () -> CLUSTER.query(3, "SELECT brief(id) FROM parcels"));

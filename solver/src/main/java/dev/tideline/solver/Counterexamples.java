@@ -21,7 +21,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Looks for three rows that break a law. Wherever they come from, they count only if they break it when run. */
 final class Counterexamples {

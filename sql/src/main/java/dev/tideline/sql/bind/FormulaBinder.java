@@ -98,8 +98,7 @@ final class FormulaBinder {
 
     private Typed operator(SqlCall call) {
         return switch (call.getKind()) {
-            case PLUS -> fold(Operation.ADD, call, Kind.NUMBER);
-            case MINUS -> fold(Operation.SUBTRACT, call, Kind.NUMBER);
+            case BITAND -> addition(call);
             case TIMES -> fold(Operation.MULTIPLY, call, Kind.NUMBER);
             case DIVIDE -> fold(Operation.DIVIDE, call, Kind.NUMBER);
             case MINUS_PREFIX -> new Typed(negate(bind(call.operand(0)).as(Kind.NUMBER)), Kind.NUMBER);
@@ -114,6 +113,13 @@ final class FormulaBinder {
                 comparison(call);
             default -> throw Syntax.unsupported(call);
         };
+    }
+
+    /** {@code left & '+' & right}, as the respelling writes it. */
+    private Typed addition(SqlCall call) {
+        SqlCall start = call.operand(0);
+        Operation operation = Syntax.string(start.operand(1)).equals("+") ? Operation.ADD : Operation.SUBTRACT;
+        return fold(operation, List.of(bind(start.operand(0)), bind(call.operand(1))), Kind.NUMBER);
     }
 
     private Typed comparison(SqlCall call) {
