@@ -61,6 +61,10 @@ record NodeResources(long memoryBytes, int cores) {
                 "--add-modules=jdk.incubator.vector",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
+        if (System.getProperty("os.name").equals("Linux")) {
+            // Scans range over a gigabyte of cache, far more than the processor can map in small pages.
+            command.add("-XX:+UseTransparentHugePages");
+        }
         String extra = System.getenv("TIDELINE_JAVA_OPTIONS");
         if (extra != null && !extra.isBlank()) {
             command.addAll(List.of(extra.strip().split("\\s+")));

@@ -114,7 +114,7 @@ final class Conversation implements AutoCloseable {
             case 'D' -> describe(message.character(), message.string());
             case 'E' -> execute(portal(message.string()), message.int32());
             case 'C' -> forget(message.character(), message.string());
-            case 'H' -> out.flush();
+            case 'H' -> replies.flush();
             case 'd', 'c', 'f' -> {
                 // The rest of a COPY that has already failed.
             }
@@ -249,7 +249,8 @@ final class Conversation implements AutoCloseable {
         if (status == 'I') {
             closePortals();
         }
-        out.begin('Z').int8(status).end().flush();
+        out.begin('Z').int8(status).end();
+        replies.flush();
         idle = true;
     }
 

@@ -14,6 +14,12 @@ public final class MessageWriter {
     private static final int FULL_BYTES = 1 << 16;
     private static final int FIRST_CAPACITY = 1 << 12;
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final long EIGHT_DIGITS = 100_000_000;
+    /** "00000000" and "00:00:00". */
+    private static final long ZEROS = 0x3030_3030_3030_3030L;
+
+    private static final long CLOCK_ZEROS = 0x3030_3A30_303A_3030L;
 
     private final OutputStream out;
     private byte[] buffer = new byte[FIRST_CAPACITY];
@@ -88,7 +94,10 @@ public final class MessageWriter {
     }
 
     MessageWriter int64(long value) {
-        return int32((int) (value >> 32)).int32((int) value);
+        makeRoom(Long.BYTES);
+        LONG.set(buffer, size, value);
+        size += Long.BYTES;
+        return this;
     }
 
     /** Text, and the zero byte that ends it. */
@@ -118,19 +127,33 @@ public final class MessageWriter {
 
     /** A number that is not negative, in decimal digits, padded with zeros to the width. */
     MessageWriter digits(long number, int width) {
-        int count = 1;
-        for (long bound = 10; count < 19 && number >= bound; bound *= 10) {
-            count++;
+        if (number >= EIGHT_DIGITS || width > Long.BYTES) {
+            digits(number / EIGHT_DIGITS, Math.max(1, width - Long.BYTES));
+            return digits(number % EIGHT_DIGITS, Long.BYTES);
         }
-        count = Math.max(count, width);
-        makeRoom(count);
-        for (int at = size + count - 1; at >= size; at--) {
-            long rest = number / 10;
-            buffer[at] = (byte) ('0' + number - rest * 10);
-            number = rest;
-        }
-        size += count;
+        long digits = spread(number);
+        int unwanted = Math.min(Long.numberOfLeadingZeros(digits) / Byte.SIZE, Long.BYTES - width);
+        int64((digits | ZEROS) << unwanted * Byte.SIZE);
+        size -= unwanted;
         return this;
+    }
+
+    /** HH:MM:SS. */
+    MessageWriter clock(int second) {
+        long digits = spread(second / 3600 * 1_000_000 + second / 60 % 60 * 1000 + second % 60);
+        return int64(digits | CLOCK_ZEROS);
+    }
+
+    /**
+     * One decimal digit in each byte. It halves the number, then both halves at once, then all four
+     * quarters, dividing by multiplying. A loop over the digits would mispredict on their count.
+     */
+    private static long spread(long number) {
+        long halves = number / 10_000 << 32 | number % 10_000;
+        long hundreds = halves * 10_486 >>> 20 & 0x0000_007F_0000_007FL;
+        long quarters = hundreds << 16 | halves - hundreds * 100;
+        long tens = quarters * 103 >>> 10 & 0x000F_000F_000F_000FL;
+        return tens << 8 | quarters - tens * 10;
     }
 
     private void makeRoom(int more) {

@@ -51,9 +51,13 @@ final class Replies implements Client {
     @Override
     public void flushRows() {
         if (rowsAreWaiting) {
-            rowsAreWaiting = false;
-            out.flush();
+            flush();
         }
+    }
+
+    void flush() {
+        rowsAreWaiting = false;
+        out.flush();
     }
 
     @Override

@@ -72,7 +72,8 @@ final class RowEncoder {
                 out.bytes(dictionary.bytes(), dictionary.offsets()[code], dictionary.length(code));
             } else if (binary[column]) {
                 writeBinary(types[column], vector, row);
-            } else if (!(vector instanceof LongVector longs && wroteUsual(types[column], longs.values()[row]))) {
+            } else if (!(vector instanceof LongVector longs && wroteUsual(types[column], longs.values()[row])
+                    || vector instanceof DoubleVector doubles && wroteUsual(doubles.values()[row]))) {
                 out.bytes(ValueText.utf8(types[column], vector, row));
             }
             out.endLength(length);
@@ -103,17 +104,26 @@ final class RowEncoder {
         }
     }
 
+    /** Measurements mostly have few decimals. Two decimals of up to 15 digits are never the same double, so this is the shortest text. */
+    private boolean wroteUsual(double value) {
+        long tenThousandths = (long) (value * 10_000 + 0.5);
+        if (!(value > 0 && value < 1e10 && tenThousandths / 10_000.0 == value)) {
+            return false;
+        }
+        out.digits(tenThousandths / 10_000, 1);
+        writeFraction(tenThousandths % 10_000, 4);
+        return true;
+    }
+
     private void writeTimestamp(long micros) {
-        long second = micros % MICROS_PER_DAY / MICROS_PER_SECOND;
-        out.bytes(dayText(micros / MICROS_PER_DAY)).int8(' ');
-        out.digits(second / 3600, 2)
-                .int8(':')
-                .digits(second / 60 % 60, 2)
-                .int8(':')
-                .digits(second % 60, 2);
-        long fraction = micros % MICROS_PER_SECOND;
+        out.bytes(dayText(micros / MICROS_PER_DAY)).int8(' ').clock((int)
+                (micros % MICROS_PER_DAY / MICROS_PER_SECOND));
+        writeFraction(micros % MICROS_PER_SECOND, 6);
+    }
+
+    /** Without trailing zeros. */
+    private void writeFraction(long fraction, int width) {
         if (fraction != 0) {
-            int width = 6;
             for (; fraction % 10 == 0; fraction /= 10) {
                 width--;
             }

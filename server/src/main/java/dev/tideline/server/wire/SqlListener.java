@@ -17,8 +17,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +36,7 @@ public final class SqlListener implements AutoCloseable {
     private static final int MAX_SOCKETS = MAX_SESSIONS + 100;
 
     private static final int HANDSHAKE_MILLIS = 30_000;
+    private static final int STARTING_MILLIS = 1000;
     private static final long STACK_BYTES = 8 << 20;
     private static final int VERSION_3 = 3 << 16;
     private static final int CANCEL_REQUEST = 80877102;
@@ -45,7 +48,7 @@ public final class SqlListener implements AutoCloseable {
     private final Semaphore sockets = new Semaphore(MAX_SOCKETS);
     private final SecureRandom random = new SecureRandom();
     private final Map<Long, Session> sessionsByKey = new ConcurrentHashMap<>();
-    private volatile Database database;
+    private final CompletableFuture<Database> served = new CompletableFuture<>();
 
     /** Until {@link #serve}, clients are told that the node is starting. */
     public SqlListener(InetSocketAddress address, Admission admission) throws IOException {
@@ -56,11 +59,11 @@ public final class SqlListener implements AutoCloseable {
     }
 
     public void serve(Database database) {
-        this.database = database;
+        served.complete(database);
     }
 
     public boolean isServing() {
-        return database != null;
+        return served.isDone();
     }
 
     public int port() {
@@ -153,7 +156,11 @@ public final class SqlListener implements AutoCloseable {
 
     private void converse(Socket socket, Map<String, String> startup, MessageReader in, MessageWriter out)
             throws IOException {
-        if (!isServing()) {
+        // Other nodes list this one as up a moment before it serves. A client that believes them should get in.
+        Database database = served.copy()
+                .completeOnTimeout(null, STARTING_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
+        if (database == null) {
             throw new SqlException(SqlState.STARTING_UP, "This node is starting, or catching up with its cluster.");
         }
         admission.admit(startup.remove("user"), socket.getInetAddress(), in, out);

@@ -11,6 +11,8 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.BigRange;
@@ -29,6 +31,26 @@ class RowEncoderTest {
         assertSameText(
                 Type.decimal(18, scale),
                 values.stream().map(value -> value / 10).toList());
+        assertSameText(
+                Type.DOUBLE,
+                values.stream()
+                        .map(value -> value % 1_000_000_000_000_000L / Math.pow(10, scale % 7))
+                        .toList());
+        assertSameText(
+                Type.DOUBLE, values.stream().map(Double::longBitsToDouble).toList());
+    }
+
+    @Example
+    void everyHalfOfEightDigitsAndEverySecondOfTheDayIsRight() {
+        assertSameText(
+                Type.INTEGER,
+                LongStream.range(0, 10_000).map(half -> half * 10_001).boxed().toList());
+        assertSameText(
+                Type.TIMESTAMP,
+                LongStream.range(0, 86_400)
+                        .map(second -> second * 1_000_000)
+                        .boxed()
+                        .toList());
     }
 
     @Property
@@ -42,7 +64,7 @@ class RowEncoderTest {
                 .isEqualTo(value);
     }
 
-    private static void assertSameText(Type type, List<Long> values) {
+    private static void assertSameText(Type type, List<?> values) {
         assertThat(encode(type, values, false).stream().map(Message::utf8).toList())
                 .isEqualTo(values.stream()
                         .map(value -> ValueText.format(type, value))
