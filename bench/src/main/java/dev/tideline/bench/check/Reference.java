@@ -139,8 +139,13 @@ public final class Reference implements AutoCloseable {
                 Math.clamp(table.rows() / 1_000_000, 1, 4 * Runtime.getRuntime().availableProcessors());
         IntStream.range(0, slices).parallel().forEach(slice -> {
             try (DuckDBConnection connection = (DuckDBConnection) connect();
-                    DuckDBAppender appender = connection.createAppender(table.name())) {
-                table.generate(slice, slices, batch -> append(batch, columns.get(table.name()), appender));
+                    Statement statement = connection.createStatement()) {
+                // Without a transaction, every 2,048 rows would be a commit.
+                statement.execute("BEGIN");
+                try (DuckDBAppender appender = connection.createAppender(table.name())) {
+                    table.generate(slice, slices, batch -> append(batch, columns.get(table.name()), appender));
+                }
+                statement.execute("COMMIT");
             } catch (SQLException failure) {
                 throw new IllegalStateException(failure);
             }
