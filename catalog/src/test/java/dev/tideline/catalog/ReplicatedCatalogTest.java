@@ -19,6 +19,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -139,6 +141,19 @@ class ReplicatedCatalogTest {
             IntStream.range(0, 6).forEach(node -> cluster.cut(next, node));
             cluster.create(5, "mute");
             assertThat(cluster.tables(leader)).containsExactlyInAnyOrder("relayed", "deaf", "mute");
+        }
+    }
+
+    @Test
+    void aLeaderThatIsStoppedMostOfTheTimeHandsOver() throws Exception {
+        try (var cluster = new LocalCluster(directory, 6).startAll()) {
+            int slow = cluster.leader(5);
+            cluster.node(slow)
+                    .transport()
+                    .loop()
+                    .scheduleWithFixedDelay(() -> LockSupport.parkNanos(95_000_000), 0, 5, TimeUnit.MILLISECONDS);
+            await(() -> cluster.node(5).leader().orElse(slow) != slow);
+            cluster.create(slow, "t");
         }
     }
 

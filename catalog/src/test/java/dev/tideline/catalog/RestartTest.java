@@ -10,6 +10,7 @@ import dev.tideline.columns.SqlException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -67,6 +68,26 @@ class RestartTest {
             cluster.awaitReady(0, 1);
             cluster.stop(3, 4);
             assertThat(cluster.tables(0)).containsExactlyInAnyOrder("before", "after");
+        }
+    }
+
+    @Test
+    void aVoterThatReturnsAfterAnOverrideGivesUpTheHistoryThatWasLost() throws Exception {
+        try (var cluster = onlyTheFirstThreeHoldAWrite()) {
+            cluster.wipe(1);
+            cluster.wipe(2);
+            for (int node = 1; node < 4; node++) {
+                cluster.start(node, true);
+            }
+            cluster.awaitReady(1, 2, 3);
+            cluster.create(2, "after");
+
+            cluster.start(0);
+            cluster.awaitReady(0);
+            cluster.stop(3);
+            cluster.create(0, "with its vote");
+            assertThat(cluster.tables(0)).containsExactlyInAnyOrder("before", "after", "with its vote");
+            assertThat(cluster.disk(0).resolve("raft-damaged")).isNotEmptyDirectory();
         }
     }
 
@@ -180,6 +201,24 @@ class RestartTest {
             cluster.stopAll();
             cluster.startAll();
             assertThat(cluster.tables(0)).hasSize(tables);
+        }
+    }
+
+    @Test
+    void anEntryHalfWrittenOnEveryVoterAtOnceIsNotDamage() throws Exception {
+        try (var cluster = new LocalCluster(directory, 5).startAll()) {
+            cluster.create(0, "t");
+            cluster.stopAll();
+            for (int node = 0; node < 5; node++) {
+                Path open = filesOfKind(cluster, node, "log_inprogress_.*")
+                        .findAny()
+                        .orElseThrow();
+                byte[] torn = new byte[4096];
+                System.arraycopy(Files.readAllBytes(open), "RaftLog1".length(), torn, 0, 10 + node);
+                Files.write(open, torn, StandardOpenOption.APPEND);
+            }
+            cluster.startAll();
+            assertThat(cluster.tables(0)).containsExactly("t");
         }
     }
 

@@ -43,12 +43,16 @@ public final class CatchUp implements AutoCloseable {
 
     private record Page(long version, int totalBytes, byte[] bytes) {}
 
-    private record Reply(int node, Deltas deltas) {}
+    /** With no entries and a later version, the source no longer keeps the entries that were asked for. */
+    private record Offer(long version, Deltas deltas) {}
+
+    /** The offer is null if the call failed. */
+    private record Reply(int node, Offer offer) {}
 
     private record Image(long version, byte[] bytes) {}
 
     private static final Codec<Request> REQUESTS = Codec.of(Request.class);
-    private static final Codec<Deltas> DELTAS = Codec.of(Deltas.class);
+    private static final Codec<Offer> OFFERS = Codec.of(Offer.class);
     private static final Codec<Page> PAGES = Codec.of(Page.class);
 
     private final Transport transport;
@@ -124,16 +128,17 @@ public final class CatchUp implements AutoCloseable {
 
     private void askForDeltas(int node, long after, BlockingQueue<Reply> replies) {
         calls.call(node, REQUESTS.encode(new AskDeltas(after)), PAGE_TIMEOUT)
-                .thenApply(DELTAS::decode)
-                .whenComplete((deltas, _) -> replies.add(new Reply(node, deltas)));
+                .thenApply(OFFERS::decode)
+                .whenComplete((offer, _) -> replies.add(new Reply(node, offer)));
     }
 
     private void use(Reply reply) throws ExecutionException, InterruptedException {
-        if (reply.deltas() == null) {
+        Offer offer = reply.offer();
+        if (offer == null || offer.version() <= copy.version()) {
             versions.remove(reply.node());
-        } else if (!reply.deltas().entries().isEmpty()) {
-            copy.apply(reply.deltas());
-        } else if (reply.deltas().after() == copy.version()) {
+        } else if (!offer.deltas().entries().isEmpty()) {
+            copy.apply(offer.deltas());
+        } else if (offer.deltas().after() == copy.version()) {
             copy.adopt(download(reply.node()));
         }
     }
@@ -154,7 +159,8 @@ public final class CatchUp implements AutoCloseable {
     private CompletableFuture<byte[]> serve(int from, byte[] request) {
         return switch (REQUESTS.decode(request)) {
             case AskDeltas(long after) ->
-                CompletableFuture.completedFuture(DELTAS.encode(copy.after(after, PAGE_BYTES)));
+                CompletableFuture.completedFuture(
+                        OFFERS.encode(new Offer(copy.version(), copy.after(after, PAGE_BYTES))));
             case AskPage ask -> CompletableFuture.supplyAsync(() -> PAGES.encode(page(ask)), encoder);
         };
     }

@@ -12,6 +12,8 @@ public record Floor(long term, Position last) {
     /** A majority that counted this voter has two others in it, so three of the four others include one of them. */
     private static final int REPORTS = 3;
 
+    private static final long TERMS_PER_ERA = 1_000_000;
+
     /** How well some reports bound the past. */
     public enum Evidence {
         TOO_LITTLE,
@@ -23,6 +25,11 @@ public record Floor(long term, Position last) {
     public static Floor of(Report own, Map<Integer, Report> others) {
         long term = all(own, others).mapToLong(Report::term).max().orElseThrow();
         return new Floor(term, freshest(own, others).last());
+    }
+
+    /** For an override: a term far beyond any that an absent voter knows, so that its log cannot pass for the new one. */
+    public Floor inNextEra() {
+        return new Floor(Math.max(term, (last.term() / TERMS_PER_ERA + 1) * TERMS_PER_ERA), last);
     }
 
     /** Its groups are the ones to ask: had they been replaced, three of their members would include one who knew. */

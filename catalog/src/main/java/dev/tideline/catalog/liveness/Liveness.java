@@ -27,7 +27,7 @@ import java.util.function.IntConsumer;
  */
 public final class Liveness {
     private static final Channel CHANNEL = Channel.urgent(12);
-    private static final long TICK_MILLIS = 300;
+    private static final long TICK_MILLIS = 500;
     private static final long SPREAD_MILLIS = 10;
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
 

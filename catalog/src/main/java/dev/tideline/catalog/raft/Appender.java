@@ -31,7 +31,7 @@ import org.apache.ratis.util.Timestamp;
  * follower once acknowledged, so one that has lost its disk stalls for good; this one does as it is told.
  */
 final class Appender extends LogAppenderBase {
-    private static final long HEARTBEAT_MILLIS = 250;
+    private static final long HEARTBEAT_MILLIS = 300;
     private static final long RETRY_MILLIS = 100;
 
     private final RaftRun run;
@@ -101,6 +101,9 @@ final class Appender extends LogAppenderBase {
             }
         } catch (IOException e) {
             LOG.debug("{}: {}", this, e.toString());
+        } catch (RuntimeException e) {
+            // Such as a snapshot replaced as it is opened. Ratis would start another appender, but as for a new voter.
+            LOG.info("{}: {}", this, e.toString());
         }
         reachable = false;
         return false;
@@ -146,7 +149,7 @@ final class Appender extends LogAppenderBase {
             usefulNanos = System.nanoTime();
         }
         if (tookEntries) {
-            run.syncLogNames();
+            run.syncNames(false);
         }
         if (run.acknowledgements.count(getServer(), getFollower(), generation, token, next - 1)) {
             boolean news =

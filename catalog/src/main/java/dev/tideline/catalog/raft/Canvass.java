@@ -5,6 +5,7 @@ import dev.tideline.catalog.fence.Floor;
 import dev.tideline.catalog.fence.Report;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Transport;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -49,7 +50,7 @@ final class Canvass {
     }
 
     /** Call it again and again until the voter has caught up. */
-    void step() {
+    void step() throws IOException {
         if (run.fence.floor() != null && !passed(floorNanos, FLOOR_LIFE)) {
             return;
         }
@@ -63,10 +64,13 @@ final class Canvass {
             insufficientNanos = System.nanoTime();
             nag(heard);
         } else if (evidence == Floor.Evidence.ALL_THERE_CAN_BE || passed(insufficientNanos, WAIT_FOR_MORE)) {
+            Floor floor = Floor.of(own, heard);
             if (evidence == Floor.Evidence.TOO_LITTLE) {
                 LOG.warn("Voting on the operator's word, having heard only from {}", new TreeSet<>(heard.keySet()));
+                floor = floor.inNextEra();
+                run.raiseTerm(floor.term());
             }
-            run.fence.set(Floor.of(own, heard));
+            run.fence.set(floor);
             floorNanos = System.nanoTime();
             insufficientNanos = floorNanos + FLOOR_LIFE.toNanos();
             reports.clear();

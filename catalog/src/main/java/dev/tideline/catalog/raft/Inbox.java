@@ -39,7 +39,9 @@ final class Inbox implements AutoCloseable {
             var request = RequestVoteRequestProto.parseFrom(bytes);
             Position last = Peers.position(TermIndex.valueOf(request.getCandidateLastEntry()));
             require(run.fence.allowsVote(request.getPreVote(), request.getCandidateTerm(), last));
-            return run.server().requestVote(request).toByteArray();
+            var reply = run.server().requestVote(request);
+            run.syncNames(!request.getPreVote() && reply.getServerReply().getSuccess());
+            return reply.toByteArray();
         });
     }
 
@@ -103,7 +105,7 @@ final class Inbox implements AutoCloseable {
         while (Math.max(log.getFlushIndex(), log.getSnapshotIndex()) < Math.min(index, log.getNextIndex() - 1)) {
             Thread.sleep(1);
         }
-        run.syncLogNames();
+        run.syncNames(false);
     }
 
     /** Committed entries differ only if the cluster went on without them, by an operator's override. */

@@ -17,6 +17,7 @@ final class RaftDisk {
 
     private final Path directory;
     private String[] syncedNames;
+    private long syncedTerm;
 
     RaftDisk(Path directory) {
         this.directory = directory;
@@ -61,12 +62,10 @@ final class RaftDisk {
     void markWhole() throws IOException {
         if (!Files.exists(wholeMarker())) {
             Files.createFile(wholeMarker());
-            for (Path made : new Path[] {wholeMarker(), log(), group(), storage(), directory}) {
+            for (Path made :
+                    new Path[] {wholeMarker(), log(), group(), storage(), directory, directory.resolve("..")}) {
                 sync(made);
             }
-        }
-        if (directory.toAbsolutePath().getParent() instanceof Path parent) {
-            sync(parent);
         }
     }
 
@@ -82,12 +81,16 @@ final class RaftDisk {
         }
     }
 
-    /** Ratis syncs its log's files but not their names, so a power cut could lose a whole new file. */
-    synchronized void syncLogNames() throws IOException {
+    /**
+     * Ratis syncs its files but not their names, so a power cut could lose a new log file, or the
+     * renaming by which it records a term and a vote.
+     */
+    synchronized void syncNames(long term, boolean voted) throws IOException {
         String[] names = log().toFile().list();
-        if (!Arrays.equals(names, syncedNames)) {
+        if (voted || term != syncedTerm || !Arrays.equals(names, syncedNames)) {
             sync(log());
             syncedNames = names;
+            syncedTerm = term;
         }
     }
 
@@ -117,9 +120,14 @@ final class RaftDisk {
         return target;
     }
 
-    /** Removes what an interrupted transfer of a snapshot left. */
+    /** Removes what an interrupted append, or transfer of a snapshot, left. */
     void tidy() throws IOException {
         FileUtils.deleteFully(group().resolve("tmp"));
+        if (log().toFile().list((_, name) -> name.startsWith("log_inprogress_")) instanceof String[] open) {
+            for (String name : open) {
+                TornTail.trim(log().resolve(name));
+            }
+        }
     }
 
     static void sync(Path path) throws IOException {

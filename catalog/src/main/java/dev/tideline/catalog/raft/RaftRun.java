@@ -17,6 +17,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
@@ -129,9 +132,22 @@ final class RaftRun implements AutoCloseable {
         }
     }
 
-    void syncLogNames() throws IOException {
+    /** Ratis has no way to set a term but to ask it for a vote in that term, which it may then refuse. */
+    void raiseTerm(long term) throws IOException {
+        var fromItself = RaftRpcRequestProto.newBuilder()
+                .setRequestorId(server.getId().toByteString())
+                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(Peers.GROUP.toByteString()));
+        if (division.getInfo().getLifeCycleState().isRunning()) {
+            server.requestVote(RequestVoteRequestProto.newBuilder()
+                    .setServerRequest(fromItself)
+                    .setCandidateTerm(term)
+                    .build());
+        }
+    }
+
+    void syncNames(boolean voted) throws IOException {
         try {
-            disk.syncLogNames();
+            disk.syncNames(division.getInfo().getCurrentTerm(), voted);
         } catch (ClosedByInterruptException stopping) {
             throw stopping;
         } catch (IOException e) {

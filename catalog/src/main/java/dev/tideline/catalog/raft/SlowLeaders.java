@@ -34,7 +34,6 @@ public final class SlowLeaders {
     private final Liveness liveness;
     private final Map<Integer, Deque<Long>> roundTrips = new HashMap<>();
     private long yieldedNanos = System.nanoTime();
-    private int turn;
 
     public SlowLeaders(int self, Voter voter, Liveness liveness) {
         this.self = self;
@@ -57,7 +56,10 @@ public final class SlowLeaders {
                 .toList();
         if (leader != self && liveness.isUp(leader) && !others.isEmpty()) {
             time(leader);
-            time(others.get(Math.floorMod(turn++, others.size())));
+            if (median(leader) <= SLOW_NANOS) {
+                return;
+            }
+            others.forEach(this::time);
             long usual = others.stream()
                     .mapToLong(this::median)
                     .filter(nanos -> nanos > 0)
@@ -103,9 +105,11 @@ public final class SlowLeaders {
         }
     }
 
-    /** Zero until there are enough samples. */
+    /** Zero until there are enough samples to outvote a fluke. */
     private synchronized long median(int node) {
         Deque<Long> samples = roundTrips.getOrDefault(node, new ArrayDeque<>());
-        return samples.size() < SAMPLES ? 0 : samples.stream().sorted().toList().get(SAMPLES / 2);
+        return samples.size() <= SAMPLES / 2
+                ? 0
+                : samples.stream().sorted().toList().get((samples.size() - 1) / 2);
     }
 }

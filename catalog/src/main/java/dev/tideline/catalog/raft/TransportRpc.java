@@ -92,6 +92,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
         if (!run.fence.allowsVote(request.getPreVote(), request.getCandidateTerm(), last)) {
             throw new IOException("this voter has not caught up since it started");
         }
+        run.syncNames(false);
         int voter = Peers.node(request.getServerRequest().getReplyId());
         Map<Integer, Long> known = request.getPreVote() ? null : run.tokens.knownBefore(request.getCandidateTerm());
         Reply reply = call(voter, new RaftMessage.Vote(request.toByteArray()));

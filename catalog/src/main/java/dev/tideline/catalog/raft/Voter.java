@@ -22,7 +22,7 @@ public final class Voter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
     private static final Channel CHANNEL = Channel.urgent(13);
     private static final long FENCED_TICK_MILLIS = 25;
-    private static final long TICK_MILLIS = 300;
+    private static final long TICK_MILLIS = 500;
     private static final long RESTART_MILLIS = 1000;
     private static final Duration RETIRE_AFTER = Duration.ofSeconds(30);
 
