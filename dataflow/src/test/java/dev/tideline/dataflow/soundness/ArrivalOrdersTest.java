@@ -24,7 +24,7 @@ class ArrivalOrdersTest {
     static final List<List<Integer>> ORDERS = List.of(
             List.of(1, 2, 3), List.of(1, 3, 2), List.of(2, 1, 3), List.of(2, 3, 1), List.of(3, 1, 2), List.of(3, 2, 1));
 
-    private static final int SEEDS = Integer.getInteger("tideline.plans", 1000);
+    private static final int SEEDS = Integer.getInteger("tideline.plans", 8000);
 
     /** A client's rows only accumulate, so if they end as the answer, they were always part of it. */
     @Test
@@ -44,7 +44,8 @@ class ArrivalOrdersTest {
         Random random = new Random(seed);
         RandomTables tables = new RandomTables(random);
         Snapshot snapshot = tables.snapshot();
-        Plan plan = Rewriter.rewrite(new RandomPlans(random, tables).plan(1 + random.nextInt(3)), snapshot);
+        RandomPlans plans = new RandomPlans(random, tables);
+        Plan plan = Rewriter.rewrite(seed % 2 == 0 ? plans.groupedScan() : plans.plan(1 + random.nextInt(3)), snapshot);
         Optional<Map<List<Object>, Long>> answer = new SingleNode(tables.rows).answer(plan);
         Certificate certificate = Certifier.certify(plan, snapshot, false);
         Supplier<String> story = RewritesTest.story(seed, certificate);

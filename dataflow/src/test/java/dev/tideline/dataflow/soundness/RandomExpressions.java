@@ -55,10 +55,20 @@ record RandomExpressions(Random random) {
         };
     }
 
-    /** A comparison of one given column, perhaps negated or scaled, with a constant. */
+    /** Comparisons of one given column with constants: some are thresholds, and some only look it. */
     Expression threshold(int column) {
-        Expression value = Expressions.remap(number(1, 1), _ -> column);
-        return Expressions.test(oneOf(COMPARISONS), value, constant());
+        Expression bare = new Reference(column, Type.BIGINT);
+        Expression value = switch (random.nextInt(8)) {
+            case 0 -> call(Function.MULTIPLY, bare, constant(oneOf(-1, 2)));
+            case 1 -> call(Function.COALESCE, bare, constant());
+            case 2 -> Expressions.remap(number(1, 1), _ -> column);
+            default -> bare;
+        };
+        return switch (random.nextInt(6)) {
+            case 0 -> Expressions.test(Function.NOT, threshold(column));
+            case 1 -> Expressions.test(oneOf(Function.AND, Function.OR), threshold(column), threshold(column));
+            default -> Expressions.test(oneOf(COMPARISONS), value, constant());
+        };
     }
 
     /** Fails unless its first half is tried first, or some join has already dropped the zeros. */

@@ -48,6 +48,12 @@ final class RandomPlans {
         };
     }
 
+    /** Thresholds and seals straight over a table, where they have the most rows to go wrong on. */
+    Plan groupedScan() {
+        Plan input = random.nextInt(3) == 0 ? project(scan(), 3) : scan();
+        return random.nextInt(4) == 0 ? grouping(input, 1) : having(input);
+    }
+
     private Plan scan() {
         return new Plan.Scan(tables.get(random.nextInt(tables.size())), List.of(0, 1, 2, 3));
     }
@@ -85,7 +91,7 @@ final class RandomPlans {
         Plan.Aggregate grouping = grouping(input, 1 + random.nextInt(2));
         int keys = grouping.keys().size();
         Plan filtered =
-                random.nextBoolean() ? filter(grouping) : new Plan.Filter(grouping, expressions.threshold(keys));
+                random.nextInt(4) == 0 ? filter(grouping) : new Plan.Filter(grouping, expressions.threshold(keys));
         return keys == 0 || random.nextInt(4) == 0 ? filtered : Plans.select(filtered, Plans.positions(0, keys));
     }
 

@@ -110,6 +110,9 @@ final class Seals {
 
     private static boolean boundsDiffer(TableSnapshot table, int ordinal) {
         double whole = span(table.statistics(ordinal));
+        if (span(table.overlap(ordinal)) >= whole * WIDEST_USEFUL_SHARE) {
+            return false;
+        }
         for (Segment segment : table.segments()) {
             if (span(segment.statistics().get(ordinal)) < whole * WIDEST_USEFUL_SHARE) {
                 return true;

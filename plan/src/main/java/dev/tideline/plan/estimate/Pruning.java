@@ -28,10 +28,13 @@ public final class Pruning {
     /** The segments that may hold a row meeting the condition, over the scan's columns, in arrival order. */
     public static List<Segment> segments(TableSnapshot table, Plan.Scan scan, Expression condition) {
         List<Expression> conjuncts = Expressions.conjuncts(Expressions.remap(condition, scan.ordinals()::get));
-        if (conjuncts.isEmpty()) {
+        BitSet partitions = partitions(table.table(), conjuncts);
+        // Most conditions could hold in every segment, and one look at what all segments share shows that.
+        conjuncts.removeIf(conjunct ->
+                Ranges.of(conjunct, ordinal -> Range.of(table.overlap(ordinal))).mayBeTrue());
+        if (conjuncts.isEmpty() && partitions.cardinality() == table.table().partitions()) {
             return table.segments();
         }
-        BitSet partitions = partitions(table.table(), conjuncts);
         List<Segment> kept = new ArrayList<>();
         for (Segment segment : table.segments()) {
             if (partitions.get(segment.partition()) && mayMatch(segment, conjuncts)) {
