@@ -55,4 +55,4 @@ ten seconds after the load. `system.storage` tells a client when that has happen
 A node strikes off its own copies when they are missing or fail a second check. It never strikes off the last record, and it offers back unlisted copies of a segment that
 is short of them. A copy on a node that has been down for 30 s is struck off only in the command that records its replacement.
 
-A scrub that ran without rest at 8 MB/s cost an idle node 0.45% of a core, more than all its other threads together. It now rests for four times as long as a pass took, up to ten minutes.
+A scrub that ran without rest at 8 MB/s cost an idle node 0.45% of a core, nearly as much as all its other threads together. It now rests for four times as long as a pass took, up to ten minutes.
