@@ -11,6 +11,11 @@ import java.util.stream.Collectors;
  * grouping below and to NULL arguments.
  */
 public record AggregateCall(AggregateFunction function, List<Integer> arguments, Column result) {
+    /** False for an analyst's aggregate whose laws are not proved. Its rows must all meet in one place. */
+    public boolean isMergeable() {
+        return !(function instanceof AggregateFunction.Defined defined) || defined.isMergeable();
+    }
+
     /** The call as SQL, for people. */
     public String print(List<Column> input) {
         String names =

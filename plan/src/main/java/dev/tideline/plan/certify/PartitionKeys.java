@@ -1,5 +1,6 @@
 package dev.tideline.plan.certify;
 
+import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Plan;
@@ -13,7 +14,7 @@ public final class PartitionKeys {
 
     /**
      * The output columns that hold the partition key, in its order. Empty unless the plan is only
-     * filters, projections and groupings by that key, over one scan.
+     * filters, projections and mergeable groupings by that key, over one scan.
      */
     public static Optional<List<Integer>> of(Plan plan) {
         return switch (plan) {
@@ -21,7 +22,9 @@ public final class PartitionKeys {
             when !scan.table().partitionKey().isEmpty() -> find(scan.table().partitionKey(), scan.ordinals());
             case Plan.Filter filter -> of(filter.input());
             case Plan.Project project -> of(project.input()).flatMap(key -> find(key, copiedColumns(project)));
-            case Plan.Grouped grouped -> of(grouped.input()).flatMap(key -> find(key, grouped.keys()));
+            case Plan.Grouped grouped
+            when grouped.calls().stream().allMatch(AggregateCall::isMergeable) ->
+                of(grouped.input()).flatMap(key -> find(key, grouped.keys()));
             default -> Optional.empty();
         };
     }

@@ -4,7 +4,6 @@ import static dev.tideline.plan.certify.Verdict.afterRight;
 import static dev.tideline.plan.certify.Verdict.atEnd;
 import static dev.tideline.plan.certify.Verdict.streams;
 
-import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expressions;
@@ -52,9 +51,9 @@ final class Rules {
 
     private static Verdict grouping(Plan.Grouped grouped, EdgeType type, Snapshot snapshot) {
         for (AggregateCall call : grouped.calls()) {
-            if (call.function() instanceof Defined defined && !defined.isMergeable()) {
-                return atEnd(
-                        "the laws of " + defined + " are not proved, so its rows are merged in order, in one place");
+            if (!call.isMergeable()) {
+                return atEnd("the laws of " + call.function()
+                        + " are not proved, so its rows are merged in order, in one place");
             }
         }
         if (grouped.keys().isEmpty()) {

@@ -3,6 +3,7 @@ package dev.tideline.plan.certify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.algebra.Motion;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -20,6 +21,7 @@ import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
 import dev.tideline.plan.SortKey;
 import dev.tideline.plan.check.Checker;
 import dev.tideline.plan.explain.Explain;
@@ -98,6 +100,17 @@ class CheckerTest {
         assertRejected(totals(withFirstColumn(call(Function.DIVIDE, column(KEY), number(2))), 0), seal);
         assertRejected(totals(join(JoinKind.INNER), KEY), seal);
         assertRejected(totals(new Plan.Limit(SCAN, 0, 5), KEY), seal);
+    }
+
+    @Test
+    void noSealReachesThroughAnAggregateWhoseLawsAreUnproved() {
+        AggregateCall unproved = new AggregateCall(
+                new Defined(null, List.of(), "refuted"),
+                List.of(AMOUNT),
+                SCAN.columns().getLast());
+        assertThat(PartitionKeys.of(Plans.distinct(totals(SCAN, KEY)))).isPresent();
+        assertThat(PartitionKeys.of(Plans.distinct(new Plan.Aggregate(SCAN, List.of(KEY), List.of(unproved)))))
+                .isEmpty();
     }
 
     @Test
