@@ -148,6 +148,12 @@ class StatementsTest extends SharedCluster {
     }
 
     @Test
+    void aStatementTooLongToPlanIsRefused() throws SQLException {
+        assertFails("53200", () -> CLUSTER.execute(1, "VALUES (1)" + ",(1)".repeat(3_000_000)));
+        assertThat(CLUSTER.query(1, "VALUES (1)" + ",(1)".repeat(30_000))).hasSize(30_001);
+    }
+
+    @Test
     void garbageOnThePortHarmsNobody() throws Exception {
         try (Socket socket =
                 new Socket(InetAddress.getLoopbackAddress(), CLUSTER.local().sqlPort(0))) {

@@ -45,10 +45,12 @@ public final class Node {
     }
 
     private static void start(NodeOptions options) throws Exception {
+        long workingBytes = Runtime.getRuntime().maxMemory() - options.cacheBytes();
         // Both ports open first, so that a second copy of this node fails before it touches the folder.
         Optional<String> password =
                 Optional.ofNullable(System.getenv("TIDELINE_PASSWORD")).filter(text -> !text.isEmpty());
-        SqlListener listener = new SqlListener(options.sqlAddress(), new Admission(password, options.insecure()));
+        SqlListener listener =
+                new SqlListener(options.sqlAddress(), new Admission(password, options.insecure()), workingBytes);
         HealthEndpoint.start(options.httpAddress(), listener::isServing);
 
         ReplicatedCatalog catalog = ReplicatedCatalog.start(new CatalogSettings(
@@ -57,7 +59,6 @@ public final class Node {
                 options.seedTransportAddresses(),
                 options.trustDisk()));
         Transport transport = catalog.transport();
-        long workingBytes = Runtime.getRuntime().maxMemory() - options.cacheBytes();
         Storage storage = new Storage(
                 options.directory().resolve("storage"),
                 transport,

@@ -50,6 +50,10 @@ public final class Session implements AutoCloseable {
         return block;
     }
 
+    public boolean hasCursor(String name) {
+        return cursors.containsKey(name);
+    }
+
     public Shape describe(Request request) {
         beginStatement(request.statement());
         return switch (request.statement()) {

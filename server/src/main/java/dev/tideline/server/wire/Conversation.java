@@ -30,13 +30,20 @@ final class Conversation implements AutoCloseable {
     private final MessageWriter out;
     private final Replies replies;
     private final Session session;
+    private final TextAllowance allowance;
     private final Map<String, Prepared> statements = new HashMap<>();
     private final Map<String, Portal> portals = new HashMap<>();
     private final Map<String, String> reportedSettings = new HashMap<>();
     private boolean idle;
     private boolean skippingToSync;
 
-    Conversation(MessageReader in, MessageWriter out, Database database, Map<String, String> startup) {
+    Conversation(
+            MessageReader in,
+            MessageWriter out,
+            Database database,
+            Map<String, String> startup,
+            TextAllowance allowance) {
+        this.allowance = allowance;
         this.in = in;
         this.out = out;
         this.replies = new Replies(in, out);
@@ -73,6 +80,7 @@ final class Conversation implements AutoCloseable {
     public void close() {
         closePortals();
         session.close();
+        allowance.release();
     }
 
     static MessageWriter writeError(MessageWriter out, String severity, SqlException error) {
@@ -108,7 +116,7 @@ final class Conversation implements AutoCloseable {
 
     private void handle(Message message) throws IOException {
         switch (message.type()) {
-            case 'Q' -> simpleQuery(PsqlQueries.translate(message.string()));
+            case 'Q' -> simpleQuery(PsqlQueries.translate(allowance.take(message.string())));
             case 'P' -> parse(message);
             case 'B' -> bind(message);
             case 'D' -> describe(message.character(), message.string());
@@ -141,7 +149,7 @@ final class Conversation implements AutoCloseable {
 
     private void parse(Message message) {
         String name = message.string();
-        List<String> parts = Statements.split(message.string());
+        List<String> parts = Statements.split(allowance.take(message.string()));
         if (parts.size() > 1) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
@@ -251,6 +259,7 @@ final class Conversation implements AutoCloseable {
         }
         out.begin('Z').int8(status).end();
         replies.flush();
+        allowance.release();
         idle = true;
     }
 
@@ -264,6 +273,11 @@ final class Conversation implements AutoCloseable {
 
     private Portal portal(String name) {
         Portal portal = portals.get(name);
+        if (portal == null && session.hasCursor(name)) {
+            // In PostgreSQL a cursor is a portal, and some drivers describe it as one.
+            String fetch = "FETCH ALL FROM \"" + name.replace("\"", "\"\"") + "\"";
+            return new Portal(new Prepared(fetch, List.of()), List.of(), Formats.TEXT);
+        }
         if (portal == null) {
             throw new SqlException(SqlState.UNKNOWN_CURSOR, "portal \"" + name + "\" does not exist");
         }

@@ -45,13 +45,15 @@ public final class SqlListener implements AutoCloseable {
 
     private final ServerSocket listener = new ServerSocket();
     private final Admission admission;
+    private final Semaphore textMemory;
     private final Semaphore sockets = new Semaphore(MAX_SOCKETS);
     private final SecureRandom random = new SecureRandom();
     private final Map<Long, Session> sessionsByKey = new ConcurrentHashMap<>();
     private final CompletableFuture<Database> served = new CompletableFuture<>();
 
     /** Until {@link #serve}, clients are told that the node is starting. */
-    public SqlListener(InetSocketAddress address, Admission admission) throws IOException {
+    public SqlListener(InetSocketAddress address, Admission admission, long heapBytes) throws IOException {
+        this.textMemory = TextAllowance.forHeap(heapBytes);
         this.admission = admission;
         listener.setReuseAddress(true);
         listener.bind(address, MAX_SESSIONS);
@@ -170,7 +172,7 @@ public final class SqlListener implements AutoCloseable {
         socket.setSoTimeout(0);
         startup.remove("database");
         long key = random.nextLong() >>> 1;
-        try (Conversation conversation = new Conversation(in, out, database, startup)) {
+        try (Conversation conversation = new Conversation(in, out, database, startup, new TextAllowance(textMemory))) {
             sessionsByKey.put(key, conversation.session());
             out.begin('K').int64(key).end();
             conversation.run();
