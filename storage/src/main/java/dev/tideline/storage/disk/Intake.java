@@ -33,7 +33,7 @@ public final class Intake {
     private final Path directory;
     private final ExecutorService syncers;
     private final Map<Path, Long> uploadOfPartialFile = new ConcurrentHashMap<>();
-private final Object[] uploadLocks = Stream.generate(Object::new).limit(61).toArray();
+    private final Object[] uploadLocks = Stream.generate(Object::new).limit(61).toArray();
 
     /**
      * @param directory for partial files, on the store's file system; what it holds now is deleted
