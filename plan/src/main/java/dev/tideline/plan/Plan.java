@@ -5,6 +5,8 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 
 /** What a query means: each step is a bag of rows. When rows may leave is the certifier's business. */
 public sealed interface Plan {
@@ -97,6 +99,35 @@ public sealed interface Plan {
         public static final long ALL = Long.MAX_VALUE;
     }
 
+    /**
+     * Each input row, followed by values worked out from the rows of its partition. Promises no order.
+     *
+     * @param tieBreakers columns that settle the order among peers, where a plan must be repeatable
+     */
+    record Window(
+            Plan input, List<Integer> partition, List<SortKey> order, List<Integer> tieBreakers, List<WindowCall> calls)
+            implements Unary {
+        @Override
+        public List<Column> columns() {
+            List<Column> columns = new ArrayList<>(input.columns());
+            calls.forEach(call -> columns.add(call.result()));
+            return columns;
+        }
+
+        /** The same window over an input whose columns are numbered differently. */
+        public Window remap(Plan newInput, IntUnaryOperator newColumn) {
+            return new Window(
+                    newInput,
+                    partition.stream().map(newColumn::applyAsInt).toList(),
+                    order.stream()
+                            .map(key ->
+                                    new SortKey(newColumn.applyAsInt(key.column()), key.descending(), key.nullsFirst()))
+                            .toList(),
+                    tieBreakers.stream().map(newColumn::applyAsInt).toList(),
+                    calls.stream().map(call -> call.remap(newColumn)).toList());
+        }
+    }
+
     record Limit(Plan input, long offset, long count) implements Unary {}
 
     /**
@@ -152,8 +183,18 @@ public sealed interface Plan {
      * filters, projections, unions and joins that treat each found row on its own.
      *
      * @param distinct true for UNION, false for UNION ALL
+     * @param best allows dropping a row once one as good has been found for its key. Which rows are
+     *     dropped depends on timing, so only each key's best value may be read from the result.
      */
-    record Recursion(int id, Plan seed, Plan step, boolean distinct, List<Column> columns) implements Plan {
+    record Recursion(int id, Plan seed, Plan step, boolean distinct, List<Column> columns, Optional<Best> best)
+            implements Plan {
+        /** The column whose least, or greatest, value is wanted. All other columns are the key. */
+        public record Best(int column, boolean least) {}
+
+        public Recursion(int id, Plan seed, Plan step, boolean distinct, List<Column> columns) {
+            this(id, seed, step, distinct, columns, Optional.empty());
+        }
+
         @Override
         public List<Plan> inputs() {
             return List.of(seed, step);

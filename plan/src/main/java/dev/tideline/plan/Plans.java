@@ -22,13 +22,15 @@ public final class Plans {
             case Plan.Having group ->
                 new Plan.Having(inputs.getFirst(), group.keys(), group.calls(), group.condition());
             case Plan.Sort sort -> new Plan.Sort(inputs.getFirst(), sort.keys(), sort.limit());
+            case Plan.Window window -> window.remap(inputs.getFirst(), column -> column);
             case Plan.Limit limit -> new Plan.Limit(inputs.getFirst(), limit.offset(), limit.count());
             case Plan.Join join ->
                 new Plan.Join(join.kind(), inputs.get(0), inputs.get(1), join.keys(), join.residual());
             case Plan.Union union -> new Plan.Union(List.copyOf(inputs), union.columns());
             case Plan.Tally tally -> new Plan.Tally(tally.kind(), inputs.get(0), inputs.get(1));
             case Plan.Recursion loop ->
-                new Plan.Recursion(loop.id(), inputs.get(0), inputs.get(1), loop.distinct(), loop.columns());
+                new Plan.Recursion(
+                        loop.id(), inputs.get(0), inputs.get(1), loop.distinct(), loop.columns(), loop.best());
         };
     }
 

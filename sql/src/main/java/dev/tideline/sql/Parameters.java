@@ -14,6 +14,7 @@ final class Parameters {
     private final List<Integer> numbers;
     private final List<Planner.Parameter> given;
     private final Type[] types;
+    private boolean lackValues;
 
     Parameters(Statement.Query query, List<Planner.Parameter> given) {
         this.numbers = query.parameters();
@@ -28,7 +29,13 @@ final class Parameters {
             nulls.add(new Planner.Parameter(
                     index < given.size() ? given.get(index).type() : null, null));
         }
-        return new Parameters(query, nulls);
+        Parameters parameters = new Parameters(query, nulls);
+        parameters.lackValues = true;
+        return parameters;
+    }
+
+    boolean lackValues() {
+        return lackValues;
     }
 
     /** @param occurrence counts the {@code $n} in the text, from zero */

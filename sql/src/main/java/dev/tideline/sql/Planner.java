@@ -85,7 +85,13 @@ public final class Planner {
     }
 
     private Binding binding(Context context, Parameters parameters) {
-        return new Binding(context.tables(), context.aggregates(), parameters::term, context.now(), folder);
+        return new Binding(
+                context.tables(),
+                context.aggregates(),
+                parameters::term,
+                parameters.lackValues(),
+                context.now(),
+                folder);
     }
 
     private static Plan guarded(Supplier<Plan> binding) {

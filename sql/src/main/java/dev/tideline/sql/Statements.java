@@ -2,6 +2,7 @@ package dev.tideline.sql;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.sql.syntax.Lexer;
+import dev.tideline.sql.syntax.Respelling;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
 import java.util.ArrayList;
@@ -58,7 +59,7 @@ public final class Statements {
     }
 
     private Statement statement() {
-        if (startsQuery(tokens.peek())) {
+        if (Respelling.startsQuery(tokens.peek())) {
             return QueryParser.parse(tokens);
         }
         if (tokens.accept("create", "table")) {
@@ -99,10 +100,6 @@ public final class Statements {
         };
     }
 
-    static boolean startsQuery(Token token) {
-        return token.is("select") || token.is("with") || token.is("values") || token.is("(");
-    }
-
     private SqlException unsupported(Token command) {
         boolean needsObject = command.is("create") || command.is("drop");
         String words = needsObject ? command.text() + " " + tokens.peek().text() : command.text();
@@ -112,7 +109,7 @@ public final class Statements {
     private Statement explain() {
         boolean json = false;
         boolean analyze = false;
-        if (tokens.sees("(") && !startsQuery(tokens.peek(1))) {
+        if (tokens.sees("(") && !Respelling.startsQuery(tokens.peek(1))) {
             for (Option option : tokens.list(() -> Option.read(tokens))) {
                 switch (option.name()) {
                     case "format" -> json = option.choose("json", "text");

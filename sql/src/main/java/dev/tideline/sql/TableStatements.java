@@ -4,6 +4,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.sql.syntax.Respelling;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.syntax.TypeName;
@@ -78,7 +79,7 @@ final class TableStatements {
     static Statement insert(Tokens tokens) {
         tokens.expect("into");
         String table = TableNames.of(tokens.dottedName());
-        List<String> columns = Statements.startsQuery(tokens.peek(1)) && !tokens.sees("values")
+        List<String> columns = Respelling.startsQuery(tokens.peek(1)) && !tokens.sees("values")
                 ? List.of()
                 : tokens.list(tokens::name);
         return new Statement.Insert(table, columns, QueryParser.parse(tokens));

@@ -164,6 +164,69 @@ final class RandomQueries {
         return oneIn(2) ? column(sort, own) : scalar(sort, oneIn(5) ? both(own, outer) : own);
     }
 
+    /** Window functions over a join, perhaps with a filter above them. The rows' ids break ties where those matter. */
+    String windowQuery() {
+        List<String> own = new ArrayList<>();
+        String from = from(own, List.of(), 0);
+        String ids = own.stream().map(table -> table + ".id").collect(Collectors.joining(", "));
+        String shared = column(Sort.I, own);
+        String calls = Stream.generate(() -> window(own, ids, shared))
+                .limit(1 + random.nextInt(3))
+                .collect(Collectors.joining(", "));
+        return "SELECT * FROM (SELECT %s, %s, %s%s) q (shared, one)%s"
+                .formatted(
+                        shared,
+                        calls,
+                        ids,
+                        from,
+                        pick("", "", " WHERE shared < 2", " WHERE one IS NOT NULL AND shared = 0"));
+    }
+
+    private String window(List<String> own, String ids, String shared) {
+        String partition =
+                pick("", "PARTITION BY " + shared, "PARTITION BY " + scalar(expressions.sort(), own) + ", " + shared);
+        String direction = pick("", " DESC", " NULLS FIRST", " DESC NULLS LAST");
+        String order = " ORDER BY " + column(expressions.sort(), own) + direction;
+        String value = column(expressions.sort(), own);
+        String total = pick(
+                "count(*)",
+                "count(" + value + ")",
+                "max(" + column(Sort.T, own) + ")",
+                "sum(" + column(Sort.D, own) + ")",
+                "avg(" + column(Sort.F, own) + ")");
+        String frame = " BETWEEN "
+                + pick(
+                        "UNBOUNDED PRECEDING AND 1 PRECEDING",
+                        "2 PRECEDING AND CURRENT ROW",
+                        "3 PRECEDING AND 1 PRECEDING",
+                        "7 PRECEDING AND 20 FOLLOWING",
+                        "CURRENT ROW AND UNBOUNDED FOLLOWING",
+                        "1 FOLLOWING AND 2 FOLLOWING",
+                        "0 FOLLOWING AND UNBOUNDED FOLLOWING");
+        return switch (random.nextInt(4)) {
+            case 0 ->
+                pick("rank()", "dense_rank()", "percent_rank()", "cume_dist()", total) + " OVER (" + partition + order
+                        + ")";
+            case 1 ->
+                total + " OVER (" + partition + " ORDER BY "
+                        + column(expressions.pick(List.of(Sort.I, Sort.D, Sort.F)), own) + direction + " RANGE" + frame
+                        + ")";
+            default ->
+                pick(
+                                        "row_number()",
+                                        "ntile(4)",
+                                        "lag(%s)",
+                                        "lead(%s, 2)",
+                                        "first_value(%s)",
+                                        "last_value(%s)",
+                                        "nth_value(%s, 3)",
+                                        total,
+                                        total)
+                                .formatted(value)
+                        + " OVER (" + partition + order + ", " + ids + " ROWS" + frame + ")";
+        };
+    }
+
     private String recursion() {
         String join = pick("JOIN", "JOIN", "LEFT JOIN") + " " + pick("a", "b") + " e ON e." + pick("k", "i", "id")
                 + " = r.node";

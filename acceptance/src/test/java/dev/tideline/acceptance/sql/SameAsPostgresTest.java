@@ -53,7 +53,7 @@ class SameAsPostgresTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"expressions", "queries"})
+    @ValueSource(strings = {"expressions", "queries", "windows"})
     void writtenCases(String file) throws IOException {
         try (InputStream cases = getClass().getResourceAsStream("/sql/" + file + ".sql")) {
             Stream<String> queries = new String(cases.readAllBytes(), StandardCharsets.UTF_8)
@@ -86,6 +86,42 @@ class SameAsPostgresTest {
             assertThat(differences(new Twins(twins.postgres(), connection), queries.stream()))
                     .isEmpty();
         }
+    }
+
+    @Test
+    void randomWindows() {
+        assertThat(differences(
+                        twins, seeds(0).limit(COUNT / 3).mapToObj(seed -> new RandomQueries(seed).windowQuery())))
+                .isEmpty();
+    }
+
+    /** PostgreSQL has no USING KEY, so it lists every path up to a cost that no best one reaches. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "min; 0; cost + e.id; true",
+                "min; 0::numeric; cost + abs(e.d); cost < 3",
+                "max; 30; least(cost, e.id); true",
+                "max; 0; cost - e.id * 2; e.p"
+            })
+    void keyedRecursionFindsEachKeysBestValue(String best, String start, String cost, String condition) {
+        String query = """
+        WITH RECURSIVE r (node, cost) %s AS (SELECT 1, %s UNION
+          SELECT e.id %% 8, %s FROM r JOIN a e ON e.k = r.node WHERE %s) %s""";
+        Answer expected = Answer.of(
+                twins.postgres(),
+                query.formatted(
+                        "",
+                        start,
+                        cost,
+                        condition + " AND abs(cost) < 400 IS NOT FALSE",
+                        "SELECT node, " + best + "(cost) AS cost FROM r GROUP BY node"));
+        Answer actual = Answer.of(
+                twins.tideline(),
+                query.formatted("USING KEY (node, " + best + "(cost))", start, cost, condition, "SELECT * FROM r"));
+        assertThat(expected.rows()).hasSizeGreaterThan(2);
+        assertThat(expected.difference(actual, false)).isEmpty();
     }
 
     @Test

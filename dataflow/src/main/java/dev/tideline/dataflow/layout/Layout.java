@@ -11,6 +11,7 @@ import dev.tideline.operators.Limiter;
 import dev.tideline.operators.Projection;
 import dev.tideline.operators.join.Tallying;
 import dev.tideline.operators.sort.Sorter;
+import dev.tideline.operators.window.Windowing;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certify.Certificate;
@@ -53,7 +54,9 @@ public final class Layout {
         if (recursions.isFixedInput(step.plan())) {
             return recursions.placeFixedInput(step, early);
         }
-        boolean waitsByNature = step.plan() instanceof Plan.Grouped || step.plan() instanceof Plan.Sort;
+        boolean waitsByNature = step.plan() instanceof Plan.Grouped
+                || step.plan() instanceof Plan.Sort
+                || step.plan() instanceof Plan.Window;
         if (early && step.release() instanceof Release.AtEnd && !waitsByNature && !recursions.readsFound(step.plan())) {
             return Placed.onGateway(gather(step, false).behindBarrier(query.budget()));
         }
@@ -72,6 +75,9 @@ public final class Layout {
             case Plan.Grouped _ -> new Groupings(this).place(step, early);
             case Plan.Join _ -> new Joins(this).place(step, early);
             case Plan.Sort sort -> Placed.onGateway(sort(sort, place(input(step), false)));
+            case Plan.Window window ->
+                Placed.onGateway(
+                        gather(input(step), false).through(sink -> new Windowing(window, query.budget(), sink)));
             case Plan.Limit limit -> Placed.onGateway(limit(limit, place(input(step), early)));
             case Plan.Tally tally -> Placed.onGateway(tally(tally, step, early));
             case Plan.Recursion _ -> Placed.onGateway(recursions.place(step, early));

@@ -94,6 +94,7 @@ final class SingleNode {
                         .toList();
             }
             case Plan.Recursion recursion -> closure(recursion);
+            case Plan.Window _ -> throw new IllegalArgumentException("Windows are compared with PostgreSQL instead");
         };
     }
 

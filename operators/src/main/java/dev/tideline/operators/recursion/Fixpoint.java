@@ -28,7 +28,9 @@ public final class Fixpoint {
         this.out = out;
         memory = new Reservation(budget);
         distinct = recursion.distinct();
-        frontier = distinct ? new Frontier.NewRows(recursion.types()) : new Frontier.AllRows();
+        frontier = recursion.best().isPresent()
+                ? new Frontier.BetterRows(recursion.types(), recursion.best().get())
+                : distinct ? new Frontier.NewRows(recursion.types()) : new Frontier.AllRows();
     }
 
     /** Where the seed's rows go. Only queues them. */

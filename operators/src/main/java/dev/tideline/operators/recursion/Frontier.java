@@ -2,10 +2,17 @@ package dev.tideline.operators.recursion;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Values;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.VectorBuilder;
 import dev.tideline.operators.key.KeyTable;
 import dev.tideline.operators.state.Room;
+import dev.tideline.plan.Plan;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
@@ -48,6 +55,86 @@ sealed interface Frontier {
         @Override
         public long retainedBytes() {
             return seen.retainedBytes();
+        }
+    }
+
+    /** For USING KEY. A key is queued when its value improves, and is followed with its best value by then. */
+    final class BetterRows implements Frontier {
+        /** A cycle of negative cost improves for ever. */
+        private static final long MAX_IMPROVEMENTS = 20_000_000;
+
+        private static final int BYTES_PER_KEY = 64;
+
+        private final Plan.Recursion.Best best;
+        private final Type valueType;
+        private final KeyTable keys;
+        private final List<Object> values = new ArrayList<>();
+        private final Deque<Integer> queue = new ArrayDeque<>();
+        private boolean[] queued = Room.NO_BOOLEANS;
+        private int[] groups = Room.NO_INTS;
+        private long improvements;
+
+        BetterRows(List<Type> types, Plan.Recursion.Best best) {
+            List<Type> keyTypes = new ArrayList<>(types);
+            this.best = best;
+            valueType = keyTypes.remove(best.column());
+            keys = KeyTable.of(keyTypes);
+        }
+
+        @Override
+        public void add(Batch batch) {
+            List<Vector> keyColumns = new ArrayList<>(batch.columns());
+            Vector offered = keyColumns.remove(best.column());
+            groups = Room.ensure(groups, batch.size());
+            keys.insert(keyColumns, batch.size(), groups);
+            queued = Room.ensure(queued, keys.size());
+            while (values.size() < keys.size()) {
+                enqueue(values.size());
+                values.add(null);
+            }
+            for (int row = 0; row < batch.size(); row++) {
+                Object value = offered.get(row);
+                Object known = values.get(groups[row]);
+                if (value != null
+                        && (known == null || Integer.signum(Values.compare(value, known)) == (best.least() ? -1 : 1))) {
+                    values.set(groups[row], value);
+                    improvements += enqueue(groups[row]) ? 1 : 0;
+                }
+            }
+            if (improvements > MAX_IMPROVEMENTS) {
+                throw new SqlException(
+                        SqlState.RESOURCE_LIMIT,
+                        "The recursion improved its keys more than %,d times. Does going round a cycle make a value better?"
+                                .formatted(MAX_IMPROVEMENTS));
+            }
+        }
+
+        private boolean enqueue(int key) {
+            boolean isNew = !queued[key];
+            queued[key] = true;
+            return isNew && queue.add(key);
+        }
+
+        @Override
+        public Batch poll() {
+            int[] next = new int[Math.min(Batch.USUAL_ROWS, queue.size())];
+            if (next.length == 0) {
+                return null;
+            }
+            VectorBuilder bestValues = new VectorBuilder(valueType);
+            for (int i = 0; i < next.length; i++) {
+                next[i] = queue.remove();
+                queued[next[i]] = false;
+                bestValues.add(values.get(next[i]));
+            }
+            List<Vector> columns = keys.keys(next, next.length);
+            columns.add(best.column(), bestValues.build());
+            return new Batch(next.length, columns);
+        }
+
+        @Override
+        public long retainedBytes() {
+            return keys.retainedBytes() + (long) queued.length * BYTES_PER_KEY;
         }
     }
 

@@ -32,7 +32,7 @@ final class AllBarriers {
                 Verdict.afterRight("it builds its right side first");
             // A recursion ends only when its step runs dry, so the step cannot wait for that end.
             case Plan _ when Plans.readsFound(plan) -> Verdict.streams("it is part of a recursion's step");
-            case Plan.Join _, Plan.Grouped _, Plan.Sort _, Plan.Tally _, Plan.Recursion _ ->
+            case Plan.Join _, Plan.Grouped _, Plan.Sort _, Plan.Window _, Plan.Tally _, Plan.Recursion _ ->
                 Verdict.atEnd("it takes all its input first");
         };
         List<Certificate> inputs = plan.inputs().stream().map(AllBarriers::step).toList();

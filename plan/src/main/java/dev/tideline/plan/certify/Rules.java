@@ -25,6 +25,7 @@ final class Rules {
             case Plan.Limit _ -> streams("the first rows to come will do");
             case Plan.Recursion _, Plan.Found _ -> streams("what has been derived stays derived");
             case Plan.Sort _ -> atEnd("any partition may hold the first row");
+            case Plan.Window _ -> atEnd("any partition may hold a row of any window");
             case Plan.Join join -> join(join);
             case Plan.Tally tally ->
                 switch (tally.kind()) {

@@ -33,6 +33,8 @@ public record Bounds(Snapshot snapshot) {
                 of(project.input(), project.expressions().get(column)).withMayFail(false);
             case Plan.Grouped grouped -> grouped(grouped, column);
             case Plan.Sort sort -> column(sort.input(), column);
+            case Plan.Window window ->
+                column < Plans.width(window.input()) ? column(window.input(), column) : Range.ANY;
             case Plan.Limit limit -> column(limit.input(), column);
             case Plan.Join join -> joined(join, column);
             case Plan.Union union ->

@@ -39,6 +39,7 @@ public final class Estimates {
             case Plan.Aggregate grouped -> distinct(grouped.input(), grouped.keys());
             case Plan.Having grouped -> distinct(grouped.input(), grouped.keys()) * UNKNOWN_SHARE;
             case Plan.Sort sort -> Math.min(rows(sort.input()), sort.limit());
+            case Plan.Window window -> rows(window.input());
             case Plan.Limit limit -> Math.min(rows(limit.input()), limit.count());
             case Plan.Join join -> joined(join);
             case Plan.Union union ->
@@ -71,6 +72,7 @@ public final class Estimates {
                 column < grouped.keys().size()
                         ? domain(grouped.input(), grouped.keys().get(column))
                         : rows(grouped);
+            case Plan.Window window when column >= Plans.width(window.input()) -> rows(window);
             case Plan.Unary unary -> domain(unary.input(), column);
             case Plan.Join join ->
                 column < Plans.width(join.left())

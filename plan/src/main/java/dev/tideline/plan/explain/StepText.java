@@ -4,6 +4,8 @@ import dev.tideline.columns.Column;
 import dev.tideline.plan.ExpressionText;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.SortKey;
+import dev.tideline.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -28,7 +30,9 @@ final class StepText {
                         + (grouping.keys().isEmpty() ? "" : " by " + names(grouping.keyColumns()));
             case Plan.Having having -> having(having);
             case Plan.Sort sort ->
-                (sort.limit() == Plan.Sort.ALL ? "Sort" : "Top " + sort.limit()) + " by " + order(sort);
+                (sort.limit() == Plan.Sort.ALL ? "Sort" : "Top " + sort.limit()) + " by "
+                        + order(sort.keys(), sort.columns());
+            case Plan.Window window -> window(window);
             case Plan.Limit limit ->
                 "Limit " + (limit.count() == Long.MAX_VALUE ? "all" : limit.count())
                         + (limit.offset() == 0 ? "" : " after " + limit.offset());
@@ -36,7 +40,12 @@ final class StepText {
             case Plan.Union _ -> "Union all";
             case Plan.Tally tally -> tally.kind() == Plan.Tally.Kind.INTERSECT ? "Intersect all" : "Except all";
             case Plan.Recursion recursion ->
-                "Recursive union" + (recursion.distinct() ? " (" : " all (") + names(recursion.columns()) + ")";
+                "Recursive union" + (recursion.distinct() ? " (" : " all (") + names(recursion.columns()) + ")"
+                        + recursion
+                                .best()
+                                .map(best -> ", following only a better "
+                                        + recursion.columns().get(best.column()).name())
+                                .orElse("");
         };
     }
 
@@ -64,9 +73,21 @@ final class StepText {
                 .toList();
     }
 
-    private static String order(Plan.Sort sort) {
-        return sort.keys().stream()
-                .map(key -> sort.columns().get(key.column()).name()
+    private static String window(Plan.Window window) {
+        List<Column> input = window.input().columns();
+        return "Window " + names(window.calls().stream().map(WindowCall::result).toList())
+                + (window.partition().isEmpty()
+                        ? ""
+                        : " within "
+                                + names(window.partition().stream()
+                                        .map(input::get)
+                                        .toList()))
+                + (window.order().isEmpty() ? "" : " by " + order(window.order(), input));
+    }
+
+    private static String order(List<SortKey> keys, List<Column> columns) {
+        return keys.stream()
+                .map(key -> columns.get(key.column()).name()
                         + (key.descending() ? " DESC" : "")
                         + (key.nullsFirst() == key.descending()
                                 ? ""

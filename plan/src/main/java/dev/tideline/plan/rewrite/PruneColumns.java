@@ -28,6 +28,7 @@ final class PruneColumns {
             case Plan.Project project -> project(project, wanted);
             case Plan.Grouped grouped -> grouped(grouped, wanted);
             case Plan.Sort sort -> sort(sort, wanted);
+            case Plan.Window window -> window(window, wanted);
             case Plan.Limit limit -> Plans.mapInputs(limit, input -> keep(input, wanted));
             case Plan.Join join -> join(join, wanted);
             case Plan.Union union ->
@@ -96,6 +97,29 @@ final class PruneColumns {
         List<SortKey> keys = Lists.map(
                 sort.keys(), key -> new SortKey(read.indexOf(key.column()), key.descending(), key.nullsFirst()));
         return narrow(new Plan.Sort(keep(sort.input(), read), keys, sort.limit()), read, wanted);
+    }
+
+    private static Plan window(Plan.Window window, List<Integer> wanted) {
+        int width = Plans.width(window.input());
+        List<Integer> computed =
+                wanted.stream().filter(column -> column >= width).toList();
+        if (computed.isEmpty()) {
+            return keep(window.input(), wanted);
+        }
+        Plan.Window fewer = new Plan.Window(
+                window.input(),
+                window.partition(),
+                window.order(),
+                window.tieBreakers(),
+                Lists.map(computed, column -> window.calls().get(column - width)));
+        BitSet used = new BitSet();
+        // Renumbering visits every column that the window reads.
+        fewer.remap(window.input(), column -> {
+            used.set(column);
+            return column;
+        });
+        List<Integer> read = with(used, wanted.subList(0, wanted.size() - computed.size()));
+        return narrow(fewer.remap(keep(window.input(), read), read::indexOf), Lists.join(read, computed), wanted);
     }
 
     private static Plan join(Plan.Join join, List<Integer> wanted) {

@@ -7,6 +7,7 @@ import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Bounds;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Moves conditions towards the scans, and into joins.
@@ -30,7 +31,14 @@ record PushFilters(Bounds bounds) {
             case Plan.Union _ -> beneath(plan, conjuncts);
             case Plan.Sort sort when sort.limit() == Plan.Sort.ALL -> beneath(plan, conjuncts);
             // Without keys there is a row even if no input passes.
-            case Plan.Aggregate grouping when !grouping.keys().isEmpty() -> intoGrouping(grouping, conjuncts);
+            case Plan.Aggregate grouping
+            when !grouping.keys().isEmpty() ->
+                intoGroups(
+                        grouping,
+                        grouping.keys()::get,
+                        Plans.positions(0, grouping.keys().size()),
+                        conjuncts);
+            case Plan.Window window -> intoGroups(window, column -> column, window.partition(), conjuncts);
             case Plan.Join join -> intoJoin(join, conjuncts);
             default -> Plans.filter(beneath(plan, List.of()), conjuncts);
         };
@@ -40,14 +48,15 @@ record PushFilters(Bounds bounds) {
         return Plans.mapInputs(plan, input -> push(input, conjuncts));
     }
 
-    /** A condition on keys alone keeps or drops whole groups. */
-    private Plan intoGrouping(Plan.Aggregate grouping, List<Expression> conjuncts) {
+    /** A condition on keys alone keeps or drops whole groups, or a window's whole partitions. */
+    private Plan intoGroups(
+            Plan grouping, IntUnaryOperator inputColumn, List<Integer> keys, List<Expression> conjuncts) {
         List<Expression> below = new ArrayList<>();
         List<Expression> above = new ArrayList<>();
         for (Expression conjunct : conjuncts) {
-            if (Expressions.readsOnly(conjunct, 0, grouping.keys().size())
+            if (Expressions.columnsUsed(conjunct).stream().allMatch(keys::contains)
                     && (above.isEmpty() || !bounds.mayFail(grouping, conjunct))) {
-                below.add(Expressions.remap(conjunct, grouping.keys()::get));
+                below.add(Expressions.remap(conjunct, inputColumn));
             } else {
                 above.add(conjunct);
             }

@@ -3,12 +3,16 @@ package dev.tideline.sql.bind;
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.AggregateFunction.Defined;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Library;
+import dev.tideline.sql.typing.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +25,7 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelectKeyword;
 
 /** Reads calls of aggregate functions. */
@@ -55,12 +60,17 @@ final class AggregateCalls {
     /** GROUPING counts too: it also has a value only for groups. */
     static boolean isAggregate(SqlNode node, Binding binding) {
         return node.getKind() == SqlKind.FILTER
+                || isPercentile(node)
                 || isGrouping(node)
                 || function(node, binding).isPresent();
     }
 
     static boolean isBuiltIn(String name) {
-        return BY_NAME.containsKey(name) || name.equals("grouping") || name.equals("cast") || Library.has(name);
+        return BY_NAME.containsKey(name)
+                || name.equals("grouping")
+                || name.equals("cast")
+                || name.equals("median")
+                || Library.has(name);
     }
 
     /** Only a name that is not built in is looked up, since that needs the catalog. */
@@ -69,6 +79,29 @@ final class AggregateCalls {
         return name.isEmpty() || isBuiltIn(name)
                 ? Optional.ofNullable(BY_NAME.get(name))
                 : binding.definedAggregate(name);
+    }
+
+    /** The aggregate calls in a clause. One that runs over a window is not among them, but those inside it are. */
+    static List<SqlNode> find(SqlNode clause, Binding binding) {
+        List<SqlNode> found = new ArrayList<>();
+        for (SqlNode call : Syntax.find(clause, node -> node.getKind() == SqlKind.OVER || isAggregate(node, binding))) {
+            if (call.getKind() != SqlKind.OVER) {
+                found.add(call);
+                continue;
+            }
+            List<SqlNode> parts = new ArrayList<>(Syntax.children(call));
+            while (parts.getFirst().getKind() == SqlKind.FILTER) {
+                parts.addAll(0, Syntax.children(parts.removeFirst()));
+            }
+            parts.addAll(Syntax.children(parts.removeFirst()));
+            parts.forEach(part -> found.addAll(find(part, binding)));
+        }
+        return found;
+    }
+
+    private static boolean isPercentile(SqlNode node) {
+        return node.getKind() == SqlKind.WITHIN_GROUP
+                || Syntax.functionName(node).equals("median");
     }
 
     static boolean isGrouping(SqlNode node) {
@@ -81,9 +114,22 @@ final class AggregateCalls {
 
     /** A FILTER makes the arguments NULL in the rows that fail it, and every aggregate skips those. */
     static Measure read(SqlCall node, Scope scope) {
-        ExpressionBinder binder = new ExpressionBinder(scope);
         boolean filtered = node.getKind() == SqlKind.FILTER;
         SqlCall call = filtered ? node.operand(0) : node;
+        Measure measure = isPercentile(call) ? percentile(call, scope) : ordinary(call, scope);
+        List<Expression> arguments = new ArrayList<>(measure.arguments());
+        if (filtered) {
+            Expression condition = new ExpressionBinder(scope).condition(node.operand(1), "FILTER");
+            if (arguments.isEmpty()) {
+                arguments.add(Expression.TRUE);
+            }
+            arguments.replaceAll(
+                    argument -> Conditions.choose(condition, argument, new Literal(null, argument.type())));
+        }
+        return new Measure(measure.function(), arguments, measure.distinct(), measure.percentile());
+    }
+
+    private static Measure ordinary(SqlCall call, Scope scope) {
         AggregateFunction function = function(call, scope.binding())
                 .orElseThrow(() -> SqlException.notSupported("The aggregate function " + Syntax.functionName(call)));
         int expected = function instanceof Defined defined
@@ -94,29 +140,55 @@ final class AggregateCalls {
                     SqlState.UNDEFINED_FUNCTION,
                     "%s takes %d argument(s)".formatted(Syntax.functionName(call), expected));
         }
-        List<Expression> arguments = new ArrayList<>();
-        if (function != BuiltIn.COUNT
-                || !isStar(call.operand(0))
-                || ((SqlIdentifier) call.operand(0)).names.size() > 1) {
-            call.getOperandList()
-                    .forEach(operand -> arguments.add(binder.term(operand).value()));
+        if (function == BuiltIn.COUNT
+                && isStar(call.operand(0))
+                && ((SqlIdentifier) call.operand(0)).names.size() == 1) {
+            return Measure.ROW_COUNT;
         }
-        if (filtered) {
-            Expression condition = binder.condition(node.operand(1), "FILTER");
-            if (arguments.isEmpty()) {
-                arguments.add(Expression.TRUE);
-            }
-            arguments.replaceAll(
-                    argument -> Conditions.choose(condition, argument, new Literal(null, argument.type())));
-        }
-        Relation rows = scope.block().relation();
-        if (!arguments.stream().allMatch(rows::covers)
-                && arguments.stream().allMatch(argument -> Decorrelation.isOuter(argument, rows))) {
-            throw SqlException.notSupported("An aggregate over only an enclosing query's columns");
-        }
+        List<Expression> arguments = call.getOperandList().stream()
+                .map(operand -> new ExpressionBinder(scope).term(operand).value())
+                .toList();
         SqlLiteral quantifier = call.getFunctionQuantifier();
         boolean distinct = quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
         return new Measure(
-                function, arguments, distinct && (function instanceof Defined || COUNTING.contains(function)));
+                function, arguments, distinct && (function instanceof Defined || COUNTING.contains(function)), null);
+    }
+
+    /** {@code median(x)}, or {@code percentile_cont} or {@code percentile_disc} WITHIN GROUP. */
+    private static Measure percentile(SqlCall call, Scope scope) {
+        boolean isMedian = call.getKind() != SqlKind.WITHIN_GROUP;
+        SqlCall function = isMedian ? call : call.operand(0);
+        List<SqlNode> order = isMedian ? call.getOperandList() : (SqlNodeList) call.operand(1);
+        String name = Syntax.functionName(function);
+        if (!isMedian && !name.matches("percentile_(cont|disc)")
+                || function.operandCount() != 1
+                || order.size() != 1
+                || function.getFunctionQuantifier() != null) {
+            throw SqlException.notSupported("This use of " + name);
+        }
+        ExpressionBinder binder = new ExpressionBinder(scope);
+        WindowStep.Key key = Ordering.key(
+                order.getFirst(),
+                Term.of(binder.term(Ordering.withoutDirection(order.getFirst())).value()));
+        boolean continuous = !name.equals("percentile_disc");
+        Column number = new Column(name, Type.DOUBLE, true);
+        double fraction = 0.5;
+        if (!isMedian) {
+            Expression given = scope.binding().fold(Coercions.assign(binder.term(function.operand(0)), number));
+            if (given instanceof Literal(Double value, Type _)) {
+                fraction = value;
+            } else if (!scope.binding().isDescribing()) {
+                throw SqlException.notSupported("Anything but a constant number for " + name);
+            }
+        }
+        if (!(fraction >= 0 && fraction <= 1)) {
+            throw new SqlException(SqlState.OVERFLOW, "percentile value " + fraction + " is not between 0 and 1");
+        }
+        Expression value = continuous ? Coercions.assign(Term.of(key.value()), number) : key.value();
+        return new Measure(
+                key.descending() ? BuiltIn.MAX : BuiltIn.MIN,
+                List.of(value),
+                false,
+                new Percentile(fraction, continuous));
     }
 }

@@ -25,24 +25,25 @@ import java.util.stream.Stream;
 final class Aggregation {
     private Aggregation() {}
 
-    /** Measures over different DISTINCT arguments are computed apart, and their groups are joined. */
+    /** Measures that need different preparation, such as DISTINCT on different arguments, are computed apart, and their groups are joined. */
     static Relation.With of(Relation input, List<Expression> keys, List<Measure> measures) {
-        Map<List<Expression>, List<Measure>> byDistinctArguments = new LinkedHashMap<>();
+        Map<List<Object>, List<Measure>> byPreparation = new LinkedHashMap<>();
         for (Measure measure : measures) {
-            byDistinctArguments
-                    .computeIfAbsent(measure.distinct() ? measure.arguments() : List.of(), _ -> new ArrayList<>())
+            byPreparation
+                    .computeIfAbsent(preparation(measure), _ -> new ArrayList<>())
                     .add(measure);
         }
-        if (measures.stream().noneMatch(Measure::distinct)) {
+        if (byPreparation.keySet().stream().allMatch(List::isEmpty)) {
             return plain(input, keys, measures);
         }
-        Relation shared = byDistinctArguments.size() > 1 ? input.repeatable() : input;
+        Relation shared = byPreparation.size() > 1 ? input.repeatable() : input;
         Relation joined = null;
         List<Expression> values = new ArrayList<>();
         Map<Measure, Expression> results = new HashMap<>();
-        for (List<Measure> alike : byDistinctArguments.values()) {
-            Relation.With part =
-                    alike.getFirst().distinct() ? distinct(shared, keys, alike) : plain(shared, keys, alike);
+        for (List<Measure> alike : byPreparation.values()) {
+            Relation.With part = alike.getFirst().percentile() != null
+                    ? Percentile.of(shared, keys, alike)
+                    : alike.getFirst().distinct() ? distinct(shared, keys, alike) : plain(shared, keys, alike);
             if (joined == null) {
                 joined = part.relation();
                 values.addAll(part.values().subList(0, keys.size()));
@@ -57,6 +58,13 @@ final class Aggregation {
         return new Relation.With(joined, values);
     }
 
+    private static List<Object> preparation(Measure measure) {
+        if (measure.percentile() != null) {
+            return List.of(measure.arguments(), measure.function());
+        }
+        return measure.distinct() ? List.of(measure.arguments()) : List.of();
+    }
+
     private static Expression sameKeys(List<Expression> keys, List<Expression> others) {
         return Expressions.and(IntStream.range(0, keys.size())
                 .mapToObj(index -> Expressions.test(Function.NOT_DISTINCT, keys.get(index), others.get(index)))
@@ -69,8 +77,7 @@ final class Aggregation {
         finer.addAll(measures.getFirst().arguments());
         Relation.With once = plain(input, finer, List.of());
         List<Measure> overDistinct = measures.stream()
-                .map(measure ->
-                        new Measure(measure.function(), once.values().subList(keys.size(), finer.size()), false))
+                .map(measure -> new Measure(measure.function(), once.values().subList(keys.size(), finer.size())))
                 .toList();
         return plain(once.relation(), once.values().subList(0, keys.size()), overDistinct);
     }

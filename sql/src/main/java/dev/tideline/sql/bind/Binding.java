@@ -25,6 +25,7 @@ public final class Binding {
     private final java.util.function.Function<String, Optional<Table>> tables;
     private final java.util.function.Function<String, Optional<Defined>> aggregates;
     private final IntFunction<Term> parameters;
+    private final boolean describing;
     private final UnaryOperator<Expression> folder;
     private final Library library;
     private final Deque<Block> openBlocks = new ArrayDeque<>();
@@ -35,11 +36,13 @@ public final class Binding {
             java.util.function.Function<String, Optional<Table>> tables,
             java.util.function.Function<String, Optional<Defined>> aggregates,
             IntFunction<Term> parameters,
+            boolean describing,
             Instant now,
             UnaryOperator<Expression> folder) {
         this.tables = tables;
         this.aggregates = aggregates;
         this.parameters = parameters;
+        this.describing = describing;
         this.folder = folder;
         this.library = new Library(now, folder);
     }
@@ -56,6 +59,11 @@ public final class Binding {
 
     Term parameter(int occurrence) {
         return parameters.apply(occurrence);
+    }
+
+    /** Whether only the result's columns are wanted, and every parameter is NULL. */
+    boolean isDescribing() {
+        return describing;
     }
 
     Library library() {

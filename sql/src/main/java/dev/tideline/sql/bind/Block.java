@@ -8,6 +8,7 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plans;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.calcite.sql.SqlNode;
@@ -17,7 +18,7 @@ final class Block {
     private Relation relation;
     private Relation ungrouped;
     private Map<Expression, Expression> groupKeys = Map.of();
-    private Map<SqlNode, Expression> alreadyBound = Map.of();
+    private final Map<SqlNode, Expression> alreadyBound = new IdentityHashMap<>();
 
     Block(Relation relation) {
         this.relation = relation;
@@ -62,7 +63,12 @@ final class Block {
         ungrouped = relation;
         relation = groups;
         groupKeys = keys;
-        alreadyBound = bound;
+        remember(bound);
+    }
+
+    /** Says what some aggregate or window calls stand for, by identity. */
+    void remember(Map<SqlNode, Expression> bound) {
+        alreadyBound.putAll(bound);
     }
 
     Optional<Expression> alreadyBound(SqlNode node) {

@@ -68,6 +68,8 @@ final class ExpressionBinder {
             case SqlCall call
             when AggregateCalls.isAggregate(call, scope.binding()) ->
                 throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed here");
+            case SqlCall call
+            when call.getKind() == SqlKind.OVER -> throw FrameBinder.invalid("window functions are not allowed here");
             case SqlCall call -> call(call);
             default -> throw Syntax.unsupported(node);
         };

@@ -54,6 +54,12 @@ final class GroupBy {
         }
 
         Relation rows = scope.block().relation();
+        for (Measure measure : measures) {
+            if (!measure.arguments().stream().allMatch(rows::covers)
+                    && measure.arguments().stream().allMatch(argument -> Decorrelation.isOuter(argument, rows))) {
+                throw SqlException.notSupported("An aggregate over only an enclosing query's columns");
+            }
+        }
         Relation.With groups = sets.size() == 1
                 ? grouping(rows, sets.getFirst(), measures, groupingCalls)
                 : union(rows.repeatable(), sets, measures, groupingCalls);

@@ -46,7 +46,8 @@ final class Linearity {
                 }
                 return checked(Plans.select(grouping.input(), grouping.keys()), id, name, true);
             }
-            case Plan.Sort _, Plan.Limit _ -> throw SqlException.notSupported("ORDER BY or LIMIT in a recursive term");
+            case Plan.Sort _, Plan.Limit _, Plan.Window _ ->
+                throw SqlException.notSupported("ORDER BY, LIMIT or a window in a recursive term");
             default -> throw invalid(name, "must not be aggregated or counted: more rows could undo what was derived");
         }
         return Plans.mapInputs(step, input -> checked(input, id, name, distinct));

@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.algebra.Aggregate;
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.Aggregates;
@@ -9,19 +10,30 @@ import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import java.util.List;
 
-/** An aggregate of some expressions. */
-record Measure(AggregateFunction function, List<Expression> arguments, boolean distinct) {
-    static final Measure ROW_COUNT = new Measure(BuiltIn.COUNT, List.of(), false);
+/**
+ * An aggregate of some expressions.
+ *
+ * @param percentile null unless it is one; the function is then MIN or MAX, for the first in its order
+ */
+record Measure(AggregateFunction function, List<Expression> arguments, boolean distinct, Percentile percentile) {
+    static final Measure ROW_COUNT = new Measure(BuiltIn.COUNT, List.of());
+
+    Measure(AggregateFunction function, List<Expression> arguments) {
+        this(function, arguments, false, null);
+    }
 
     static Measure of(BuiltIn function, Expression argument) {
-        return new Measure(function, List.of(argument), false);
+        return new Measure(function, List.of(argument));
     }
 
     Type type() {
+        return aggregate().resultType();
+    }
+
+    Aggregate aggregate() {
         try {
             return Aggregates.bind(
-                            function, arguments.stream().map(Expression::type).toList())
-                    .resultType();
+                    function, arguments.stream().map(Expression::type).toList());
         } catch (SqlException unfit) {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, unfit.getMessage());
         }

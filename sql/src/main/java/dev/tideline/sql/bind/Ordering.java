@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -32,10 +33,7 @@ record Ordering(SqlNodeList keys, SqlNode offset, SqlNode limit) {
     List<Term> values(List<Field> outputs, java.util.function.Function<SqlNode, Term> expression) {
         List<Term> values = new ArrayList<>();
         for (SqlNode key : keys) {
-            SqlNode node = key;
-            while (node.isA(DIRECTIONS)) {
-                node = ((SqlCall) node).operand(0);
-            }
+            SqlNode node = withoutDirection(key);
             OptionalInt position = Syntax.outputPosition(node, outputs.size());
             Optional<Field> output = position.isPresent()
                     ? Optional.of(outputs.get(position.getAsInt()))
@@ -66,15 +64,25 @@ record Ordering(SqlNodeList keys, SqlNode offset, SqlNode limit) {
         if (!limited && (keys.isEmpty() || relation.isCorrelated())) {
             return result;
         }
+        List<WindowStep.Key> order = keys(sortValues);
         Relation.With sortable =
-                relation.compute(sortValues.stream().map(Coercions::sortable).toList());
-        relation = sortable.relation();
-        if (limited && relation.isCorrelated()) {
-            throw SqlException.notSupported("LIMIT or OFFSET in a correlated subquery");
+                relation.compute(order.stream().map(WindowStep.Key::value).toList());
+        if (sortable.relation().isCorrelated()) {
+            return limited
+                    ? new Result(
+                            WindowStep.firstRows(relation, List.of(), order, skipped, rowsNeeded(skipped, kept)),
+                            result.fields())
+                    : result;
         }
+        relation = sortable.relation();
         Plan plan = relation.plan();
         if (!keys.isEmpty()) {
-            plan = new Plan.Sort(plan, sortKeys(sortable), rowsNeeded(skipped, kept));
+            List<SortKey> sortKeys = new ArrayList<>();
+            for (WindowStep.Key key : order) {
+                sortKeys.add(new SortKey(
+                        relation.position(sortable.values().get(sortKeys.size())), key.descending(), key.nullsFirst()));
+            }
+            plan = new Plan.Sort(plan, sortKeys, rowsNeeded(skipped, kept));
         }
         if (skipped > 0 || keys.isEmpty()) {
             plan = new Plan.Limit(plan, skipped, kept);
@@ -86,17 +94,22 @@ record Ordering(SqlNodeList keys, SqlNode offset, SqlNode limit) {
         return kept > Plan.Sort.ALL - skipped ? Plan.Sort.ALL : skipped + kept;
     }
 
-    private List<SortKey> sortKeys(Relation.With sortable) {
-        List<SortKey> sortKeys = new ArrayList<>();
-        for (SqlNode key : keys) {
-            boolean placesNulls = key.getKind() == SqlKind.NULLS_FIRST || key.getKind() == SqlKind.NULLS_LAST;
-            SqlNode directed = placesNulls ? ((SqlCall) key).operand(0) : key;
-            boolean descending = directed.getKind() == SqlKind.DESCENDING;
-            int column = sortable.relation().position(sortable.values().get(sortKeys.size()));
-            sortKeys.add(
-                    new SortKey(column, descending, placesNulls ? key.getKind() == SqlKind.NULLS_FIRST : descending));
-        }
-        return sortKeys;
+    List<WindowStep.Key> keys(List<Term> values) {
+        return IntStream.range(0, keys.size())
+                .mapToObj(index -> key(keys.get(index), values.get(index)))
+                .toList();
+    }
+
+    static WindowStep.Key key(SqlNode key, Term value) {
+        boolean placesNulls = key.getKind() == SqlKind.NULLS_FIRST || key.getKind() == SqlKind.NULLS_LAST;
+        SqlNode directed = placesNulls ? ((SqlCall) key).operand(0) : key;
+        boolean descending = directed.getKind() == SqlKind.DESCENDING;
+        return new WindowStep.Key(
+                Coercions.sortable(value), descending, placesNulls ? key.getKind() == SqlKind.NULLS_FIRST : descending);
+    }
+
+    static SqlNode withoutDirection(SqlNode key) {
+        return key.isA(DIRECTIONS) ? withoutDirection(((SqlCall) key).operand(0)) : key;
     }
 
     private static long count(Scope scope, SqlNode node, String clause, long otherwise) {

@@ -36,9 +36,9 @@ final class OutputNames {
         }
         return switch (call.getKind()) {
             case AS -> own(call.operand(1));
-            case FILTER, ORDER_BY, UNION, INTERSECT, EXCEPT -> own(call.operand(0));
+            case FILTER, OVER, WITHIN_GROUP, ORDER_BY, UNION, INTERSECT, EXCEPT -> own(call.operand(0));
             case WITH -> own(((SqlWith) call).body);
-            case SELECT -> Optional.of(of(((SqlSelect) call).getSelectList().getFirst()));
+            case SELECT -> Optional.of(of(((SqlSelect) call).getSelectList().getLast()));
             case CASE -> own(((SqlCase) call).getElseOperand());
             case EXISTS -> Optional.of("exists");
             default ->

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A LIMIT may choose different rows each time it runs. Before a plan is used in two places, every
+ * A LIMIT may choose different rows each time it runs, and a window may number ties differently. Before a plan is used in two places, every
  * such choice is settled by sorting on all columns, so that both places see the same rows.
  */
 final class Repeatable {
@@ -16,6 +16,13 @@ final class Repeatable {
     static Plan of(Plan plan) {
         return Plans.transformUp(plan, step -> switch (step) {
             case Plan.Sort sort when sort.limit() != Plan.Sort.ALL -> ordered(sort, sort.limit());
+            case Plan.Window window ->
+                new Plan.Window(
+                        window.input(),
+                        window.partition(),
+                        window.order(),
+                        Plans.positions(0, Plans.width(window.input())),
+                        window.calls());
             case Plan.Limit limit ->
                 new Plan.Limit(
                         ordered(limit.input(), Ordering.rowsNeeded(limit.offset(), limit.count())),

@@ -3,6 +3,7 @@ package dev.tideline.sql.bind;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.plan.Expression;
+import dev.tideline.sql.syntax.Respelling;
 import dev.tideline.sql.typing.Term;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +13,9 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.parser.SqlParserPos;
 
 /** Binds one SELECT, clause by clause in the order in which they take effect. */
 final class SelectBinder {
@@ -38,10 +41,10 @@ final class SelectBinder {
             new Subqueries(scope).restrict(select.getWhere(), "WHERE");
         }
         List<Item> items = items(scope, select);
-        List<SqlNode> aggregates = Stream.of(select.getSelectList(), select.getHaving(), ordering.keys())
+        List<SqlNode> aggregates = Stream.of(
+                        select.getSelectList(), select.getHaving(), select.getWindowList(), ordering.keys())
                 .filter(Objects::nonNull)
-                .flatMap(clause ->
-                        Syntax.find(clause, node -> AggregateCalls.isAggregate(node, scope.binding())).stream())
+                .flatMap(clause -> AggregateCalls.find(clause, scope.binding()).stream())
                 .toList();
         if (select.getGroup() != null || select.getHaving() != null || !aggregates.isEmpty()) {
             // The parser gives GROUP BY () as an empty list.
@@ -50,10 +53,28 @@ final class SelectBinder {
         if (select.getHaving() != null) {
             new Subqueries(scope).restrict(select.getHaving(), "HAVING");
         }
+        List<SqlNode> windowCalls = Stream.of(select.getSelectList(), ordering.keys())
+                .flatMap(clause -> Syntax.find(clause, node -> node.getKind() == SqlKind.OVER).stream())
+                .toList();
+        new WindowBinder(scope, select.getWindowList()).apply(windowCalls);
         List<Field> fields = items.stream()
                 .map(item -> new Field(item.name(), item.bind(scope)))
                 .toList();
         List<Term> sortValues = ordering.values(fields, new ExpressionBinder(scope)::term);
+        if (isDistinctOn(select.getSelectList().getFirst())) {
+            Ordering on = new Ordering(
+                    SqlNodeList.of(
+                            SqlParserPos.ZERO,
+                            Syntax.children(select.getSelectList().getFirst())),
+                    null,
+                    null);
+            List<Expression> partition = on.values(fields, new ExpressionBinder(scope)::term).stream()
+                    .map(Term::value)
+                    .toList();
+            scope.block()
+                    .replace(
+                            WindowStep.firstRows(scope.block().relation(), partition, ordering.keys(sortValues), 0, 1));
+        }
         Result result = new Result(scope.block().relation(), fields);
         return select.isDistinct()
                 ? distinct(scope, result, sortValues, ordering)
@@ -76,6 +97,10 @@ final class SelectBinder {
         return ordering.apply(scope, Result.of(groups.relation(), result.names(), groups.values()), sortKeys);
     }
 
+    private static boolean isDistinctOn(SqlNode item) {
+        return Syntax.functionName(item).equals(Respelling.DISTINCT_ON);
+    }
+
     private static List<Item> items(Scope scope, SqlSelect select) {
         List<Item> items = new ArrayList<>();
         for (SqlNode node : select.getSelectList()) {
@@ -85,7 +110,7 @@ final class SelectBinder {
                 }
                 scope.star(((SqlIdentifier) node).names)
                         .forEach(field -> items.add(new Item(field.name(), null, field.term())));
-            } else {
+            } else if (!isDistinctOn(node)) {
                 SqlNode expression = node.getKind() == SqlKind.AS ? ((SqlCall) node).operand(0) : node;
                 items.add(new Item(OutputNames.of(node), expression, null));
             }

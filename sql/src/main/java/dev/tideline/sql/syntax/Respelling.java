@@ -4,8 +4,6 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.sql.syntax.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -17,34 +15,13 @@ import java.util.stream.Stream;
  *   <li>{@code ||} and its kin must bind between LIKE and addition, where Calcite has nothing. So they take
  *       addition's level, as {@code a ^ '||' ^ b}, and addition moves one up, as {@code a & '+' & b}.
  *   <li>Calls with keywords inside, such as {@code extract(day FROM x)}, become plain calls.
+ *   <li>{@code DISTINCT ON (...)} and {@code USING KEY (...)} become calls at the head of a select list.
  * </ul>
  */
 public final class Respelling {
-    private static final Set<String> KEYWORDS = Set.of("""
-            all and any as asc between case cross desc distinct else end except exists false fetch from full group \
-            having ilike in inner intersect is join lateral left like limit natural not null offset on or order \
-            outer right select some symmetric then true union using values when where with""".split(" "));
+    public static final String DISTINCT_ON = "distinct on";
+    public static final String USING_KEY = "using key";
 
-    /** Words that are keywords only in these sequences. */
-    private static final List<String[]> PHRASES = phrases("""
-            group by,order by,nulls first,nulls last,with recursive,grouping sets,is unknown,is not unknown,\
-            fetch first,fetch next,rows only,row only""");
-
-    private static final List<String[]> UNSUPPORTED_PHRASES =
-            phrases("within group,distinct on,using key,similar to,at time zone,with ties,with ordinality");
-    private static final Set<String> UNSUPPORTED_WORDS =
-            Set.of("array", "collate", "for", "into", "overlaps", "tablesample", "[", "^", "@");
-    private static final Set<String> LOOSE_OPERATORS = Set.of("||", "~", "~*", "!~", "!~*", "&", "|", "#", "<<", ">>");
-    private static final Set<String> BARE_FUNCTIONS = Set.of(
-            "current_date",
-            "current_timestamp",
-            "localtimestamp",
-            "current_user",
-            "session_user",
-            "current_schema",
-            "current_catalog");
-    private static final Set<String> INTERVAL_UNITS = Set.of("year", "month", "day", "hour", "minute", "second");
-    private static final Set<String> OPERAND_WORDS = Set.of("null", "true", "false", "end");
     private static final int MOST_PARAMETERS = 65535;
 
     private final Tokens tokens;
@@ -52,6 +29,7 @@ public final class Respelling {
     private final List<Token> lines = new ArrayList<>();
     private final List<Integer> parameters = new ArrayList<>();
     private boolean afterOperand;
+    private boolean inWindow;
 
     /** Reads up to the end, or to a closing parenthesis that the query did not open. */
     public Respelling(Tokens tokens) {
@@ -83,6 +61,8 @@ public final class Respelling {
     }
 
     private void spellGroup(String function) {
+        boolean wasInWindow = inWindow;
+        inWindow = tokens.peek(-1).is("over") || tokens.peek(-1).is("as") && !startsQuery(tokens.peek(1));
         tokens.expect("(");
         write("(");
         if (function.equals("extract") && tokens.peek(1).is("from")) {
@@ -91,6 +71,11 @@ public final class Respelling {
         spellUntilClosed(function);
         tokens.expect(")");
         write(")");
+        inWindow = wasInWindow;
+    }
+
+    public static boolean startsQuery(Token token) {
+        return token.is("select") || token.is("with") || token.is("values") || token.is("(");
     }
 
     /** Turns the keywords between a function's arguments into commas. */
@@ -148,11 +133,11 @@ public final class Respelling {
     private void spellSymbol(Token symbol) {
         if (symbol.is("::")) {
             writeCast(TypeName.read(tokens).toString());
-        } else if (LOOSE_OPERATORS.contains(symbol.text())) {
+        } else if (Vocabulary.LOOSE_OPERATORS.contains(symbol.text())) {
             write("^ '" + symbol.text() + "' ^");
         } else if ((symbol.is("+") || symbol.is("-")) && afterOperand) {
             write("& '" + symbol.text() + "' &");
-        } else if (UNSUPPORTED_WORDS.contains(symbol.text())) {
+        } else if (Vocabulary.UNSUPPORTED_WORDS.contains(symbol.text())) {
             throw SqlException.notSupported("The operator " + symbol.text());
         } else if (symbol.text().length() == 1
                 && "+-*/%<>=,.".indexOf(symbol.text().charAt(0)) < 0) {
@@ -164,8 +149,8 @@ public final class Respelling {
 
     private void spellWord() {
         String word = tokens.peek().text();
-        refuseIfUnsupported(word);
-        for (String[] phrase : PHRASES) {
+        Vocabulary.refuseIfUnsupported(tokens);
+        for (String[] phrase : Vocabulary.PHRASES) {
             if (tokens.accept(phrase)) {
                 write(String.join(" ", phrase));
                 return;
@@ -178,6 +163,17 @@ public final class Respelling {
             spellUntilClosed("");
             tokens.expect(")");
             write(")");
+        } else if (tokens.accept("distinct", "on")) {
+            write(quote('"', DISTINCT_ON));
+            spellGroup("");
+            write(",");
+        } else if (tokens.accept("using", "key")) {
+            write("as (select " + quote('"', USING_KEY));
+            spellGroup("");
+            tokens.expect("as");
+            write("from");
+            spellGroup("");
+            write(")");
         } else if (isKeyword(word, following)) {
             write(tokens.next().text());
         } else if (word.equals("isnull") || word.equals("notnull")) {
@@ -185,7 +181,7 @@ public final class Respelling {
         } else if (following.kind() == Kind.STRING || tokens.sees("timestamp", "without")) {
             spellTypedLiteral();
         } else {
-            write(quote('"', tokens.next().text()) + (!called && BARE_FUNCTIONS.contains(word) ? "()" : ""));
+            write(quote('"', tokens.next().text()) + (!called && Vocabulary.BARE_FUNCTIONS.contains(word) ? "()" : ""));
             if (called) {
                 spellGroup(word);
             }
@@ -198,23 +194,16 @@ public final class Respelling {
             case "rollup", "cube", "row" -> following.is("(");
             case "filter" -> tokens.sees("filter", "(", "where");
             case "escape" -> following.kind() == Kind.STRING;
-            case "rows" -> tokens.peek(-2).is("offset");
-            default -> KEYWORDS.contains(word);
+            case "over" -> tokens.peek(-1).is(")");
+            case "rows", "range" ->
+                tokens.peek(-2).is("offset")
+                        || inWindow
+                                && (afterOperand
+                                        || Stream.of("(", "asc", "desc", "first", "last")
+                                                .anyMatch(tokens.peek(-1)::is));
+            case "preceding", "following" -> inWindow && afterOperand;
+            default -> Vocabulary.KEYWORDS.contains(word);
         };
-    }
-
-    private void refuseIfUnsupported(String word) {
-        if (word.equals("over") && tokens.peek(-1).is(")")) {
-            throw SqlException.notSupported("A window function");
-        }
-        if (UNSUPPORTED_WORDS.contains(word)) {
-            throw SqlException.notSupported(word.toUpperCase(Locale.ROOT));
-        }
-        for (String[] phrase : UNSUPPORTED_PHRASES) {
-            if (tokens.sees(phrase)) {
-                throw SqlException.notSupported(String.join(" ", phrase).toUpperCase(Locale.ROOT));
-            }
-        }
     }
 
     private void spellTypedLiteral() {
@@ -222,7 +211,7 @@ public final class Respelling {
         String value = tokens.string();
         if (type.equals("interval")
                 && tokens.peek().kind() == Kind.WORD
-                && INTERVAL_UNITS.contains(tokens.peek().text())) {
+                && Vocabulary.INTERVAL_UNITS.contains(tokens.peek().text())) {
             if (!value.strip().matches("[+-]?\\d+") || tokens.peek(1).is("to")) {
                 throw SqlException.notSupported("An interval qualifier on anything but a whole number");
             }
@@ -257,12 +246,8 @@ public final class Respelling {
     }
 
     private static boolean endsOperand(String piece) {
-        return OPERAND_WORDS.contains(piece)
+        return Vocabulary.OPERAND_WORDS.contains(piece)
                 || !piece.isEmpty() && "\"')]?.0123456789".indexOf(piece.charAt(piece.length() - 1)) >= 0;
-    }
-
-    private static List<String[]> phrases(String list) {
-        return Stream.of(list.split(",")).map(phrase -> phrase.split(" ")).toList();
     }
 
     private static String quote(char quote, String text) {

@@ -1,0 +1,129 @@
+package dev.tideline.operators.window;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.TextVector;
+import dev.tideline.columns.Values;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.WideVector;
+import dev.tideline.plan.Frame;
+import dev.tideline.plan.SortKey;
+import dev.tideline.plan.WindowCall;
+import java.util.BitSet;
+import java.util.List;
+
+/** Where partitions, peers and frames begin and end in sorted rows. */
+final class Partitions {
+    private final Batch rows;
+    private final List<SortKey> order;
+    private final BitSet partitionStarts = new BitSet();
+    private final BitSet peerStarts = new BitSet();
+
+    Partitions(Batch rows, List<Integer> partition, List<SortKey> order) {
+        this.rows = rows;
+        this.order = order;
+        partitionStarts.set(0);
+        partitionStarts.set(rows.size());
+        partition.forEach(column -> markChanges(rows.column(column), partitionStarts));
+        peerStarts.or(partitionStarts);
+        order.forEach(key -> markChanges(rows.column(key.column()), peerStarts));
+    }
+
+    private static void markChanges(Vector column, BitSet changes) {
+        for (int row = 1; row < column.size(); row++) {
+            boolean isNull = column.isNull(row);
+            if (isNull != column.isNull(row - 1) || !isNull && compare(column, row, column, row - 1) != 0) {
+                changes.set(row);
+            }
+        }
+    }
+
+    Vector number(WindowCall.Position.Kind kind) {
+        long[] numbers = new long[rows.size()];
+        int start = 0;
+        for (int row = 0; row < numbers.length; row++) {
+            start = partitionStarts.get(row) ? row : start;
+            if (row > start && kind != WindowCall.Position.Kind.ROW_NUMBER && !peerStarts.get(row)) {
+                numbers[row] = numbers[row - 1];
+            } else {
+                numbers[row] = row > start && kind == WindowCall.Position.Kind.DENSE_RANK
+                        ? numbers[row - 1] + 1
+                        : row - start + 1;
+            }
+        }
+        return new LongVector(numbers, null, numbers.length);
+    }
+
+    /** The first row of each row's frame. */
+    int[] starts(Frame frame) {
+        return edges(frame.start(), 0);
+    }
+
+    /** The row after the last of each row's frame. An empty frame may end before it starts. */
+    int[] ends(Frame frame) {
+        return edges(frame.end(), 1);
+    }
+
+    /** @param past one for an end, zero for a start */
+    private int[] edges(Frame.Edge edge, int past) {
+        int[] edges = new int[rows.size()];
+        int start = 0;
+        int end = 0;
+        int peerEdge = 0;
+        for (int row = 0; row < edges.length; row++) {
+            if (row == end) {
+                start = row;
+                end = partitionStarts.nextSetBit(row + 1);
+            }
+            if (peerStarts.get(row)) {
+                peerEdge = peerStarts.nextSetBit(row + past);
+            }
+            edges[row] = switch (edge) {
+                case Frame.Edge.Unbounded _ -> past == 0 ? start : end;
+                case Frame.Edge.Peers _ -> peerEdge;
+                case Frame.Edge.Rows(long offset) ->
+                    Math.clamp((long) row + past + Math.clamp(offset, -edges.length, edges.length), start, end);
+                case Frame.Edge.Value(int column) ->
+                    rows.column(column).isNull(row)
+                            ? peerEdge
+                            : seek(row == start ? start : edges[row - 1], start, end, column, row, past);
+            };
+        }
+        return edges;
+    }
+
+    /** Moves an edge from where it was for the row before. Adding months can reorder times, so it may move back. */
+    private int seek(int from, int start, int end, int boundColumn, int row, int past) {
+        int at = from;
+        while (at > start && side(at - 1, boundColumn, row) >= past) {
+            at--;
+        }
+        while (at < end && side(at, boundColumn, row) < past) {
+            at++;
+        }
+        return at;
+    }
+
+    /** Whether one row's key sorts before, with or after another row's bound, as -1, 0 or 1. */
+    private int side(int row, int boundColumn, int boundRow) {
+        SortKey key = order.getFirst();
+        Vector keys = rows.column(key.column());
+        if (keys.isNull(row)) {
+            return key.nullsFirst() ? -1 : 1;
+        }
+        int ascending = Integer.signum(compare(keys, row, rows.column(boundColumn), boundRow));
+        return key.descending() ? -ascending : ascending;
+    }
+
+    private static int compare(Vector left, int leftRow, Vector right, int rightRow) {
+        return switch (left) {
+            case LongVector longs -> Long.compare(longs.values()[leftRow], ((LongVector) right).values()[rightRow]);
+            case TextVector text -> {
+                TextVector other = (TextVector) right;
+                yield text.dictionary().compare(text.codes()[leftRow], other.dictionary(), other.codes()[rightRow]);
+            }
+            case DoubleVector _, WideVector _ -> Values.compare(left.get(leftRow), right.get(rightRow));
+        };
+    }
+}

@@ -1,0 +1,44 @@
+package dev.tideline.plan;
+
+import dev.tideline.columns.Column;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+
+/** A value that a {@link Plan.Window} works out for each row from the other rows of its partition. */
+public sealed interface WindowCall {
+    Column result();
+
+    record Position(Kind kind, Column result) implements WindowCall {
+        public enum Kind {
+            ROW_NUMBER,
+            RANK,
+            DENSE_RANK
+        }
+    }
+
+    /** A column's value in one row of the frame, counting from zero, or NULL if there is no such row. */
+    record Pick(int column, long index, Frame frame, Column result) implements WindowCall {
+        public static final long LAST = -1;
+    }
+
+    record Total(AggregateCall call, Frame frame) implements WindowCall {
+        @Override
+        public Column result() {
+            return call.result();
+        }
+    }
+
+    /** Renumbers the input columns. */
+    default WindowCall remap(IntUnaryOperator newColumn) {
+        return switch (this) {
+            case Position _ -> this;
+            case Pick pick ->
+                new Pick(newColumn.applyAsInt(pick.column), pick.index, pick.frame.remap(newColumn), pick.result);
+            case Total(AggregateCall call, Frame frame) -> {
+                List<Integer> arguments =
+                        call.arguments().stream().map(newColumn::applyAsInt).toList();
+                yield new Total(new AggregateCall(call.function(), arguments, call.result()), frame.remap(newColumn));
+            }
+        };
+    }
+}

@@ -1,0 +1,152 @@
+package dev.tideline.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Table;
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The shapes of plans. Their meanings are compared with PostgreSQL's in the acceptance tests. */
+class PlannerTest {
+    private static final Planner PLANNER = new Planner(Evaluator::fold);
+    private static final Table TABLE = new Table(
+            1,
+            "t",
+            ((Statement.CreateTable)
+                            Statements.parse(
+                                    "CREATE TABLE t (k INT NOT NULL, i INT, s SMALLINT, d DECIMAL(9,2), f FLOAT, day DATE, at TIMESTAMP)"))
+                    .columns(),
+            List.of(),
+            1);
+    private static final Planner.Context CONTEXT = new Planner.Context(
+            name -> Optional.of(TABLE).filter(_ -> name.equals("t")), List.of(), Instant.parse("2026-03-01T10:00:00Z"));
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            5 < i                                          ; i > 5
+            s IN (1, 2)                                    ; s IN (1, 2)
+            i >= 1.5                                       ; i > 1
+            i < -1.5                                       ; i <= -2
+            d = 2                                          ; d = 2.00
+            d > 0.125                                      ; d > 0.12
+            f > 5000                                       ; f > 5000
+            at < DATE '2026-01-01' + INTERVAL '7' DAY      ; at < '2026-01-08 00:00:00'
+            at > now() - INTERVAL '1 hour'                 ; at > '2026-03-01 09:00:00'
+            day <= DATE '1998-12-01' - INTERVAL '90' DAY   ; day <= '1998-09-02'
+            at::date > '2026-01-01'                        ; at >= '2026-01-02 00:00:00'
+            d::int = 2                                     ; CAST(d AS INTEGER) = 2
+            s < 100000                                     ; CAST(s AS INTEGER) < 100000
+            """)
+    void aColumnComparedWithAConstantIsLeftBareWhereThatMeansTheSame(String written, String planned) {
+        Plan.Filter filter =
+                (Plan.Filter) plan("SELECT k FROM t WHERE " + written).inputs().getFirst();
+        assertThat(Expressions.print(filter.condition(), TABLE.columns())).isEqualTo(planned);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            i IN (SELECT i FROM t)                            ; SEMI
+            NOT i <> ALL (SELECT i FROM t)                    ; SEMI
+            EXISTS (SELECT 1 FROM t u WHERE u.i = t.k)        ; SEMI
+            NOT EXISTS (SELECT 1 FROM t u WHERE u.i < t.k)    ; ANTI
+            k NOT IN (SELECT k FROM t)                        ; ANTI
+            k NOT IN (SELECT i FROM t)                        ; NOT_IN
+            i > (SELECT avg(i) FROM t u WHERE u.k = t.k)      ; LEFT
+            """)
+    void aSubqueryInAConditionIsOneJoin(String condition, JoinKind kind) {
+        assertThat(steps(plan("SELECT k FROM t WHERE k > 0 AND " + condition)).filter(Plan.Join.class::isInstance))
+                .singleElement()
+                .satisfies(join -> assertThat(((Plan.Join) join).kind()).isEqualTo(kind));
+    }
+
+    @Test
+    void onlyALimitThatIsUsedTwiceIsSorted() {
+        String few = "WITH few AS (SELECT k FROM t LIMIT 5) ";
+        assertThat(steps(plan(few + "SELECT * FROM few"))).noneMatch(Plan.Sort.class::isInstance);
+        assertThat(steps(plan(few + "SELECT * FROM few a, few b")).filter(Plan.Sort.class::isInstance))
+                .hasSize(2);
+    }
+
+    @Test
+    void describesParametersByWhereTheyAreUsed() {
+        Planner.Description description = PLANNER.describe(
+                (Statement.Query) Statements.parse(
+                        "SELECT $4, ntile($5) OVER () AS tile FROM t WHERE at > $2 AND i IN ($1, 3) LIMIT $3"),
+                CONTEXT);
+        assertThat(description.parameterTypes())
+                .containsExactly(Type.INTEGER, Type.TIMESTAMP, Type.BIGINT, Type.TEXT, Type.BIGINT);
+        assertThat(description.columns()).extracting(Column::name).containsExactly("?column?", "tile");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            t.i, 100 - v FROM r JOIN t ON t.k = n
+            t.i, v * t.s FROM r JOIN t ON t.k = n
+            t.i, v + 1 FROM r JOIN t ON t.k = n WHERE v > 3
+            t.i, v + 1 FROM r JOIN t ON t.k = v
+            v, v + 1 FROM r
+            n, v + 1 FROM r WHERE v NOT IN (SELECT i FROM t)
+            """)
+    void aKeyedRecursionInWhichAWorseRowCouldDeriveMoreIsRefused(String step) {
+        assertRefused(
+                "WITH RECURSIVE r (n, v) USING KEY (n, min(v)) AS (SELECT 1, 0 UNION SELECT " + step
+                        + ") SELECT * FROM r",
+                "42P19");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            0A000; SELECT at - at FROM t
+            0A000; SELECT random()
+            0A000; SELECT string_agg(i::text, ',') FROM t
+            0A000; SELECT INTERVAL '1.5 months' + at FROM t
+            0A000; SELECT * FROM generate_series(1, 3)
+            0A000; SELECT count(DISTINCT i) OVER () FROM t
+            0A000; SELECT (SELECT max(t.i) FROM t u) FROM t
+            0A000; SELECT 1 FROM t WHERE EXISTS (SELECT t.k UNION SELECT 1)
+            0A000; SELECT 1 FROM t LEFT JOIN t u ON u.i IN (SELECT i FROM t)
+            42P02; SELECT $1
+            """)
+    void refuses(String state, String query) {
+        assertRefused(query, state);
+    }
+
+    @Test
+    void commonTablesCannotMultiplyWithoutLimit() {
+        String doubling = IntStream.range(0, 40)
+                .mapToObj(level ->
+                        ", q%d AS (SELECT * FROM q%d UNION ALL SELECT * FROM q%<d)".formatted(level + 1, level))
+                .collect(Collectors.joining("", "WITH q0 AS (SELECT * FROM t)", " SELECT * FROM q40"));
+        assertRefused(doubling, "53200");
+    }
+
+    private static void assertRefused(String query, String state) {
+        assertThatThrownBy(() -> plan(query))
+                .isInstanceOfSatisfying(
+                        SqlException.class,
+                        error -> assertThat(error.state().code()).isEqualTo(state));
+    }
+
+    private static Plan plan(String query) {
+        return PLANNER.plan((Statement.Query) Statements.parse(query), CONTEXT);
+    }
+
+    private static Stream<Plan> steps(Plan plan) {
+        return Stream.concat(Stream.of(plan), plan.inputs().stream().flatMap(PlannerTest::steps));
+    }
+}

@@ -1,0 +1,108 @@
+package dev.tideline.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StatementsTest {
+    @Test
+    void splitsOnlyAtSemicolonsThatAreNotQuotedOrCommentedOut() {
+        assertThat(Statements.split("; SELECT ';', \"a;b\" /* ; /* ; */ */, $x$;$x$, E'\\';' ;; -- ;\nSHOW x"))
+                .containsExactly("SELECT ';', \"a;b\" /* ; /* ; */ */, $x$;$x$, E'\\';'", "SHOW x");
+        assertThat(Statements.parse(" -- nothing\n;")).isEqualTo(new Statement.Empty());
+    }
+
+    @Test
+    void createTable() {
+        assertThat(Statements.parse("""
+                CREATE TABLE IF NOT EXISTS public.Legs (Src int8 NOT NULL, "Cost" DECIMAL(12, 2) NULL, at TIMESTAMP)
+                PARTITION BY HASH (at, src) PARTITIONS 8;"""))
+                .isEqualTo(new Statement.CreateTable(
+                        "legs",
+                        true,
+                        List.of(
+                                new Column("src", Type.BIGINT, false),
+                                new Column("Cost", Type.decimal(12, 2), true),
+                                new Column("at", Type.TIMESTAMP, true)),
+                        List.of(2, 0),
+                        8));
+    }
+
+    @Test
+    void copyTakesItsOptionsInEitherForm() {
+        Statement expected =
+                new Statement.CopyFrom("t", List.of("a"), new Statement.CopyFormat(true, true, ';', "", '"', '"'));
+        assertThat(Statements.parse("COPY t (a) FROM STDIN WITH (FORMAT csv, HEADER, DELIMITER ';')"))
+                .isEqualTo(expected);
+        assertThat(Statements.parse("COPY t (a) FROM STDIN DELIMITER AS ';' CSV HEADER"))
+                .isEqualTo(expected);
+        assertThat(((Statement.CopyTo) Statements.parse("COPY (SELECT (1)) TO STDOUT")).format())
+                .isEqualTo(new Statement.CopyFormat(false, false, '\t', "\\N", '"', '"'));
+    }
+
+    @Test
+    void sessionCommands() {
+        assertThat(Statements.parse("SET tideline.task_failure_rate = 0.01"))
+                .isEqualTo(new Statement.SetSetting("tideline.task_failure_rate", "0.01"));
+        assertThat(Statements.parse("SET DateStyle TO ISO, 'MDY'"))
+                .isEqualTo(new Statement.SetSetting("datestyle", "iso, MDY"));
+        assertThat(Statements.parse("SET TIME ZONE DEFAULT")).isEqualTo(new Statement.ResetSetting("timezone"));
+        assertThat(Statements.parse("FETCH FORWARD 10 FROM c")).isEqualTo(new Statement.Fetch("c", 10));
+        assertThat(Statements.parse("START TRANSACTION READ ONLY")).isEqualTo(new Statement.Begin());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            0A000; UPDATE t SET a = 1
+            0A000; CREATE VIEW v AS SELECT 1
+            0A000; CREATE TABLE t (a INT PRIMARY KEY)
+            0A000; CREATE TABLE t (a CHAR(3))
+            0A000; CREATE TABLE t (a NUMERIC)
+            0A000; CREATE TABLE t (a TIMESTAMP WITH TIME ZONE)
+            0A000; COPY t FROM '/etc/passwd'
+            0A000; BEGIN ISOLATION LEVEL SERIALIZABLE
+            0A000; SELECT a FROM t FOR UPDATE
+            0A000; SELECT ARRAY[1]
+            0A000; SELECT 2 ^ 3
+            0A000; SELECT 1 << 3
+            0A000; SELECT string_agg(a, ',' ORDER BY a) FROM t
+            0A000; SELECT a FROM t ORDER BY a USING <
+            0A000; SELECT a FROM t LIMIT 1 + 1
+            0A000; INSERT INTO t VALUES (1) RETURNING a
+            0A000; INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING
+            0A000; INSERT INTO t VALUES (DEFAULT)
+            42701; CREATE TABLE t (a INT, a INT)
+            42703; CREATE TABLE t (a INT) PARTITION BY HASH (b) PARTITIONS 2
+            42601; SELECT 1abc
+            42601; SELECT $0
+            42601; SELECT ?
+            42601; DROP TABLE t u
+            """)
+    void refuses(String state, String text) {
+        assertThatThrownBy(() -> Statements.parse(text))
+                .isInstanceOfSatisfying(
+                        SqlException.class,
+                        error -> assertThat(error.state().code()).isEqualTo(state));
+    }
+
+    @Test
+    void aSyntaxErrorNamesItsPlaceInTheOriginalText() {
+        assertThatThrownBy(() -> Statements.parse("SELECT 'two\nlines'::text || a FROM t WHERE a THEN 1"))
+                .hasMessageContaining("\"then\" (character 46)");
+    }
+
+    @Test
+    void deepNestingIsAnErrorAndNotACrash() {
+        assertThatThrownBy(() -> Statements.parse("SELECT " + "(".repeat(100_000) + "1" + ")".repeat(100_000)))
+                .isInstanceOfSatisfying(
+                        SqlException.class, error -> assertThat(error.state()).isEqualTo(SqlState.RESOURCE_LIMIT));
+    }
+}
