@@ -27,8 +27,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 /** Real node processes on free ports in a temporary folder. Closing it kills them and deletes the folder. */
 public final class TestCluster implements AutoCloseable {
     private static final int FIRST_PORT = 22000;
-    private static final int PORTS_PER_BLOCK = 200;
-    private static final int BLOCKS = 50;
+    private static final int PORTS_PER_BLOCK = 400;
+    private static final int BLOCKS = 25;
 
     private final Path directory;
     private final ServerSocket reservation;

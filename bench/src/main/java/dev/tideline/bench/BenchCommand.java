@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
                         + " mean, over the kinds of query, of the p99 milliseconds to the final answer in the last condition.")
 final class BenchCommand implements Callable<Integer> {
     @Mixin
-    private Venue venue;
+    private Venue venue = new Venue("2g");
 
     @Option(names = "--rows", description = "Rows in each event table.")
     private long rows = 10_000_000;

@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "./tideline",
-        subcommands = {BenchCommand.class})
+        subcommands = {BenchCommand.class, DemoCommand.class})
 public final class Main {
     private Main() {}
 

@@ -30,7 +30,7 @@ final class Venue {
     private int port = 6439;
 
     @Option(names = "--memory", description = "For each node.")
-    private String memory = "2g";
+    private String memory;
 
     @Option(names = "--cores", description = "For each node.")
     private int cores = 1;
@@ -42,6 +42,10 @@ final class Venue {
     private int firstCpu = LocalCluster.NOT_PINNED;
 
     private LocalCluster cluster;
+
+    Venue(String memory) {
+        this.memory = memory;
+    }
 
     /** Starts what is needed. Closing the result, or ending the program, undoes that. */
     AutoCloseable open() throws IOException {
@@ -76,6 +80,13 @@ final class Venue {
 
     List<String> urls() {
         return urls;
+    }
+
+    LocalCluster cluster() {
+        if (cluster == null) {
+            throw new IllegalArgumentException("This needs a cluster on this machine, and not --url.");
+        }
+        return cluster;
     }
 
     Path directory() {

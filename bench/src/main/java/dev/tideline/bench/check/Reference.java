@@ -136,11 +136,11 @@ public final class Reference implements AutoCloseable {
 
     private void load(GeneratedTable table) {
         int slices =
-                Math.clamp(table.rows() / 1_000_000, 1, 4 * Runtime.getRuntime().availableProcessors());
+                Math.clamp(table.rows() / 250_000, 1, 4 * Runtime.getRuntime().availableProcessors());
         IntStream.range(0, slices).parallel().forEach(slice -> {
             try (DuckDBConnection connection = (DuckDBConnection) connect();
                     Statement statement = connection.createStatement()) {
-                // Without a transaction, every 2,048 rows would be a commit.
+                // Otherwise every 2,048 rows are a commit, and the slices interleave, which blunts DuckDB's zone maps.
                 statement.execute("BEGIN");
                 try (DuckDBAppender appender = connection.createAppender(table.name())) {
                     table.generate(slice, slices, batch -> append(batch, columns.get(table.name()), appender));
