@@ -29,7 +29,13 @@ public final class Codec<T> {
     @SuppressWarnings("unchecked")
     public T decode(byte[] bytes) {
         WireReader in = new WireReader(bytes);
-        T value = (T) format.read(in);
+        T value;
+        try {
+            value = (T) format.read(in);
+        } catch (StackOverflowError _) {
+            // The limit on depth is not enough: how many levels fit a stack depends on what has been compiled so far.
+            throw new MalformedException("Values are nested too deeply");
+        }
         if (in.remaining() > 0) {
             throw new MalformedException(in.remaining() + " bytes are left over");
         }
