@@ -41,6 +41,9 @@ public final class Planner {
 
     public record Description(List<Type> parameterTypes, List<Column> columns) {}
 
+    /** Each read becomes a stage, which takes memory on every node before it has any rows to be charged for. */
+    private static final int MOST_READS = 500;
+
     private final UnaryOperator<Expression> folder;
 
     /** @param folder replaces the constant parts of an expression with their values */
@@ -96,10 +99,26 @@ public final class Planner {
 
     private static Plan guarded(Supplier<Plan> binding) {
         try {
-            return binding.get();
+            Plan plan = binding.get();
+            countReads(plan, 0);
+            return plan;
         } catch (StackOverflowError _) {
             throw tooDeep();
         }
+    }
+
+    private static int countReads(Plan plan, int before) {
+        int reads = before + (plan instanceof Plan.Scan ? 1 : 0);
+        if (reads > MOST_READS) {
+            throw new SqlException(
+                    SqlState.RESOURCE_LIMIT,
+                    "The statement reads tables in more than %d places, counting each use of a WITH query. Store a part with CREATE TABLE AS."
+                            .formatted(MOST_READS));
+        }
+        for (Plan input : plan.inputs()) {
+            reads = countReads(input, reads);
+        }
+        return reads;
     }
 
     static SqlException tooDeep() {

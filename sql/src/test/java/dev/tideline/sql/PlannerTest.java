@@ -12,6 +12,7 @@ import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -133,6 +134,14 @@ class PlannerTest {
                         ", q%d AS (SELECT * FROM q%d UNION ALL SELECT * FROM q%<d)".formatted(level + 1, level))
                 .collect(Collectors.joining("", "WITH q0 AS (SELECT * FROM t)", " SELECT * FROM q40"));
         assertRefused(doubling, "53200");
+    }
+
+    @Test
+    void groupingSetsShareOneReadingButAStatementMayNotHaveThousands() {
+        assertThat(steps(plan("SELECT count(*) FROM t GROUP BY k, CUBE (i, s, d, f, day, at)"))
+                        .filter(Plan.Scan.class::isInstance))
+                .hasSize(1);
+        assertRefused(String.join(" UNION ALL ", Collections.nCopies(501, "SELECT k FROM t")), "53200");
     }
 
     private static void assertRefused(String query, String state) {

@@ -1,12 +1,17 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.sql.typing.Conditions;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -21,7 +26,7 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 
-/** Binds GROUP BY and the aggregate calls of one SELECT. Several grouping sets are a union of groupings. */
+/** Binds GROUP BY and the aggregate calls of one SELECT.  */
 final class GroupBy {
     private static final int MOST_SETS = 4096;
 
@@ -91,28 +96,70 @@ final class GroupBy {
                             : new Literal(null, keys.get(key).type()));
         }
         values.addAll(groups.values().subList(present.size(), present.size() + measures.size()));
-        for (List<Integer> arguments : groupingCalls) {
-            long absent = 0;
-            for (int key : arguments) {
-                absent = absent << 1 | (set.contains(key) ? 0 : 1);
-            }
-            values.add(new Literal(absent, Type.INTEGER));
-        }
+        groupingCalls.forEach(arguments -> values.add(new Literal(absent(arguments, set), Type.INTEGER)));
         return new Relation.With(groups.relation(), values);
     }
 
+    /** An empty set has its row even if there is no input, so it is a branch of its own. */
     private Relation.With union(
             Relation rows, List<Set<Integer>> sets, List<Measure> measures, List<List<Integer>> groupingCalls) {
-        List<Plan> branches = new ArrayList<>();
-        for (Set<Integer> set : sets) {
-            Relation.With groups = grouping(rows, set, measures, groupingCalls);
-            List<String> names = IntStream.rangeClosed(1, groups.values().size())
-                    .mapToObj(number -> "column" + number)
-                    .toList();
-            branches.add(groups.relation().project(groups.values(), names, "grouping sets"));
+        List<Set<Integer>> keyed = sets.stream().filter(set -> !set.isEmpty()).toList();
+        List<Relation.With> parts = new ArrayList<>();
+        if (!keyed.isEmpty()) {
+            parts.add(together(rows, keyed, measures, groupingCalls));
         }
-        Relation all = Relation.of(scope.binding(), SetOperations.unionAll(branches));
+        for (int empty = keyed.size(); empty < sets.size(); empty++) {
+            parts.add(grouping(rows, Set.of(), measures, groupingCalls));
+        }
+        List<String> names = IntStream.rangeClosed(1, parts.getFirst().values().size())
+                .mapToObj(number -> "column" + number)
+                .toList();
+        Relation all = Relation.of(
+                scope.binding(),
+                SetOperations.unionAll(parts.stream()
+                        .map(part -> part.relation().project(part.values(), names, "grouping sets"))
+                        .toList()));
         return new Relation.With(all, List.copyOf(all.variables()));
+    }
+
+    /** Many sets in one reading: each row is paired with each set, and loses the keys that the set leaves out. */
+    private Relation.With together(
+            Relation rows, List<Set<Integer>> sets, List<Measure> measures, List<List<Integer>> groupingCalls) {
+        List<Column> columns =
+                new ArrayList<>(Collections.nCopies(keys.size(), new Column("in set", Type.BOOLEAN, false)));
+        columns.addAll(Collections.nCopies(groupingCalls.size() + 1, new Column("set", Type.INTEGER, false)));
+        List<List<Object>> descriptions = new ArrayList<>();
+        for (Set<Integer> set : sets) {
+            List<Object> description = new ArrayList<>();
+            Plans.positions(0, keys.size()).forEach(key -> description.add(set.contains(key) ? 1L : 0L));
+            groupingCalls.forEach(arguments -> description.add(absent(arguments, set)));
+            description.add((long) descriptions.size());
+            descriptions.add(description);
+        }
+        Relation described = Relation.of(scope.binding(), new Plan.Rows(columns, descriptions));
+        List<Expression> masked = new ArrayList<>(described.variables());
+        for (int key = 0; key < keys.size(); key++) {
+            masked.set(
+                    key,
+                    Conditions.choose(
+                            masked.get(key),
+                            keys.get(key),
+                            new Literal(null, keys.get(key).type())));
+        }
+        Relation.With groups = Aggregation.of(rows.join(JoinKind.INNER, described, Expression.TRUE), masked, measures);
+        List<Expression> values = new ArrayList<>(groups.values().subList(0, keys.size()));
+        values.addAll(groups.values().subList(masked.size(), groups.values().size()));
+        values.addAll(groups.values().subList(keys.size(), masked.size() - 1));
+        return new Relation.With(groups.relation(), values);
+    }
+
+    /** The value of GROUPING: a bit for each argument, set if that key is left out. */
+    private static long absent(List<Integer> arguments, Set<Integer> set) {
+        long bits = 0;
+        for (int key : arguments) {
+            bits = bits << 1 | (set.contains(key) ? 0 : 1);
+        }
+        return bits;
     }
 
     private List<Integer> groupingArguments(SqlNode call) {

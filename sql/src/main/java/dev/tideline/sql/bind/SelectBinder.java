@@ -29,7 +29,7 @@ final class SelectBinder {
     private SelectBinder() {}
 
     static Result bind(Scope outer, SqlSelect select, Ordering ordering) {
-        FromBinder.Source from = select.getFrom() == null
+        FromBinder.Source from = lacksFrom(select)
                 ? new FromBinder.Source(Relation.unit(outer.binding()), Names.NONE)
                 : new FromBinder(outer).list(select.getFrom());
         Scope scope = outer.inside(new Block(from.relation()), from.names());
@@ -97,6 +97,11 @@ final class SelectBinder {
         return ordering.apply(scope, Result.of(groups.relation(), result.names(), groups.values()), sortKeys);
     }
 
+    private static boolean lacksFrom(SqlSelect select) {
+        return select.getFrom() == null
+                || select.getFrom() instanceof SqlIdentifier name && name.names.equals(List.of(Respelling.NO_TABLE));
+    }
+
     private static boolean isDistinctOn(SqlNode item) {
         return Syntax.functionName(item).equals(Respelling.DISTINCT_ON);
     }
@@ -105,7 +110,7 @@ final class SelectBinder {
         List<Item> items = new ArrayList<>();
         for (SqlNode node : select.getSelectList()) {
             if (AggregateCalls.isStar(node)) {
-                if (select.getFrom() == null) {
+                if (lacksFrom(select)) {
                     throw Syntax.syntaxError("SELECT * with no tables specified is not valid");
                 }
                 scope.star(((SqlIdentifier) node).names)

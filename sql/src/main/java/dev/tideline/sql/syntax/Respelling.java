@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  */
 public final class Respelling {
     public static final String DISTINCT_ON = "distinct on";
+    public static final String NO_TABLE = "no table";
     public static final String USING_KEY = "using key";
 
     private static final int MOST_PARAMETERS = 65535;
@@ -30,6 +31,7 @@ public final class Respelling {
     private final List<Integer> parameters = new ArrayList<>();
     private boolean afterOperand;
     private boolean inWindow;
+    private boolean lacksFrom;
 
     /** Reads up to the end, or to a closing parenthesis that the query did not open. */
     public Respelling(Tokens tokens) {
@@ -62,6 +64,8 @@ public final class Respelling {
 
     private void spellGroup(String function) {
         boolean wasInWindow = inWindow;
+        boolean lackedFrom = lacksFrom;
+        lacksFrom = false;
         inWindow = tokens.peek(-1).is("over") || tokens.peek(-1).is("as") && !startsQuery(tokens.peek(1));
         tokens.expect("(");
         write("(");
@@ -72,6 +76,7 @@ public final class Respelling {
         tokens.expect(")");
         write(")");
         inWindow = wasInWindow;
+        lacksFrom = lackedFrom;
     }
 
     public static boolean startsQuery(Token token) {
@@ -150,6 +155,7 @@ public final class Respelling {
     private void spellWord() {
         String word = tokens.peek().text();
         Vocabulary.refuseIfUnsupported(tokens);
+        supplyFrom(word);
         for (String[] phrase : Vocabulary.PHRASES) {
             if (tokens.accept(phrase)) {
                 write(String.join(" ", phrase));
@@ -185,6 +191,21 @@ public final class Respelling {
             if (called) {
                 spellGroup(word);
             }
+        }
+    }
+
+    /** Calcite allows no WHERE, GROUP BY or HAVING without a FROM. */
+    private void supplyFrom(String word) {
+        switch (word) {
+            case "select" -> lacksFrom = true;
+            case "from" -> lacksFrom &= tokens.peek(-1).is("distinct");
+            case "where", "group", "having" -> {
+                if (lacksFrom) {
+                    write("from " + quote('"', NO_TABLE));
+                }
+                lacksFrom = false;
+            }
+            default -> {}
         }
     }
 
