@@ -23,6 +23,10 @@ ranges of those lists. Normally the inputs are complete within milliseconds and 
 by, a pass starts with what is there, and later ones cover exactly the new combinations. An extra pass is an extra scan, which is why the
 trigger is standing still: the nodes are idle then.
 
+A semi join cannot simply be run on each part of its right side, since a left row that matches two parts would leave twice. At first the gateway made
+the right keys distinct, which ruled out both an extra condition and a shuffle. Now a later pass first drops the left rows that match the earlier part
+(an anti join), and that special case is gone.
+
 ## What failed
 The first version remade a piece whenever a reducer said that it was waiting. The simulation never gave a wrong answer with it, but some seeds
 did not finish in minutes:

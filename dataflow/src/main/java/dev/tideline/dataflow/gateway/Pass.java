@@ -9,10 +9,12 @@ import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.dataflow.protocol.Piece;
 import dev.tideline.dataflow.protocol.Unit;
 import dev.tideline.dataflow.schedule.Coordinator;
+import dev.tideline.plan.Plan;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -29,15 +31,18 @@ public final class Pass {
 
     Pass(Query query, Pipeline pipeline, Output output, int[] from, int[] to) {
         Map<Integer, List<Batch>> broadcasts = new HashMap<>();
+        Plan fragment = pipeline.fragment();
         for (int i = 0; i < from.length; i++) {
             Pipeline.Input input = pipeline.inputs().get(i);
-            switch (input.side()) {
-                case Broadcast broadcast -> broadcasts.put(input.id(), broadcast.batches(from[i], to[i]));
-                case Shuffle shuffle -> shuffled.put(input.id(), shuffle.holdings(from[i], to[i]));
+            take(input.id(), input.side(), from[i], to[i], broadcasts);
+            Optional<Plan> later = from[i] == 0 ? Optional.empty() : pipeline.fragmentAfterEarlierPasses(input);
+            if (later.isPresent()) {
+                fragment = later.get();
+                take(Job.earlier(input.id()), input.side(), 0, from[i], broadcasts);
             }
         }
         this.query = query;
-        this.job = new Job(pipeline.source(), pipeline.fragment(), broadcasts, output, query.policy());
+        this.job = new Job(pipeline.source(), fragment, broadcasts, output, query.policy());
         this.units = pipeline.source() instanceof Job.Source.Table
                 ? pipeline.scanUnits()
                 : Reducers.forRows(
@@ -64,6 +69,13 @@ public final class Pass {
         List<Unit> again = Arrays.stream(numbers).mapToObj(units::get).toList();
         new Attempt(again, Set.of(holder), (piece, _) -> onPiece.accept(piece.renumbered(numbers)), whenDone)
                 .coordinator.start();
+    }
+
+    private void take(int input, Side side, int from, int to, Map<Integer, List<Batch>> broadcasts) {
+        switch (side) {
+            case Broadcast broadcast -> broadcasts.put(input, broadcast.batches(from, to));
+            case Shuffle shuffle -> shuffled.put(input, shuffle.holdings(from, to));
+        }
     }
 
     private Stream<Holding> holdings() {

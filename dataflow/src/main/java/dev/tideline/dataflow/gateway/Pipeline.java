@@ -2,9 +2,12 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Unit;
+import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
@@ -13,7 +16,7 @@ import java.util.function.UnaryOperator;
  * @param scanUnits the units, if the source is a table; a shuffle's are chosen once its size is known
  */
 public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, List<Input> inputs) {
-    /** @param piecemeal the result for all of it is the union of the results for its parts */
+    /** @param piecemeal more of it only adds rows, so it can be taken in parts */
     public record Input(int id, Side side, boolean piecemeal) {}
 
     public Pipeline then(UnaryOperator<Plan> step) {
@@ -27,5 +30,24 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
         Plan side = new Plan.Received(id, join.right().columns());
         return new Pipeline(
                 source, scanUnits, new Plan.Join(join.kind(), fragment, side, join.keys(), join.residual()), extended);
+    }
+
+    /**
+     * The fragment for a pass that starts partway through an input. If that is the right side of a semi join,
+     * earlier passes have already given the left rows that match its earlier part, so those are taken out first.
+     * Empty if the pass has no need of that earlier part.
+     */
+    Optional<Plan> fragmentAfterEarlierPasses(Input input) {
+        Plan changed = Plans.transformUp(fragment, step -> {
+            if (step instanceof Plan.Join(JoinKind kind, Plan left, Plan.Received right, var keys, var residual)
+                    && kind == JoinKind.SEMI
+                    && right.id() == input.id()) {
+                Plan earlier = new Plan.Received(Job.earlier(right.id()), right.columns());
+                return new Plan.Join(
+                        kind, new Plan.Join(JoinKind.ANTI, left, earlier, keys, residual), right, keys, residual);
+            }
+            return step;
+        });
+        return changed.equals(fragment) ? Optional.empty() : Optional.of(changed);
     }
 }

@@ -5,17 +5,16 @@ import dev.tideline.dataflow.gateway.Broadcast;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Shuffle;
 import dev.tideline.dataflow.protocol.Output;
-import dev.tideline.operators.Limiter;
 import dev.tideline.operators.join.StreamingJoin;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certify.Certificate;
 import dev.tideline.plan.certify.Release;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Where a join runs: on the gateway if it is small, beside the left rows if only the right is, and else shuffled. */
 record Joins(Layout layout) {
+    private static final int SEMI_JOIN_DOUBT = 20;
 
     Placed place(Certificate step, boolean early) {
         Plan.Join join = (Plan.Join) step.plan();
@@ -32,35 +31,17 @@ record Joins(Layout layout) {
                 || layout.recursions.readsFound(join)) {
             return onGateway(join, gather(left, early), gather(right, bothStream));
         }
-        // In pieces, a semi join would repeat a left row for each piece that matches it.
-        boolean needsDistinctKeys = bothStream && join.kind() == JoinKind.SEMI;
-        boolean mayShuffle = !join.keys().isEmpty() && join.kind() != JoinKind.NOT_IN && !needsDistinctKeys;
-        if (!smallRight && mayShuffle && left.isAllSpread() && right.isAllSpread()) {
+        // A semi join's right side is often far smaller than estimated, and then filters the left scan.
+        boolean probablySmall = smallRight
+                || bothStream
+                        && join.kind() == JoinKind.SEMI
+                        && layout.estimates.rows(join.right())
+                                <= SEMI_JOIN_DOUBT * layout.query.sizes().mostBroadcastRows();
+        boolean mayShuffle = !join.keys().isEmpty() && join.kind() != JoinKind.NOT_IN;
+        if (!probablySmall && mayShuffle && left.isAllSpread() && right.isAllSpread()) {
             return shuffled(join, left, right, early, bothStream);
         }
-        if (needsDistinctKeys && join.keys().isEmpty()) {
-            Feed witness = layout.exchanges
-                    .gather(right, new Output.Form.Rows(1), true)
-                    .through(sink -> new Limiter(new Plan.Limit(join.right(), 0, 1), () -> {}, sink));
-            return broadcast(join, left, witness, true);
-        }
-        if (needsDistinctKeys) {
-            List<Integer> keys = join.keys().stream().map(Plan.Join.Key::right).toList();
-            Plan.Aggregate distinct = new Plan.Aggregate(join.right(), keys, List.of());
-            return broadcast(
-                    onKeysAlone(join, distinct), left, new Groupings(layout).onGateway(distinct, right, true), true);
-        }
         return broadcast(join, left, gather(right, bothStream), bothStream);
-    }
-
-    private static Plan.Join onKeysAlone(Plan.Join join, Plan keys) {
-        List<Plan.Join.Key> renumbered = IntStream.range(0, join.keys().size())
-                .mapToObj(index -> new Plan.Join.Key(
-                        join.keys().get(index).left(),
-                        index,
-                        join.keys().get(index).nullsMatch()))
-                .toList();
-        return new Plan.Join(join.kind(), join.left(), keys, renumbered, join.residual());
     }
 
     private Placed onGateway(Plan.Join join, Feed left, Feed right) {

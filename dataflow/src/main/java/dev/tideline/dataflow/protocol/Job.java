@@ -16,6 +16,11 @@ import java.util.Map;
 public record Job(Source source, Plan fragment, Map<Integer, List<Batch>> broadcasts, Output output, Policy policy) {
     public static final int SOURCE = 0;
 
+    /** The number under which a job gets the part of an input that earlier passes covered. */
+    public static int earlier(int input) {
+        return -1 - input;
+    }
+
     public sealed interface Source {
         /** The given columns of the scanned rows that meet the condition. */
         record Table(Plan.Scan scan, Expression condition, List<Integer> columns) implements Source {}

@@ -25,6 +25,7 @@ public final class SimulatedCluster {
 
     final SplittableRandom random;
     final Sizes sizes;
+    final long memoryBytes;
     final Dataset dataset;
     final Snapshot snapshot;
     private final Network network;
@@ -38,6 +39,19 @@ public final class SimulatedCluster {
 
     public SimulatedCluster(
             long seed, int nodeCount, Dataset dataset, Snapshot snapshot, Sizes sizes, Network network) {
+        this(seed, nodeCount, dataset, snapshot, sizes, network, 1L << 30);
+    }
+
+    /** @param memoryBytes each node's budget for queries */
+    public SimulatedCluster(
+            long seed,
+            int nodeCount,
+            Dataset dataset,
+            Snapshot snapshot,
+            Sizes sizes,
+            Network network,
+            long memoryBytes) {
+        this.memoryBytes = memoryBytes;
         this.random = new SplittableRandom(seed);
         this.dataset = dataset;
         this.snapshot = snapshot;

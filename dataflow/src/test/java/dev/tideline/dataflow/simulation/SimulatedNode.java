@@ -101,7 +101,7 @@ public final class SimulatedNode {
     }
 
     private final class Process implements Host {
-        final MemoryBudget budget = new MemoryBudget(1L << 30);
+        final MemoryBudget budget = new MemoryBudget(cluster.memoryBytes);
         final Engine engine = new Engine(this, this::open, budget);
         private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
         private final ArrayDeque<Runnable> due = new ArrayDeque<>();

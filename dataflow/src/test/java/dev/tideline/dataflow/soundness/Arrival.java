@@ -29,6 +29,9 @@ record Arrival(List<List<Object>> early, Client client) {
 
     private static final long TURN = 2 * SECOND;
 
+    /** Little enough for a runaway recursion to use up. */
+    private static final long MEMORY_BYTES = 16 << 20;
+
     static Arrival of(
             Certificate certificate,
             Dataset dataset,
@@ -36,8 +39,8 @@ record Arrival(List<List<Object>> early, Client client) {
             List<Integer> wakingOrder,
             Sizes sizes,
             long seed) {
-        SimulatedCluster cluster =
-                new SimulatedCluster(seed, 5, dataset, snapshot, sizes, new SimulatedCluster.Network(0, 0.5, 0));
+        SimulatedCluster cluster = new SimulatedCluster(
+                seed, 5, dataset, snapshot, sizes, new SimulatedCluster.Network(0, 0.5, 0), MEMORY_BYTES);
         for (int turn = 1; turn < wakingOrder.size(); turn++) {
             cluster.node(wakingOrder.get(turn)).pause(turn * TURN);
         }

@@ -45,6 +45,7 @@ class LessonsTest {
     private static final String DASHES = "----";
     private static final int EARLY_NODE = 1;
     private static final int LATE_NODE = 2;
+    private static final int MOST_PRINTED = 100;
 
     private final Map<String, Table> tables = new LinkedHashMap<>();
     private final Map<String, String> contents = new HashMap<>();
@@ -139,6 +140,9 @@ class LessonsTest {
     }
 
     private static String print(List<List<Object>> rows, Plan plan) {
+        if (rows.size() > MOST_PRINTED) {
+            return "more than %d rows".formatted(MOST_PRINTED);
+        }
         return rows.isEmpty()
                 ? "nothing"
                 : rows.stream().map(row -> print(row, plan.types())).sorted().collect(Collectors.joining(", "));

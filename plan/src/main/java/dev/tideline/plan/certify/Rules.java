@@ -6,7 +6,6 @@ import static dev.tideline.plan.certify.Verdict.streams;
 
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.AggregateCall;
-import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
 
 /**
@@ -39,10 +38,7 @@ final class Rules {
     private static Verdict join(Plan.Join join) {
         return switch (join.kind()) {
             case INNER -> streams("a match stays a match");
-            case SEMI ->
-                Expressions.isTrue(join.residual())
-                        ? streams("one match is enough")
-                        : afterRight("its extra condition is tried against the whole right side");
+            case SEMI -> streams("one match is enough");
             case ANTI -> afterRight("only the whole right side shows that there is no match");
             case NOT_IN -> afterRight("a match or a NULL anywhere on the right drops the row");
             case LEFT -> afterRight("only the whole right side shows which rows need padding");
