@@ -1,4 +1,5 @@
 package dev.tideline.operators.scan;
+import java.util.Comparator;
 
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.chunk.Chunk;
@@ -25,7 +26,7 @@ public final class Scanner {
      */
     private final List<Sieve> sieves = new ArrayList<>();
 
-    private final int packedSieves;
+    private final int infallibleSieves;
     private final Stripe stripe;
     private final int[] outputColumns;
 
@@ -41,9 +42,10 @@ public final class Scanner {
                             test -> packed.merge(test.column(), new Sieve.Packed(test, conjunct), Sieve.Packed::and),
                             () -> general.add(new Sieve.General(conjunct)));
         }
-        packedSieves = packed.size();
+        
         sieves.addAll(packed.values());
-        keyFilters.forEach(filter -> sieves.add(new Sieve.Keys(filter)));
+        keyFilters.stream().sorted(Comparator.comparing(filter -> !filter.exact())).forEach(filter -> sieves.add(new Sieve.Keys(filter)));
+infallibleSieves = sieves.size();
         sieves.addAll(general);
     }
 
@@ -74,8 +76,8 @@ public final class Scanner {
     }
 
     private void promoteSelectiveSieves() {
-        for (int i = packedSieves - 1; i > 0; i--) {
-            if (sieves.get(i).passRate() < sieves.get(i - 1).passRate()) {
+        for (int i = infallibleSieves - 1; i > 0; i--) {
+            if (sieves.get(i).costPerRowDropped() < sieves.get(i - 1).costPerRowDropped()) {
                 Collections.swap(sieves, i, i - 1);
             }
         }

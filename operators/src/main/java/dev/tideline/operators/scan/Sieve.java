@@ -23,10 +23,11 @@ abstract sealed class Sieve {
         rowsOut += stripe.selection.count();
     }
 
-    /** The share of rows that have passed so far. */
-    final double passRate() {
-        return (double) rowsOut / rowsIn;
-    }
+    /** Roughly, in tests of a packed value. */
+double costPerRow() { return 1; }
+
+/** Going by the rows so far. Sieves are best run in this order. */
+final double costPerRowDropped() { return costPerRow() * rowsIn / (rowsIn - rowsOut); }
 
     /** Tests one column without unpacking it. */
     static final class Packed extends Sieve {
@@ -61,8 +62,10 @@ abstract sealed class Sieve {
 
         Keys(KeyFilter filter) {
             this.filter = filter;
-            range = ValueSet.above(filter.minimum(), true).intersection(ValueSet.below(filter.maximum(), true));
-        }
+            range = ValueSet.above(filter.minimum(), true).intersection(ValueSet.below(filter.maximum(), true)); }
+
+@Override
+double costPerRow() { return filter.exact() ? 8 : 24; }
 
         @Override
         void narrow(Stripe stripe) {
