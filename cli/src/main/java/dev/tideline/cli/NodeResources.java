@@ -53,6 +53,8 @@ record NodeResources(long memoryBytes, int cores) {
                 "-XX:ActiveProcessorCount=" + cores,
                 // Without this, each step of the class metadata's growth costs a full collection.
                 "-XX:MetaspaceSize=256m",
+                // Scans and hash tables touch memory all over, and small pages cost them a miss each time.
+                "-XX:+UseTransparentHugePages",
                 // A node that ran out of memory may have lost a thread. The cluster copes better with a dead one.
                 "-XX:+ExitOnOutOfMemoryError",
                 // The counters' mapped file would let a busy disk stall collections.

@@ -19,6 +19,7 @@ import dev.tideline.server.wire.SqlListener;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.StorageOptions;
 import dev.tideline.transport.Channel;
+import dev.tideline.transport.ShortTurns;
 import dev.tideline.transport.Transport;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -85,6 +86,7 @@ public final class Node {
         int cores = Runtime.getRuntime().availableProcessors();
         Engine engine = new Engine(
                 new ThreadedHost(new EngineCluster(catalog, transport), transport.loop(), cores), storage, budget);
+        transport.execute(ShortTurns::forThisThread);
         transport.listen(DATAFLOW, engine::receive);
         transport.onPeerLost(engine::peerLost);
         return engine;

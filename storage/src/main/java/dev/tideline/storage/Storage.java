@@ -21,6 +21,7 @@ import dev.tideline.storage.shipping.Shipper;
 import dev.tideline.storage.upkeep.CompactionPolicy;
 import dev.tideline.storage.upkeep.Compactor;
 import dev.tideline.storage.upkeep.Mover;
+import dev.tideline.storage.upkeep.Preloader;
 import dev.tideline.storage.upkeep.Reconciler;
 import dev.tideline.storage.upkeep.Scrubber;
 import dev.tideline.storage.upkeep.Steward;
@@ -79,6 +80,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 options.segmentBytes());
 
         background.everyBeat("watch", peers::beat, scrubber::scrub);
+        background.everyBeat("preload", new Preloader(store, cache)::preload);
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
         background.everyBeat("sweep", whenServing(sweeper::sweep), pins::pollIfWanted);
         background.everyBeat("steward", whenServing(steward::tend));

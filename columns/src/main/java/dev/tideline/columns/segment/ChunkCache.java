@@ -94,6 +94,11 @@ public final class ChunkCache {
         return usedBytes;
     }
 
+    /** Whether there is room for chunks that nobody has asked for yet. */
+    public synchronized boolean hasRoomToSpare() {
+        return usedBytes < limitBytes * 3 / 4;
+    }
+
     /** Null if it is not cached. */
     Shelf shelf(Key key) {
         Shelf shelf = shelves.get(key);

@@ -70,6 +70,14 @@ public final class SegmentReader {
         return chunk;
     }
 
+    /** Reads all of it into the cache. */
+    public void preload() {
+        int columns = shelf.directory.layouts().size();
+        for (int index = 0; index < shelf.slots.length; index++) {
+            chunk(index / columns, index % columns);
+        }
+    }
+
     /** Every row, in order. This is for rewriting a segment, so it leaves the cache alone. */
     public List<Batch> readAll() {
         Chunk[] chunks = new Chunk[shelf.directory.layouts().size()];

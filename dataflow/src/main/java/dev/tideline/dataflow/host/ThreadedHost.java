@@ -108,8 +108,6 @@ public final class ThreadedHost implements Host, AutoCloseable {
         try {
             while (true) {
                 runLogged(waiting.takeFirst());
-// On one core the network thread would else wait out this one's time slice, and so would its peers.
-Thread.yield();
             }
         } catch (InterruptedException closed) {
             Thread.currentThread().interrupt();

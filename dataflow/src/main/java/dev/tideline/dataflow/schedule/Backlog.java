@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Unit;
 import java.util.ArrayDeque;
@@ -16,6 +17,8 @@ import java.util.function.IntUnaryOperator;
  * shrinking portions, then takes over from whoever has most left, so all finish together.
  */
 final class Backlog {
+
+    private static final long LEAST_PORTION_NANOS = 2 * Durations.MILLISECOND;
 
     private static final class Share {
         final ArrayDeque<Integer> units = new ArrayDeque<>();
@@ -64,9 +67,15 @@ final class Backlog {
         return size == 0;
     }
 
-    List<Integer> takePortion(int node) {
-        Share share = shares.get(node);
-        return share == null ? List.of() : take(share, Math.clamp(share.weight / 2, leastPortion, mostPortion));
+    List<Integer> takePortion(Assignee taker) {
+        Share share = shares.get(taker.node);
+        if (share == null) {
+            return List.of();
+        }
+        long least = least(taker);
+        return take(
+                share,
+                Math.min(share.weight < least * 3 / 2 ? share.weight : Math.max(share.weight / 2, least), mostPortion));
     }
 
     List<Integer> takeWholeShare(int node) {
@@ -75,15 +84,15 @@ final class Backlog {
     }
 
     /** Units that the node has copies of, from the far end of the heaviest shares. */
-    List<Integer> takeOver(int node) {
+    List<Integer> takeOver(Assignee taker) {
         List<Share> heaviestFirst = new ArrayList<>(shares.values());
         heaviestFirst.sort(Comparator.comparingLong(share -> -share.weight));
         List<Integer> taken = new ArrayList<>();
-        long wanted = Math.clamp(heaviestFirst.getFirst().weight / 8, leastPortion, mostPortion);
+        long wanted = Math.clamp(heaviestFirst.getFirst().weight / 8, least(taker), mostPortion);
         for (Share share : heaviestFirst) {
             for (Iterator<Integer> tail = share.units.descendingIterator(); wanted > 0 && tail.hasNext(); ) {
                 int unit = tail.next();
-                if (units.get(unit).replicas().contains(node)) {
+                if (units.get(unit).replicas().contains(taker.node)) {
                     tail.remove();
                     share.weight -= weights[unit];
                     wanted -= weights[unit];
@@ -93,6 +102,11 @@ final class Backlog {
         }
         size -= taken.size();
         return taken;
+    }
+
+    /** A portion must outlast the round trip for the next, or the node would run dry and deliver in scraps. */
+    private long least(Assignee taker) {
+        return Math.clamp((long) (LEAST_PORTION_NANOS / taker.nanosPerWeight()), leastPortion, mostPortion);
     }
 
     private List<Integer> take(Share share, long weight) {

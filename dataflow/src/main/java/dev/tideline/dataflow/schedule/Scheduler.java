@@ -206,9 +206,9 @@ public final class Scheduler implements Coordinator {
         if (stopped || backlog.isEmpty() || client.congested() || rank(assignee) == Rank.UNUSABLE) {
             return;
         }
-        List<Integer> portion = new ArrayList<>(backlog.takePortion(assignee.node));
+        List<Integer> portion = new ArrayList<>(backlog.takePortion(assignee));
         if (portion.isEmpty() && mayTakeOver && rank(assignee) == Rank.GOOD) {
-            portion = backlog.takeOver(assignee.node);
+            portion = backlog.takeOver(assignee);
         }
         // A returned unit may meanwhile have been hedged, or even counted.
         portion.removeIf(unit -> ledger.isCounted(unit) || assignee.owed.get(unit));
@@ -295,14 +295,12 @@ public final class Scheduler implements Coordinator {
         }
         long now = clock.now();
         Pace pace = Pace.of(assignees.values(), now);
+        boolean nearlyOver = backlog.isEmpty() || !client.congested() && mostAreIdle();
         for (Assignee assignee : assignees.values()) {
             if (suspicion.isDown(assignee.node)) {
                 writeOff(assignee);
                 backlog.takeWholeShare(assignee.node).forEach(this::deal);
-            } else if (job.policy().hedging()
-                    && backlog.isEmpty()
-                    && !assignee.straggling
-                    && pace.isOverdue(assignee)) {
+            } else if (job.policy().hedging() && nearlyOver && !assignee.straggling && pace.isOverdue(assignee)) {
                 // While first attempts remain, nobody is free to redo anything, and it may yet recover.
                 assignee.straggling = true;
                 uncovered.or(assignee.owed);
@@ -322,6 +320,14 @@ public final class Scheduler implements Coordinator {
             checkDeadline(now);
         }
         clock.scheduleTick(this::tick);
+    }
+
+    private boolean mostAreIdle() {
+        return 2
+                        * assignees.values().stream()
+                                .filter(assignee -> assignee.owed.isEmpty())
+                                .count()
+                > assignees.size();
     }
 
     private void checkDeadline(long now) {

@@ -4,6 +4,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Session;
+import dev.tideline.transport.ShortTurns;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -84,7 +85,11 @@ public final class SqlListener implements AutoCloseable {
             sockets.acquireUninterruptibly();
             try {
                 Socket socket = listener.accept();
-                threads.start(() -> attend(socket));
+                threads.start(() -> {
+                    // Rows that are ready should not wait for a scan.
+                    ShortTurns.forThisThread();
+                    attend(socket);
+                });
             } catch (IOException e) {
                 sockets.release();
                 if (!listener.isClosed()) {
