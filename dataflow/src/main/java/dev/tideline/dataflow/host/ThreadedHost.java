@@ -1,10 +1,6 @@
 package dev.tideline.dataflow.host;
 
 import dev.tideline.columns.table.Snapshot;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.BlockingDeque;
-import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -28,15 +24,14 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
     private final Cluster cluster;
     private final ScheduledExecutorService controlLoop;
-    private final BlockingDeque<Runnable> waiting = new LinkedBlockingDeque<>();
-    private final List<Thread> threads = new ArrayList<>();
+    private final int cores;
+    private final ComputePool pool;
 
     public ThreadedHost(Cluster cluster, ScheduledExecutorService controlLoop, int cores) {
         this.cluster = cluster;
         this.controlLoop = controlLoop;
-        for (int core = 0; core < cores; core++) {
-            threads.add(Thread.ofPlatform().daemon().name("compute-" + core).start(this::computeForever));
-        }
+        this.cores = cores;
+        this.pool = new ComputePool(cores, controlLoop);
     }
 
     @Override
@@ -51,7 +46,7 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
     @Override
     public int cores() {
-        return threads.size();
+        return cores;
     }
 
     @Override
@@ -86,12 +81,12 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
     @Override
     public void compute(Runnable task) {
-        waiting.addLast(task);
+        pool.addLast(() -> runLogged(task));
     }
 
     @Override
     public void computeFirst(Runnable task) {
-        waiting.addFirst(task);
+        pool.addFirst(() -> runLogged(task));
     }
 
     @Override
@@ -101,17 +96,7 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
     @Override
     public void close() {
-        threads.forEach(Thread::interrupt);
-    }
-
-    private void computeForever() {
-        try {
-            while (true) {
-                runLogged(waiting.takeFirst());
-            }
-        } catch (InterruptedException closed) {
-            Thread.currentThread().interrupt();
-        }
+        pool.close();
     }
 
     private static void runLogged(Runnable task) {

@@ -1,0 +1,108 @@
+package dev.tideline.dataflow.host;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * One thread for each core. Tasks should be short, but a many-to-many join cannot promise that. A thread
+ * whose task runs long while others wait is relieved by a new one, and ends with that task.
+ */
+final class ComputePool {
+    private static final long LOOK_INTERVAL = 100 * MILLISECOND;
+
+    /** Beyond this the node is overloaded, and more threads would only take more memory. */
+    private static final int MOST_RELIEVED_PER_CORE = 16;
+
+    private final class Runner implements Runnable {
+        final Thread thread = Thread.ofPlatform().daemon().name("compute").unstarted(this);
+
+        /** Odd during a task. */
+        volatile long turns;
+
+        volatile boolean relieved;
+        long turnsAtLastLook;
+
+        @Override
+        public void run() {
+            try {
+                while (!relieved && !closed) {
+                    Runnable task = waiting.takeFirst();
+                    turns++;
+                    task.run();
+                    turns++;
+                }
+            } catch (InterruptedException closing) {
+                thread.interrupt();
+            }
+            surplusThreads.decrementAndGet();
+        }
+    }
+
+    private final ScheduledExecutorService timer;
+    private final BlockingDeque<Runnable> waiting = new LinkedBlockingDeque<>();
+    private final List<Runner> runners = new ArrayList<>();
+    private final AtomicInteger surplusThreads = new AtomicInteger();
+    private final AtomicBoolean lookPending = new AtomicBoolean();
+    private volatile boolean closed;
+
+    ComputePool(int cores, ScheduledExecutorService timer) {
+        this.timer = timer;
+        for (int core = 0; core < cores; core++) {
+            runners.add(startRunner());
+        }
+    }
+
+    void addLast(Runnable task) {
+        waiting.addLast(task);
+        lookLater();
+    }
+
+    void addFirst(Runnable task) {
+        waiting.addFirst(task);
+        lookLater();
+    }
+
+    synchronized void close() {
+        closed = true;
+        runners.forEach(runner -> runner.thread.interrupt());
+    }
+
+    private void lookLater() {
+        if (!closed && lookPending.compareAndSet(false, true)) {
+            timer.schedule(this::look, LOOK_INTERVAL, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private synchronized void look() {
+        lookPending.set(false);
+        if (closed || waiting.isEmpty()) {
+            return;
+        }
+        lookLater();
+        for (int core = 0; core < runners.size(); core++) {
+            Runner runner = runners.get(core);
+            long turns = runner.turns;
+            boolean sameTask = turns % 2 == 1 && turns == runner.turnsAtLastLook;
+            runner.turnsAtLastLook = turns;
+            if (sameTask && surplusThreads.get() < MOST_RELIEVED_PER_CORE * runners.size()) {
+                runners.set(core, startRunner());
+                surplusThreads.incrementAndGet();
+                runner.relieved = true;
+            }
+        }
+    }
+
+    private Runner startRunner() {
+        Runner runner = new Runner();
+        runner.thread.start();
+        return runner;
+    }
+}

@@ -1,0 +1,49 @@
+package dev.tideline.dataflow.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(20)
+class ComputePoolTest {
+    private final ScheduledExecutorService loop = Executors.newSingleThreadScheduledExecutor();
+    private final ThreadedHost host = new ThreadedHost(null, loop, 1);
+    private final CompletableFuture<Void> release = new CompletableFuture<>();
+
+    @AfterEach
+    void close() {
+        release.complete(null);
+        host.close();
+        loop.shutdownNow();
+    }
+
+    @Test
+    void tasksThatDoNotEndHoldNoOtherBack() throws InterruptedException {
+        CountDownLatch ran = new CountDownLatch(1);
+        host.compute(release::join);
+        host.compute(release::join);
+        host.compute(ran::countDown);
+        ran.await();
+    }
+
+    @Test
+    void aRelievedThreadEndsWithItsTask() throws Exception {
+        CompletableFuture<Thread> slow = new CompletableFuture<>();
+        CompletableFuture<Thread> spare = new CompletableFuture<>();
+        host.compute(() -> {
+            slow.complete(Thread.currentThread());
+            release.join();
+        });
+        host.compute(() -> spare.complete(Thread.currentThread()));
+        assertThat(spare.get()).isNotSameAs(slow.get());
+        release.complete(null);
+        slow.get().join();
+        assertThat(host.cores()).isOne();
+    }
+}
