@@ -36,7 +36,7 @@ We weakened the planner in 18 ways, one at a time: letting each waiting step str
 threshold, assuming that every SUM rises, sealing on a function of the partition key, and so on.
 
 The checker rejected 17, which failed the tests. The other let a semi join with an extra condition stream. That is sound,
-but execution cannot do it, and it fails `ArrivalOrdersTest` with an error.
+but execution could not do it at the time, and it failed `ArrivalOrdersTest` with an error.
 
 Then we turned the checker off, to see whether the real operators would show the damage:
 

@@ -26,9 +26,9 @@ step instead: a grouping holds moving values, and only fixed rows ever leave it.
 `x < (SELECT MAX(...))`, which could stream and now waits. In return every operator but one is plain bag algebra, and
 none of the freight queries loses anything.
 
-Also not built, though sound: releasing a mixed-sign SUM once the unread segments' minima cannot undo it; a sorted
-prefix from segment bounds; and a semi join with a non-equality condition, which the table lets stream but which
-waits for its right side, because a left row has no identity by which to drop its second match.
+Also not built, though sound: releasing a mixed-sign SUM once the unread segments' minima cannot undo it; and a sorted
+prefix from segment bounds. A semi join with a non-equality condition also waited at first, because a left row has no
+identity by which to drop its second match; [the first review](first-independent-review.md) found that it needs none.
 
 ## Three decisions on labels
 

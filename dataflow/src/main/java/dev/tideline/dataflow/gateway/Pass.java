@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.columns.Batches;
+import java.util.ArrayDeque;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.protocol.Counts;
@@ -27,6 +29,8 @@ public final class Pass {
     private final Job job;
     private final List<Unit> units;
     private final Map<Integer, List<Holding>> shuffled = new TreeMap<>();
+    private final ArrayDeque<Runnable> waitingRedos = new ArrayDeque<>();
+    private long freeRedos;
     private Attempt main;
 
     Pass(Query query, Pipeline pipeline, Output output, int[] from, int[] to) {
@@ -43,6 +47,9 @@ public final class Pass {
         }
         this.query = query;
         this.job = new Job(pipeline.source(), fragment, broadcasts, output, query.policy());
+        // Each redo is a job, with a copy of the broadcasts on every node that it uses.
+        long broadcastBytes = broadcasts.values().stream().flatMap(List::stream).mapToLong(Batches::bytes).sum();
+        this.freeRedos = 1 + query.sizes().mostBytesUnasked() / (1 + broadcastBytes);
         this.units = pipeline.source() instanceof Job.Source.Table
                 ? pipeline.scanUnits()
                 : Reducers.forRows(
@@ -67,8 +74,21 @@ public final class Pass {
     void redo(int[] numbers, int holder, boolean lost, Consumer<Piece> onPiece, Runnable whenDone) {
         query.results().count(new Counts(0, lost ? numbers.length : 0, lost ? 0 : numbers.length, 0));
         List<Unit> again = Arrays.stream(numbers).mapToObj(units::get).toList();
-        new Attempt(again, Set.of(holder), (piece, _) -> onPiece.accept(piece.renumbered(numbers)), whenDone)
-                .coordinator.start();
+        Runnable thenNext = () -> {
+            freeRedos++;
+            whenDone.run();
+            startRedos();
+        };
+        waitingRedos.add(() -> new Attempt(again, Set.of(holder), (piece, _) -> onPiece.accept(piece.renumbered(numbers)), thenNext)
+                .coordinator.start());
+        startRedos();
+    }
+
+    private void startRedos() {
+        while (freeRedos > 0 && !waitingRedos.isEmpty()) {
+            freeRedos--;
+            waitingRedos.poll().run();
+        }
     }
 
     private void take(int input, Side side, int from, int to, Map<Integer, List<Batch>> broadcasts) {

@@ -7,6 +7,7 @@ import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.dataflow.protocol.Piece;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.Unit;
@@ -130,8 +131,10 @@ public final class Scheduler implements Coordinator {
         }
         stopped = true;
         switchboard.unregister(id);
+        // A shuffle's query goes on, and should not have to carry this job's join tables.
+        boolean freeTables = !job.broadcasts().isEmpty() && job.output().route() instanceof Output.Route.Hold;
         for (Assignee assignee : assignees.values()) {
-            if (!assignee.owed.isEmpty()) {
+            if (!assignee.owed.isEmpty() || freeTables && assignee.sequence > 0) {
                 switchboard.post().send(assignee.node, new Message.Withdraw(id));
             }
         }

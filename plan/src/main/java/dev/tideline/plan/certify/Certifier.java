@@ -43,10 +43,16 @@ public final class Certifier {
         EdgeType type = EdgeTypes.of(plan, snapshot);
         Verdict verdict = Rules.judge(plan, type, snapshot);
         List<Certificate> awaited = verdict.release() instanceof Release.AfterRight ? inputs.subList(1, 2) : inputs;
-        if (verdict.delay() == Wait.BARRIER && awaited.stream().allMatch(Certifier::endsWithBarrier)) {
+        if (verdict.delay() == Wait.BARRIER && awaited.stream().noneMatch(Certifier::readsTable)) {
+            verdict = new Verdict(verdict.release(), Wait.STREAMS, "only for constants, and for no partition");
+        } else if (verdict.delay() == Wait.BARRIER && awaited.stream().allMatch(Certifier::endsWithBarrier)) {
             verdict = new Verdict(verdict.release(), Wait.STREAMS, "it shares the barrier beneath it");
         }
         return new Certificate(plan, inputs, verdict.release(), verdict.delay(), type, verdict.because());
+    }
+
+    private static boolean readsTable(Certificate step) {
+        return step.plan() instanceof Plan.Scan || step.inputs().stream().anyMatch(Certifier::readsTable);
     }
 
     /** Whether every partition beneath has already been waited for by the time the step's rows are out. */

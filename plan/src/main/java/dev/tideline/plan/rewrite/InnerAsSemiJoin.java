@@ -18,7 +18,7 @@ final class InnerAsSemiJoin {
         if (!(plan instanceof Plan.Project project
                 && project.input() instanceof Plan.Join join
                 && join.kind() == JoinKind.INNER
-                // A semi join with a residual would wait for its right side; an inner join never does.
+                // With a residual the pairs must be formed anyway, so nothing would be gained.
                 && Expressions.isTrue(join.residual())
                 && join.right() instanceof Plan.Grouped right
                 && Lists.map(join.keys(), Plan.Join.Key::right)

@@ -1,0 +1,73 @@
+package dev.tideline.dataflow;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
+import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.simulation.Client;
+import dev.tideline.dataflow.simulation.Dataset;
+import dev.tideline.dataflow.simulation.SimulatedCluster;
+import dev.tideline.dataflow.simulation.SimulatedCluster.Network;
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.rewrite.Rewriter;
+import dev.tideline.sql.Planner;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** Tables of the numbers from zero up, on six simulated nodes. Partition p is on nodes p, p + 1 and p + 2, but never the gateway. */
+final class Trial {
+    static final Sizes BROADCAST = new Sizes(20, 1000, 1000, 0, 0, 1 << 20, 20, 1 << 16);
+    private static final int WORKERS = 5;
+
+    private final Dataset dataset = new Dataset();
+    private Snapshot snapshot;
+    SimulatedCluster cluster;
+
+    Trial table(String name, int rows, int partitions) {
+        dataset.load(
+                new Table(name.hashCode(), name, List.of(new Column("x", Type.BIGINT, true)), List.of(0), partitions),
+                LongStream.range(0, rows).mapToObj(List::of).toList());
+        return this;
+    }
+
+    Trial on(Sizes sizes) {
+        snapshot = dataset.place(segment -> List.of(
+                1 + segment.partition() % WORKERS,
+                1 + (segment.partition() + 1) % WORKERS,
+                1 + (segment.partition() + 2) % WORKERS));
+        cluster = new SimulatedCluster(1, 1 + WORKERS, dataset, snapshot, sizes, Network.RELIABLE);
+        return this;
+    }
+
+    Client start(String sql, QueryOptions options) {
+        Plan plan = new Planner(Evaluator::fold)
+                .plan(
+                        (Statement.Query) Statements.parse(sql),
+                        new Planner.Context(dataset::table, List.of(), Instant.EPOCH));
+        return new Client(
+                cluster, 0, Certifier.certify(Rewriter.rewrite(plan, snapshot), snapshot, false), options, MILLISECOND);
+    }
+
+    Client run(String sql) {
+        Client client = start(sql, QueryOptions.DEFAULT);
+        assertThat(cluster.runUntil(client::isOver, 60 * SECOND)).as(sql).isTrue();
+        return client;
+    }
+
+    List<List<Object>> answer(String sql) {
+        Client client = run(sql);
+        assertThat(client.error()).as(sql).isNull();
+        return client.rows();
+    }
+}
