@@ -21,10 +21,10 @@ final class Draft {
     }
 
     /** A repeated assignment can bring the same unit twice, which the ledger could not see inside one piece. */
-    void add(int unit, List<Batch> result) {
+    void add(int unit, Harvest result) {
         if (!units.get(unit)) {
             units.set(unit);
-            result.forEach(collector::add);
+            result.pourInto(collector);
         }
     }
 

@@ -2,8 +2,6 @@ package dev.tideline.dataflow.worker;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
-import dev.tideline.columns.Batch;
-import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.segment.SegmentReader;
@@ -14,8 +12,6 @@ import dev.tideline.dataflow.protocol.Message.Returned.Reason;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.dataflow.protocol.Work;
 import dev.tideline.operators.scan.Scanner;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * One core's part in a job. It runs a task to the end before adding its rows to the draft, so a
@@ -47,7 +43,7 @@ final class Lane {
         Job job = assignment.fragment().job();
         Drill drill = Drill.draw(host, job.policy().failureRate());
         try (MemoryBudget scratch = assignment.budget().child()) {
-            List<Batch> result = attempt(task, drill, scratch);
+            Harvest result = attempt(task, drill, scratch);
             if (drill == Drill.AFTER_DELIVERY) {
                 assignment.giveBack(task.unit(), Reason.FAILED);
                 Draft alone = newDraft();
@@ -90,16 +86,18 @@ final class Lane {
                 };
     }
 
-    private List<Batch> attempt(Task task, Drill drill, MemoryBudget scratch) {
+    private Harvest attempt(Task task, Drill drill, MemoryBudget scratch) {
         drill.failAt(Drill.BEFORE_READING);
         // Earlier units' rows have been merged into groups, which keep none of the scanned arrays.
         if (scanner != null && assignment.fragment().job().output().form() instanceof Output.Form.Partials) {
             scanner.recycle();
         }
-        List<Batch> result = new ArrayList<>();
+        Harvest result = new Harvest(
+                assignment.fragment().job().output().form(),
+                scratch,
+                4 * host.sizes().mostBytesUnasked());
         Sink out = Sink.of(
                 batch -> {
-                    scratch.reserve(Batches.bytes(batch));
                     result.add(batch);
                     drill.failAt(Drill.MIDWAY);
                 },
@@ -112,7 +110,8 @@ final class Lane {
         drill.failAt(Drill.MIDWAY);
         // A roll call that began midway has left the unit's groups incomplete.
         if (assignment.isRollCall()) {
-            return List.of();
+            result.discard();
+            return result;
         }
         in.finish();
         drill.failAt(Drill.BEFORE_DELIVERY);

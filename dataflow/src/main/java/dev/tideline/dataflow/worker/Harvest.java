@@ -1,0 +1,57 @@
+package dev.tideline.dataflow.worker;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.dataflow.protocol.Output;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One attempt's rows, kept apart until it has succeeded. A join can make a great many of them from one
+ * morsel, so beyond a size they are combined as they come, if the output's form makes that worthwhile.
+ */
+final class Harvest {
+    private final Output.Form form;
+    private final MemoryBudget budget;
+    private final long mostLooseBytes;
+    private final List<Batch> loose = new ArrayList<>();
+    private long looseBytes;
+    private Collector combined;
+
+    Harvest(Output.Form form, MemoryBudget budget, long mostLooseBytes) {
+        this.form = form;
+        this.budget = budget;
+        boolean shrinks = !(form instanceof Output.Form.Rows(long limit) && limit > Batch.USUAL_ROWS);
+        this.mostLooseBytes = shrinks ? mostLooseBytes : Long.MAX_VALUE;
+    }
+
+    void add(Batch rows) {
+        if (combined != null) {
+            combined.add(rows);
+            return;
+        }
+        long bytes = Batches.bytes(rows);
+        budget.reserve(bytes);
+        loose.add(rows);
+        looseBytes += bytes;
+        if (looseBytes > mostLooseBytes) {
+            combined = Collector.of(form, budget);
+            loose.forEach(combined::add);
+            loose.clear();
+            budget.reserve(-looseBytes);
+        }
+    }
+
+    void discard() {
+        loose.clear();
+        combined = null;
+    }
+
+    void pourInto(Collector collector) {
+        loose.forEach(collector::add);
+        if (combined != null) {
+            combined.drain().forEach(collector::merge);
+        }
+    }
+}
