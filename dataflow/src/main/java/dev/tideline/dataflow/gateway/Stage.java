@@ -3,6 +3,7 @@ package dev.tideline.dataflow.gateway;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
+import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Output;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class Stage {
     private int[] covered;
 
     private long headStart = FIRST_HEAD_START;
+    private boolean anyLaunched;
     private boolean allLaunched;
     private boolean rollCall;
 
@@ -61,6 +63,11 @@ public final class Stage {
                 && pipeline.inputs().stream().allMatch(input -> input.side().isComplete())) {
             allLaunched = true;
             launch();
+            if (!anyLaunched && pipeline.source() instanceof Job.Source.Table) {
+                // An empty side leaves nothing to match, but final still means that every partition has answered.
+                rollCall = true;
+                launch(new int[covered.length], new int[covered.length]);
+            }
             finishIfDone();
         }
     }
@@ -111,6 +118,11 @@ public final class Stage {
                 return;
             }
         }
+        launch(from, to);
+    }
+
+    private void launch(int[] from, int[] to) {
+        anyLaunched = true;
         Pass pass = new Pass(query, pipeline, output, from, to);
         running.add(pass);
         query.progressed();

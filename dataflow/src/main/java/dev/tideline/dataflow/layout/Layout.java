@@ -78,7 +78,7 @@ public final class Layout {
             case Plan.Window window ->
                 Placed.onGateway(
                         gather(input(step), false).through(sink -> new Windowing(window, query.budget(), sink)));
-            case Plan.Limit limit -> Placed.onGateway(limit(limit, place(input(step), early)));
+            case Plan.Limit limit -> Placed.onGateway(limit(limit, input(step), early));
             case Plan.Tally tally -> Placed.onGateway(tally(tally, step, early));
             case Plan.Recursion _ -> Placed.onGateway(recursions.place(step, early));
             case Plan.Found found -> Placed.onGateway(recursions.found(found));
@@ -115,13 +115,18 @@ public final class Layout {
         return exchanges.gather(input, form, false).through(sink -> new Sorter(sort, query.budget(), sink));
     }
 
-    private Feed limit(Plan.Limit limit, Placed input) {
+    private Feed limit(Plan.Limit limit, Certificate source, boolean early) {
+        Placed input = place(source, early);
         long needed = limit.count() > Long.MAX_VALUE - limit.offset() ? Long.MAX_VALUE : limit.offset() + limit.count();
         List<Stage> stages = new ArrayList<>();
-        Runnable rollCall = () -> query.decide(() -> stages.forEach(Stage::rollCall));
+        Runnable stopRecursion = recursions.stopper(source);
+        Runnable whenMet = () -> {
+            stopRecursion.run();
+            query.decide(() -> stages.forEach(Stage::rollCall));
+        };
         return exchanges
                 .gather(input, new Output.Form.Rows(needed), true, stages::add)
-                .through(sink -> new Limiter(limit, rollCall, sink));
+                .through(sink -> new Limiter(limit, whenMet, sink));
     }
 
     private Feed tally(Plan.Tally tally, Certificate step, boolean early) {

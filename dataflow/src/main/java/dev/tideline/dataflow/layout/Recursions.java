@@ -5,6 +5,8 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.operators.recursion.Fixpoint;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certify.Certificate;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -15,6 +17,8 @@ final class Recursions {
     private final class Loop {
         final int id;
         Fixpoint fixpoint;
+        Sink out;
+        boolean stopped;
         int openInputs;
         boolean scheduled;
         boolean finished;
@@ -47,16 +51,21 @@ final class Recursions {
 
         private void advance() {
             scheduled = false;
-            if (fixpoint.advance()) {
+            if (!stopped && fixpoint.advance()) {
                 schedule();
             } else if (openInputs == 0 && !finished) {
                 finished = true;
-                fixpoint.finish();
+                if (stopped) {
+                    out.finish();
+                } else {
+                    fixpoint.finish();
+                }
             }
         }
     }
 
     private final Layout layout;
+    private final Map<Certificate, Loop> loops = new IdentityHashMap<>();
 
     /** The recursion whose step is being placed, if any. */
     private Loop current;
@@ -68,13 +77,24 @@ final class Recursions {
     Feed place(Certificate step, boolean early) {
         Plan.Recursion recursion = (Plan.Recursion) step.plan();
         Loop loop = new Loop(recursion.id());
+        loops.put(step, loop);
         Feed seed = loop.watch(layout.gather(step.inputs().getFirst(), early));
         Feed derived = within(loop, () -> layout.gather(step.inputs().getLast(), early));
         return sink -> {
+            loop.out = sink;
             loop.fixpoint = new Fixpoint(recursion, layout.query.budget(), sink);
             seed.into(loop.fixpoint.seed());
             derived.into(loop.fixpoint.derived());
         };
+    }
+
+    /** If a step that has been placed just passes on a recursion's rows: how to say that no more are needed. */
+    Runnable stopper(Certificate step) {
+        if (step.plan() instanceof Plan.Filter || step.plan() instanceof Plan.Project) {
+            return stopper(Layout.input(step));
+        }
+        Loop loop = loops.get(step);
+        return loop == null ? () -> {} : () -> loop.stopped = true;
     }
 
     Feed found(Plan.Found found) {

@@ -4,11 +4,14 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import java.util.List;
 
-/** A sort under a LIMIT need keep only as many rows as the LIMIT can reach. */
+/** A sort under a LIMIT need keep only as many rows as the LIMIT can reach, and under LIMIT 0 nothing need run. */
 final class TopRows {
     private TopRows() {}
 
     static Plan apply(Plan plan) {
+        if (plan instanceof Plan.Limit none && none.count() == 0 || plan instanceof Plan.Sort top && top.limit() == 0) {
+            return new Plan.Rows(plan.columns(), List.of());
+        }
         if (!(plan instanceof Plan.Limit limit)) {
             return plan;
         }
