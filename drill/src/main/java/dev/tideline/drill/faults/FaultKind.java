@@ -18,6 +18,8 @@ public enum FaultKind {
     BLACKOUT,
     /** One holder of a partition stalls under writes and is killed. At that moment the other two lose their disks. */
     AMBUSH,
+    /** Any three nodes stall or crash, again and again, with no time to recover in between. Their disks are unharmed. */
+    FLURRY,
     /** kill -9 of every node at once. */
     RESTART_ALL,
     /** Two nodes are lost, and the rest must heal without them. Empty machines take their places if the drill goes on. */

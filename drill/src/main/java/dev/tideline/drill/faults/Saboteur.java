@@ -101,7 +101,7 @@ public final class Saboteur {
     private Blow impose(FaultKind kind) throws IOException, InterruptedException {
         List<Integer> nodes = switch (kind) {
             case BLACKOUT, AMBUSH -> holdersOfOnePartition();
-            case RESTART_ALL -> cluster.nodes();
+            case FLURRY, RESTART_ALL -> cluster.nodes();
             case LOSE_TWO -> victims(2);
             default -> victims(random.nextInt(4) == 0 ? 1 : 2);
         };
@@ -117,6 +117,7 @@ public final class Saboteur {
             case FLIPPED_BYTES -> flipBytes(nodes);
             case BLACKOUT -> pause(nodes, HOLD);
             case AMBUSH -> ambush(nodes);
+            case FLURRY -> flurry();
             case RESTART_ALL -> cluster.kill(nodes);
             case LOSE_TWO -> {
                 destroy(nodes);
@@ -125,7 +126,7 @@ public final class Saboteur {
         }
         Demand demand = switch (kind) {
             case BLACKOUT -> Demand.NAME_THE_PARTITION;
-            case AMBUSH, RESTART_ALL -> Demand.STAY_CORRECT;
+            case AMBUSH, FLURRY, RESTART_ALL -> Demand.STAY_CORRECT;
             default -> Demand.SERVE;
         };
         return new Blow(nodes, demand, start, recorder.now());
@@ -195,6 +196,20 @@ public final class Saboteur {
         Thread.sleep(random.nextInt(1_000, 3_000));
         cluster.kill(nodes);
         wipe(nodes.subList(1, nodes.size()));
+    }
+
+    /** Losing the catalog's quorum in the middle of a commit is what leaves a write's outcome unknown. */
+    private void flurry() throws InterruptedException {
+        for (int round = 0; round < 5; round++) {
+            List<Integer> nodes = victims(3);
+            workload.rush();
+            pause(nodes, round == 0 ? HOLD : Duration.ofMillis(random.nextInt(3_000)));
+            if (random.nextBoolean()) {
+                Thread.sleep(random.nextInt(50));
+                cluster.kill(nodes);
+                cluster.start(nodes);
+            }
+        }
     }
 
     /** Half of the time, the catalog's leader is among them. */
