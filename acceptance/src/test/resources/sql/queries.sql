@@ -115,3 +115,64 @@ WITH RECURSIVE n (v) AS (SELECT 1 EXCEPT SELECT v FROM n) SELECT * FROM n
 SELECT 1 WHERE false
 SELECT count(*) FILTER (WHERE true), 1 IS DISTINCT FROM (SELECT max(id) FROM c) WHERE true GROUP BY () HAVING true
 SELECT 1 HAVING true UNION ALL SELECT id FROM c WHERE EXISTS (SELECT 1 WHERE c.p)
+
+-- Corners of the grammar, and of when errors arise
+SELECT 1 AS "from", 2 AS from, 3 as where
+SELECT c.id FROM c JOIN b ON c.id = b.id JOIN a ON a.id = b.id LEFT OUTER JOIN x ON true AND x.id = 1
+SELECT * FROM ((SELECT 1 AS v) UNION (SELECT 2)) q
+((SELECT id FROM c)) ORDER BY id
+SELECT id FROM c WHERE id IN ((SELECT 1))
+SELECT id FROM c WHERE id IN ((SELECT 1), 2)
+SELECT id FROM c WHERE id IN (VALUES (1), (2))
+SELECT id FROM c WHERE (id, k) IN ((1, 0), (2, 1))
+SELECT id FROM c WHERE id IN (WITH q AS (SELECT 1 AS v) SELECT v FROM q)
+SELECT id FROM c WHERE (SELECT true)
+SELECT (SELECT 1) + 1, (SELECT 1) IS NULL, (SELECT 1) IN (1), - (SELECT 1), (SELECT 'a') || 'b', (SELECT 1) BETWEEN 0 AND 2, (SELECT 'a') LIKE 'a'
+SELECT ((SELECT 1)), coalesce((SELECT NULL::int), 2), CAST((SELECT 1) AS text), NOT (SELECT false)
+SELECT ALL id FROM c
+SELECT count(ALL i), sum(ALL - i), count(DISTINCT (i)) FROM a
+SELECT id FROM c UNION DISTINCT SELECT 1
+SELECT id FROM c ORDER BY id FETCH FIRST ROW ONLY
+SELECT id FROM c ORDER BY id LIMIT 1.5
+SELECT id FROM c ORDER BY (1) DESC
+SELECT id FROM c ORDER BY -1
+SELECT k FROM c GROUP BY (k)
+SELECT k, i FROM c GROUP BY (k, i)
+SELECT k FROM c GROUP BY ALL k
+SELECT k AS z, count(*) FROM c GROUP BY ROLLUP (1)
+SELECT 5 AS z, 5, count(*) FROM c GROUP BY ROLLUP (1), k
+SELECT k + 1, k FROM c GROUP BY ROLLUP (k, k + 1)
+SELECT coalesce(t, 'all'), grouping(t) FROM c GROUP BY ROLLUP (t) ORDER BY grouping(t), 1
+SELECT p = id IN (1, 2), p <> i IS NULL, p = NOT p FROM c
+SELECT i IS NULL = p, i IS NULL IS NULL, p IS TRUE = p FROM c
+SELECT -2147483648::int
+SELECT - 2147483648 - 1, -(2147483648), -(-2147483648)
+SELECT 007, 1e0, 1E+2, 00.10, 1e-40
+SELECT 1 / 3::numeric * 3, 2 / 3.0 = 0.66666666666666666667, round(1 / 7.0, 18), 1e-20 / 3
+SELECT ts + interval '1' day - interval '-2' hour, ts + interval '10 s', ts + interval '1 quarter' FROM c
+SELECT ts + interval '-1 day 2 hours', ts + interval '1 day -02:00' FROM c
+SELECT extract('year' FROM dt), extract(YEAR FROM dt) / 7, extract(epoch FROM dt) FROM c
+SELECT max(ts) - min(ts) > interval '1 day' FROM a
+SELECT position(t IN t || 'x'), position('a' || 'b' IN t) FROM c
+SELECT nullif(NULL, 1), nullif(1, NULL), coalesce(NULL, NULL), greatest('a', 'b'), CASE WHEN NULL THEN 1 END
+SELECT NULL = NULL, NULL IS NULL, NULL IN (1), 1 IN (NULL), NULL BETWEEN 1 AND 2, NULL AND false, 'a' < 'b', NULL + 1
+SELECT 3 BETWEEN SYMMETRIC 5 AND 1, 3 NOT BETWEEN 5 AND 1
+SELECT CASE (SELECT 1) WHEN 1 THEN 'x' END, CASE id + 1 WHEN 2 THEN 1 END FROM c
+SELECT CASE count(*) WHEN 7 THEN 'x' WHEN 8 THEN 'y' END, CASE sum(id) OVER () WHEN 1 THEN 1 WHEN 28 THEN 2 END FROM c GROUP BY id
+SELECT q.* FROM (SELECT 1, 2) q
+SELECT 1 FROM c AS q (z) WHERE z = 1
+SELECT * FROM c NATURAL JOIN nothing
+SELECT d % 0.3, l % 0.7, 5 % -3, d / 3, 100 * d / nullif(w, 0) FROM a
+SELECT (d / 2)::text, 1.50::numeric::text, sum(d)::text FROM c GROUP BY d
+SELECT "count"(*), "ID" FROM c
+SELECT "" FROM c
+SELECT "*" FROM c
+SELECT sum(id) OVER (ORDER BY id ROWS UNBOUNDED PRECEDING) - 1, id - lag(id) OVER (ORDER BY id) + 1 FROM c
+WITH RECURSIVE n AS (SELECT 1 AS v UNION ALL SELECT v + 1 FROM n WHERE v < 3), m AS (SELECT v FROM n UNION SELECT m.v + n.v FROM m, n WHERE m.v < 9) SELECT * FROM m
+WITH RECURSIVE n (v) AS (SELECT 1 UNION (WITH z AS (SELECT * FROM n) SELECT v + 1 FROM z WHERE v < 3)) SELECT * FROM n
+WITH q AS (SELECT id FROM a LIMIT 3), r AS (SELECT * FROM q) SELECT count(*) FROM r JOIN q USING (id)
+WITH q AS (SELECT id FROM a LIMIT 1) SELECT count(DISTINCT v) FROM (SELECT (SELECT id FROM q WHERE c.id > 0) AS v FROM c) z
+SELECT count(*) FROM c, LATERAL (SELECT id FROM a WHERE a.k = c.k OFFSET 1) z
+SELECT (SELECT 7 / b.i FROM b WHERE b.id = c.id AND c.id > 100) FROM c
+SELECT (SELECT 7 / b.i FROM b WHERE b.id = c.id + 100) FROM c
+SELECT trim('both', 'h'), trim(t, 'a'), trim(FROM t), trim(LEADING t) FROM c

@@ -49,14 +49,16 @@ final class Choice extends Evaluator {
 
     /** Moves positions out of {@code open}: those at the indexes in {@code chosen} replace those indexes. */
     private static int take(int[] open, int openCount, int[] chosen, int count) {
+        for (int i = 0; i < count; i++) {
+            int index = chosen[i];
+            chosen[i] = open[index];
+            open[index] = -1;
+        }
         int kept = 0;
-        int taken = 0;
         for (int i = 0; i < openCount; i++) {
-            if (taken < count && chosen[taken] == i) {
-                chosen[taken++] = open[i];
-            } else {
-                open[kept++] = open[i];
-            }
+            int position = open[i];
+            open[kept] = position;
+            kept += ~position >>> 31;
         }
         return kept;
     }

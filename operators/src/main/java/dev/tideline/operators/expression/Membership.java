@@ -11,6 +11,9 @@ import java.util.Set;
 
 /** IN, with a list of literals. */
 final class Membership extends Evaluator {
+    /** Up to here, a pass for each member beats a search whose branches cannot be predicted. */
+    private static final int SHORT_LIST = 16;
+
     private final Evaluator operand;
     private final Set<Object> members = new HashSet<>();
     private final long[] sortedLongs;
@@ -34,7 +37,15 @@ final class Membership extends Evaluator {
         int size = input.size();
         Vector values = operand.evaluate(input);
         long[] found = new long[size];
-        if (values instanceof LongVector longs) {
+        if (values instanceof LongVector longs && sortedLongs.length <= SHORT_LIST) {
+            long[] numbers = longs.values();
+            for (long member : sortedLongs) {
+                for (int i = 0; i < size; i++) {
+                    long difference = numbers[i] ^ member;
+                    found[i] |= ~(difference | -difference) >>> 63;
+                }
+            }
+        } else if (values instanceof LongVector longs) {
             for (int i = 0; i < size; i++) {
                 found[i] = ~Arrays.binarySearch(sortedLongs, longs.values()[i]) >>> 31;
             }

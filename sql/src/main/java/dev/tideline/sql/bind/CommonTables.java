@@ -33,6 +33,15 @@ final class CommonTables {
 
     static Scope declare(Scope outer, SqlWith with) {
         Scope scope = outer;
+        for (SqlNode node : with.withList) {
+            SqlWithItem item = (SqlWithItem) node;
+            if (item.recursive.booleanValue()) {
+                // Under RECURSIVE, a later name hides a table from the very start.
+                scope = scope.withTable(item.name.getSimple(), () -> {
+                    throw SqlException.notSupported("Using a WITH query before its definition");
+                });
+            }
+        }
         Set<String> declared = new HashSet<>();
         for (SqlNode node : with.withList) {
             SqlWithItem item = (SqlWithItem) node;

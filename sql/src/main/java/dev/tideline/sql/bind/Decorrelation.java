@@ -94,7 +94,7 @@ final class Decorrelation {
         return Optional.empty();
     }
 
-    private static Set<Reference> variables(List<Expression> expressions, Predicate<Reference> wanted) {
+    static Set<Reference> variables(List<Expression> expressions, Predicate<Reference> wanted) {
         Set<Reference> found = new LinkedHashSet<>();
         for (Expression expression : expressions) {
             if (expression instanceof Call call) {

@@ -31,7 +31,13 @@ final class Linearity {
             throw invalid(name, "must not appear more than once: the recursion would not be linear");
         }
         switch (step) {
-            case Plan.Found _, Plan.Filter _, Plan.Project _, Plan.Union _ -> {}
+            case Plan.Found _, Plan.Filter _, Plan.Project _ -> {}
+            case Plan.Union _ -> {
+                // The other branches would add their rows again in every round, and there are no rounds here.
+                if (!distinct) {
+                    throw SqlException.notSupported("A union inside the recursive term of a UNION ALL");
+                }
+            }
             case Plan.Join join -> {
                 boolean onRight = reads(join.right(), id) > 0;
                 if (join.kind() == JoinKind.FULL || onRight && join.kind() != JoinKind.INNER) {

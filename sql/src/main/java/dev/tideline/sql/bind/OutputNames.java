@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.sql.syntax.Respelling;
 import java.util.Optional;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCharStringLiteral;
@@ -50,7 +51,9 @@ final class OutputNames {
 
     private static String trimName(SqlCall call) {
         String side = call.operand(0) instanceof SqlCharStringLiteral first ? Syntax.string(first) : "";
-        return side.equals("leading") ? "ltrim" : side.equals("trailing") ? "rtrim" : "btrim";
+        return side.equals(Respelling.keyword("leading"))
+                ? "ltrim"
+                : side.equals(Respelling.keyword("trailing")) ? "rtrim" : "btrim";
     }
 
     static boolean isCast(SqlNode node) {

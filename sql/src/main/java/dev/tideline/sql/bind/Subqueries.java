@@ -1,8 +1,11 @@
 package dev.tideline.sql.bind;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.SqlException;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
@@ -76,7 +79,8 @@ final class Subqueries {
         if (test.getKind() == SqlKind.EXISTS) {
             SqlNode query = test.operand(0);
             if (!Syntax.isQuery(query)) {
-                throw Syntax.syntaxError("EXISTS needs a subquery");
+                throw SqlException.notSupported(
+                        "EXISTS before anything but a bare subquery (put a cast outside parentheses)");
             }
             return new Search(QueryBinder.bind(scope, withoutLimit(query)).relation(), Expression.TRUE, false);
         }
@@ -175,11 +179,21 @@ final class Subqueries {
             block.lookUp(only.relation());
             return only.values().getFirst();
         }
-        // Several rows are an error only in a group that some outer row asks for.
-        Relation.With counted =
-                Aggregation.of(rows, List.of(), List.of(Measure.of(BuiltIn.MIN, value), Measure.ROW_COUNT));
+        // Several rows, or a failing expression, are an error only where an outer row asks. The least of one row is
+        // that row.
+        List<Reference> inputs = List.copyOf(Decorrelation.variables(List.of(value), rows::has));
+        List<Measure> measures = new ArrayList<>(
+                inputs.stream().map(input -> Measure.of(BuiltIn.MIN, input)).toList());
+        measures.add(Measure.ROW_COUNT);
+        Relation.With counted = Aggregation.of(rows, List.of(), measures);
         block.lookUp(counted.relation());
-        return new Call(Function.ONLY_VALUE, counted.values(), value.type());
+        Expression count = counted.values().getLast();
+        Expression outside = Expressions.replace(
+                value, input -> inputs.contains(input) ? counted.values().get(inputs.indexOf(input)) : input);
+        return Conditions.choose(
+                Expressions.test(Function.GREATER, count, Literals.bigint(0)),
+                new Call(Function.ONLY_VALUE, List.of(outside, count), value.type()),
+                new Literal(null, value.type()));
     }
 
     private static boolean isEquality(Expression condition) {

@@ -88,21 +88,26 @@ public final class Respelling {
         if (function.equals("cast") && tokens.accept("as")) {
             write(", " + quote('\'', TypeName.read(tokens).toString()));
         } else if (function.equals("substring") && tokens.accept("for")) {
-            write(", 'for', ");
+            write(", '" + keyword("for") + "',");
         } else if (function.equals("position") && tokens.accept("in")
                 || List.of("extract", "substring").contains(function) && tokens.accept("from")) {
             write(",");
         } else if (function.equals("trim") && tokens.accept("from")) {
             write(tokens.peek(-2).is("(") || isTrimSide(tokens.peek(-2)) ? "' '," : ",");
-            write("'from',");
+            write("'" + keyword("from") + "',");
         } else if (function.equals("trim") && tokens.peek(-1).is("(") && isTrimSide(tokens.peek())) {
-            write(quote('\'', tokens.next().text()) + ",");
+            write("'" + keyword(tokens.next().text()) + "',");
         } else if (tokens.sees("order", "by")) {
             throw SqlException.notSupported("ORDER BY inside a call of " + function);
         } else {
             return false;
         }
         return true;
+    }
+
+    /** The string that stands for a keyword among a call's arguments. No client can send it: it holds a NUL. */
+    public static String keyword(String word) {
+        return "\0" + word;
     }
 
     private static boolean isTrimSide(Token token) {
@@ -156,6 +161,10 @@ public final class Respelling {
         String word = tokens.peek().text();
         Vocabulary.refuseIfUnsupported(tokens);
         supplyFrom(word);
+        if (tokens.accept("fetch", "first", "row") || tokens.accept("fetch", "next", "row")) {
+            write("fetch first 1 row " + tokens.name());
+            return;
+        }
         for (String[] phrase : Vocabulary.PHRASES) {
             if (tokens.accept(phrase)) {
                 write(String.join(" ", phrase));

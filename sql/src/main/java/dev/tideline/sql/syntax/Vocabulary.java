@@ -21,7 +21,7 @@ final class Vocabulary {
             unbounded preceding,unbounded following""");
 
     private static final List<String[]> UNSUPPORTED_PHRASES = phrases("""
-            similar to,at time zone,with ties,with ordinality,on conflict,using <,using >,\
+            similar to,at time zone,with ties,with ordinality,on conflict,limit null,using <,using >,\
             groups between,groups unbounded,exclude current,exclude group,exclude ties""");
     static final Set<String> UNSUPPORTED_WORDS = Set.of(
             "array",

@@ -6,6 +6,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Function;
+import dev.tideline.sql.syntax.Respelling;
 import dev.tideline.sql.syntax.TypeName;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -199,6 +200,9 @@ public final class Library {
         if (size == 1 || size == 2 && !isWord(arguments.getFirst(), "both", "leading", "trailing")) {
             return call("btrim", arguments);
         }
+        if (size > 2 && !isWord(arguments.get(size - 2), "from")) {
+            throw SqlException.notSupported("This form of trim");
+        }
         Term side = size == 3 ? text("both") : arguments.getFirst();
         String function = isWord(side, "leading") ? "ltrim" : isWord(side, "trailing") ? "rtrim" : "btrim";
         return call(function, List.of(arguments.getLast(), size == 2 ? text(" ") : arguments.get(size - 3)));
@@ -218,7 +222,8 @@ public final class Library {
     }
 
     private static boolean isWord(Term term, String... words) {
-        return term instanceof Term.Untyped untyped && Arrays.asList(words).contains(untyped.text());
+        return term instanceof Term.Untyped untyped
+                && Arrays.stream(words).map(Respelling::keyword).anyMatch(word -> word.equals(untyped.text()));
     }
 
     private Term truncate(Term unit, Term time) {
