@@ -1,8 +1,7 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.columns.Batches;
-import java.util.ArrayDeque;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Job;
@@ -12,6 +11,7 @@ import dev.tideline.dataflow.protocol.Piece;
 import dev.tideline.dataflow.protocol.Unit;
 import dev.tideline.dataflow.schedule.Coordinator;
 import dev.tideline.plan.Plan;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -48,7 +48,10 @@ public final class Pass {
         this.query = query;
         this.job = new Job(pipeline.source(), fragment, broadcasts, output, query.policy());
         // Each redo is a job, with a copy of the broadcasts on every node that it uses.
-        long broadcastBytes = broadcasts.values().stream().flatMap(List::stream).mapToLong(Batches::bytes).sum();
+        long broadcastBytes = broadcasts.values().stream()
+                .flatMap(List::stream)
+                .mapToLong(Batches::bytes)
+                .sum();
         this.freeRedos = 1 + query.sizes().mostBytesUnasked() / (1 + broadcastBytes);
         this.units = pipeline.source() instanceof Job.Source.Table
                 ? pipeline.scanUnits()
@@ -79,7 +82,8 @@ public final class Pass {
             whenDone.run();
             startRedos();
         };
-        waitingRedos.add(() -> new Attempt(again, Set.of(holder), (piece, _) -> onPiece.accept(piece.renumbered(numbers)), thenNext)
+        waitingRedos.add(() -> new Attempt(
+                        again, Set.of(holder), (piece, _) -> onPiece.accept(piece.renumbered(numbers)), thenNext)
                 .coordinator.start());
         startRedos();
     }

@@ -65,6 +65,10 @@ final class ComputePool {
         lookLater();
     }
 
+    int backlog() {
+        return waiting.size();
+    }
+
     void addFirst(Runnable task) {
         waiting.addFirst(task);
         lookLater();

@@ -30,6 +30,12 @@ public interface Host {
     /** Runs a short piece of work after those already waiting. */
     void compute(Runnable task);
 
+    /** How many pieces of work are waiting for a core. */
+    int computeBacklog();
+
+    /** Whether work that got its core at this time has had its turn. */
+    boolean isTurnOver(long startedAt);
+
     /** Runs a short piece of work ahead of those already waiting. */
     void computeFirst(Runnable task);
 

@@ -20,6 +20,7 @@ public final class ThreadedHost implements Host, AutoCloseable {
         Snapshot latestSnapshot();
     }
 
+    private static final long TURN_NANOS = 500_000;
     private static final Logger LOG = LoggerFactory.getLogger(ThreadedHost.class);
 
     private final Cluster cluster;
@@ -87,6 +88,16 @@ public final class ThreadedHost implements Host, AutoCloseable {
     @Override
     public void computeFirst(Runnable task) {
         pool.addFirst(() -> runLogged(task));
+    }
+
+    @Override
+    public int computeBacklog() {
+        return pool.backlog();
+    }
+
+    @Override
+    public boolean isTurnOver(long startedAt) {
+        return nanos() - startedAt > TURN_NANOS;
     }
 
     @Override

@@ -47,8 +47,8 @@ public sealed interface Message {
     record Fetched(QueryId query, long request, Map<Long, List<Batch>> slices, List<Long> missing)
             implements ToWorker {}
 
-    /** A worker is running low, as of the assignment with this sequence number. */
-    record Progress(JobId job, int sequence, long remainingWeight) implements ToCoordinator {}
+    /** A worker is running low, as of the assignment with this sequence number. Rivals are other work waiting there. */
+    record Progress(JobId job, int sequence, long remainingWeight, int rivals) implements ToCoordinator {}
 
     record Delivered(JobId job, Piece piece) implements ToCoordinator {}
 

@@ -17,6 +17,9 @@ final class Assignee {
 
     long polledAt;
 
+    /** How much other work it last said was waiting for its cores. */
+    int rivals;
+
     private long assignedWeight;
     private long remainingWeight;
     private long firstAssignedAt;

@@ -6,9 +6,10 @@ import java.util.Arrays;
 import java.util.Collection;
 
 /** When a node counts as slow. It is judged by its peers on the same job, so a busy cluster blames nobody. */
-record Pace(double nanosPerWeight, long now) {
+record Pace(double nanosPerWeight, double rivals, long now) {
     private static final double UNMEASURED_NANOS_PER_WEIGHT = 20;
     private static final double TOLERANCE = 1.5;
+    private static final double MOST_PATIENCE = 6;
 
     /** Covers a round trip, a turn on the processor and a young collection. */
     private static final long SLACK = 8 * MILLISECOND;
@@ -16,16 +17,24 @@ record Pace(double nanosPerWeight, long now) {
     static Pace of(Collection<Assignee> assignees, long now) {
         double[] paces = new double[assignees.size()];
         int count = 0;
+        double rivals = 0;
         for (Assignee assignee : assignees) {
             if (!Double.isNaN(assignee.nanosPerWeight())) {
                 paces[count++] = assignee.nanosPerWeight();
+                rivals += assignee.rivals;
             }
         }
         Arrays.sort(paces, 0, count);
-        return new Pace(count == 0 ? UNMEASURED_NANOS_PER_WEIGHT : paces[(count - 1) / 2], now);
+        return new Pace(
+                count == 0 ? UNMEASURED_NANOS_PER_WEIGHT : paces[(count - 1) / 2], rivals / Math.max(1, count), now);
+    }
+
+    /** About as long as redoing a node's share would take. When other queries want the cores, a redo costs them too. */
+    private double patience() {
+        return now * Math.min(1 + rivals, MOST_PATIENCE) / 8;
     }
 
     boolean isOverdue(Assignee assignee) {
-        return !assignee.owed.isEmpty() && now > assignee.dueAt(TOLERANCE * nanosPerWeight) + SLACK + now / 8;
+        return !assignee.owed.isEmpty() && now > assignee.dueAt(TOLERANCE * nanosPerWeight) + SLACK + patience();
     }
 }

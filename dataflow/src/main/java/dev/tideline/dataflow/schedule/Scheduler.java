@@ -86,6 +86,7 @@ public final class Scheduler implements Coordinator {
         switch (message) {
             case Message.Progress progress -> {
                 client.progressed();
+                assignee.rivals = progress.rivals();
                 if (progress.sequence() == assignee.sequence) {
                     assignee.reported(progress.remainingWeight(), clock.now());
                     feed(assignee, true);

@@ -164,18 +164,22 @@ final class Assignment {
         }
     }
 
-    /** Runs one task and then yields the core, so that concurrent queries take turns. */
+    /** Runs tasks for one turn. Turns are equal in time, so a light query is not held to the pace of heavy ones. */
     private void step(Lane lane) {
         if (stopped) {
             return;
         }
         try {
-            Task task = take();
-            if (task != null) {
-                lane.run(task);
-            }
-            Task next = peek();
-            lane.deliverDue(next);
+            long startedAt = host.nanos();
+            Task next;
+            do {
+                Task task = take();
+                if (task != null) {
+                    lane.run(task);
+                }
+                next = peek();
+                lane.deliverDue(next);
+            } while (next != null && !stopped && !host.isTurnOver(startedAt));
             if (next != null || !retire(lane)) {
                 host.compute(() -> step(lane));
             }
@@ -193,7 +197,7 @@ final class Assignment {
         if (task != null) {
             if (queuedWeight <= reportBelowWeight) {
                 reportBelowWeight = 0;
-                post.reply(new Message.Progress(id, sequence, queuedWeight));
+                post.reply(new Message.Progress(id, sequence, queuedWeight, host.computeBacklog()));
             }
             queuedWeight -= task.work().weight();
         }

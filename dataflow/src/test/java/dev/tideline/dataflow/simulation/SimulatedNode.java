@@ -169,6 +169,16 @@ public final class SimulatedNode {
         }
 
         @Override
+        public int computeBacklog() {
+            return waiting.size();
+        }
+
+        @Override
+        public boolean isTurnOver(long startedAt) {
+            return true;
+        }
+
+        @Override
         public Snapshot latestSnapshot() {
             return cluster.snapshot;
         }
