@@ -30,7 +30,7 @@ final class Trial {
     static final Sizes BROADCAST = new Sizes(20, 1000, 1000, 0, 0, 1 << 20, 20, 1 << 16);
     private static final int WORKERS = 5;
 
-    private final Dataset dataset = new Dataset();
+    final Dataset dataset = new Dataset();
     private Snapshot snapshot;
     SimulatedCluster cluster;
 

@@ -82,7 +82,7 @@ record Groupings(Layout layout) {
     }
 
     private Feed byRange(Plan.Grouped grouped, Release.ByRange range) {
-        TableRead read = TableRead.chain(grouped.input(), layout.snapshot);
+        TableRead read = TableRead.chain(grouped.input(), layout.snapshot).lowestFirst(range.ordinal());
         return sink -> {
             Grouping grouping = new Grouping(grouped, false, layout.query.budget(), sink);
             RangeSeal seal = new RangeSeal(range, read.segmentOfEachMorsel(), grouping);

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.layout;
 
+import java.util.Comparator;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.gateway.Pipeline;
@@ -85,6 +86,13 @@ record TableRead(Job.Source.Table source, Plan fragment, List<Segment> segments)
                     partition.getFirst().replicas()));
         }
         return pipeline(units);
+    }
+
+    /** In the order of a long column's least values, so that a range seal can let its first groups go early. */
+    TableRead lowestFirst(int ordinal) {
+        Comparator<Segment> order = Comparator.comparingLong(
+                segment -> segment.statistics().get(ordinal).minimum() instanceof Long least ? least : Long.MIN_VALUE);
+        return only(segments.stream().sorted(order).toList());
     }
 
     TableRead only(List<Segment> some) {
