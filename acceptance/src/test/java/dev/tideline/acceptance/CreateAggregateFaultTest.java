@@ -4,6 +4,8 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.cli.StreamingClient;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.RowHash;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +33,8 @@ class CreateAggregateFaultTest {
             int[] everyNode = IntStream.range(0, NODES).toArray();
             cluster.kill(everyNode);
             cluster.restart(everyNode);
-            List<String> answer = cluster.query(0, QUERY.formatted("max"));
+            List<String> answer = depotsProvedWithout(List.of());
+            assertThat(cluster.query(0, QUERY.formatted("proved"))).containsExactlyInAnyOrderElementsOf(answer);
             assertThat(cluster.query(0, QUERY.formatted("unproved"))).containsExactlyInAnyOrderElementsOf(answer);
 
             // A partition away from the gateway, whose loss leaves the catalog a majority.
@@ -39,19 +42,30 @@ class CreateAggregateFaultTest {
                     SELECT min(partition_id) FROM (
                       SELECT partition_id FROM system.replicas JOIN system.nodes USING (node)
                       GROUP BY partition_id HAVING NOT bool_and(voter) AND min(node) > 0) away""").getFirst();
-            cluster.pause(
-                    cluster
-                            .query(0, "SELECT DISTINCT node FROM system.replicas WHERE partition_id = " + partition)
-                            .stream()
-                            .mapToInt(Integer::parseInt)
-                            .toArray());
+            List<String> paused =
+                    cluster.query(0, "SELECT DISTINCT node FROM system.replicas WHERE partition_id = " + partition);
+            List<String> heldBack = cluster.query(
+                    0,
+                    "SELECT partition_id FROM system.replicas GROUP BY partition_id HAVING bool_and(node IN (%s))"
+                            .formatted(String.join(", ", paused)));
+            cluster.pause(paused.stream().mapToInt(Integer::parseInt).toArray());
 
             assertThat(earlyRows(cluster, "proved"))
                     .isNotEmpty()
-                    .doesNotHaveDuplicates()
-                    .isSubsetOf(answer);
+                    .containsExactlyInAnyOrderElementsOf(depotsProvedWithout(heldBack));
             assertThat(earlyRows(cluster, "unproved")).isEmpty();
         }
+    }
+
+    private static List<String> depotsProvedWithout(List<String> partitions) {
+        return IntStream.rangeClosed(301, 600)
+                .filter(id -> {
+                    long hash = RowHash.of(List.of(new LongVector(new long[] {id}, null, 1)), 1)[0];
+                    return !partitions.contains(String.valueOf(RowHash.partition(hash, 16)));
+                })
+                .mapToObj(id -> String.valueOf(id / 20))
+                .distinct()
+                .toList();
     }
 
     private static List<String> earlyRows(TestCluster cluster, String aggregate) throws SQLException {
