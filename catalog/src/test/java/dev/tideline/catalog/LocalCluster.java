@@ -165,6 +165,12 @@ final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Files come and go while a node runs, which Files.walk does not allow. */
+    static Stream<Path> files(Path path) {
+        String[] names = path.toFile().list();
+        return names == null ? Stream.of(path) : Stream.of(names).flatMap(name -> files(path.resolve(name)));
+    }
+
     /** The test's own time limit ends the wait. */
     static void await(BooleanSupplier condition) {
         try {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -24,6 +25,7 @@ import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.Timestamp;
 
 /**
@@ -74,6 +76,13 @@ final class Appender extends LogAppenderBase {
         }
     }
 
+    /** Ratis waits for this while it holds the server's lock, which this thread may need before it can end. */
+    @Override
+    public CompletableFuture<LifeCycle.State> stopAsync() {
+        super.stopAsync();
+        return CompletableFuture.completedFuture(LifeCycle.State.CLOSING);
+    }
+
     /** Ratis's own signal is lost if it comes just before the wait. */
     @Override
     public void notifyLogAppender() {
@@ -95,7 +104,7 @@ final class Appender extends LogAppenderBase {
             return true;
         } catch (InterruptedIOException stopped) {
             throw stopped;
-        } catch (DamagedException | RaftLogIOException e) {
+        } catch (RaftLogIOException e) {
             if (isRunning()) {
                 run.fail(e);
             }
@@ -151,7 +160,11 @@ final class Appender extends LogAppenderBase {
         if (tookEntries) {
             run.syncNames(false);
         }
-        if (run.acknowledgements.count(getServer(), getFollower(), generation, token, next - 1)) {
+        boolean counted;
+        synchronized (getServer()) {
+            counted = isRunning() && run.acknowledgements.count(getFollower(), generation, token, next - 1);
+        }
+        if (counted) {
             boolean news =
                     tookEntries || countedIn != generation || getRaftLog().getLastCommittedIndex() < next - 1;
             countedIn = generation;
@@ -192,9 +205,10 @@ final class Appender extends LogAppenderBase {
 
     private boolean install(SnapshotInfo snapshot) throws IOException {
         if (snapshot == null) {
-            throw new DamagedException("neither the log nor a snapshot holds entry " + next);
+            throw new RaftLogIOException("neither the log nor a snapshot holds entry " + next);
         }
-        SnapshotFiles.verify(snapshot.getFiles().getFirst().getPath());
+        SnapshotFiles.verify(snapshot.getFiles().getFirst().getPath()); // If it is bad, the scrubber will replace it.
+
         for (InstallSnapshotRequestProto chunk :
                 newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
             InstallSnapshotReplyProto reply = getServerRpc().installSnapshot(chunk);

@@ -99,7 +99,7 @@ final class Canvass {
     private boolean someSeedKnowsACluster() {
         List<CompletableFuture<Boolean>> answers = IntStream.range(0, seeds)
                 .mapToObj(seed -> run.rpc
-                        .send(seed, new RaftMessage.AskVersion(), TIMEOUT)
+                        .send(seed, new RaftMessage.AskForCluster(), TIMEOUT)
                         .handle((reply, failure) -> failure == null && reply.body().length > 0))
                 .toList();
         return answers.stream().anyMatch(CompletableFuture::join);

@@ -13,6 +13,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -68,7 +69,7 @@ final class CatalogMachine extends BaseStateMachine {
     }
 
     @Override
-    public void pause() {
+    public synchronized void pause() {
         getLifeCycle().transition(LifeCycle.State.PAUSING);
         getLifeCycle().transition(LifeCycle.State.PAUSED);
     }
@@ -112,8 +113,11 @@ final class CatalogMachine extends BaseStateMachine {
     }
 
     @Override
-    public long takeSnapshot() throws IOException {
+    public synchronized long takeSnapshot() throws IOException {
         TermIndex last = getLastAppliedTermIndex();
+        if (last.getIndex() < 0 || !getLifeCycleState().isRunning()) {
+            return RaftLog.INVALID_LOG_INDEX;
+        }
         byte[] image = target.history().encode();
         try {
             snapshots.save(new SnapshotFiles.Content(last.getTerm(), last.getIndex(), version, configuration, image));

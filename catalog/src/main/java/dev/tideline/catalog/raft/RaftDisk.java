@@ -2,17 +2,24 @@ package dev.tideline.catalog.raft;
 
 import dev.tideline.catalog.fence.Report.Standing;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
 
 /** A voter's folder: Ratis's files under raft/, and beside them any that were found damaged. */
 final class RaftDisk {
+    private static final Pattern VOTES = Pattern.compile("(?:#[ -~]*\\R)*term=(\\d{1,18})\\RvotedFor=\\d*\\R");
     private static final int PROBE_BYTES = 4 << 20;
 
     private final Path directory;
@@ -120,13 +127,58 @@ final class RaftDisk {
         return target;
     }
 
-    /** Removes what an interrupted append, or transfer of a snapshot, left. */
-    void tidy() throws IOException {
+    /**
+     * Before a start, drops what Ratis would choke on and can do without: a half-written last entry, and
+     * bad entries that the snapshot replaces. If the last entry was whole and has rotted, or the term is
+     * unreadable, this makes the disk an old one, which is what the fence is for.
+     */
+    void repair(TermIndex snapshot) throws IOException {
         FileUtils.deleteFully(group().resolve("tmp"));
-        if (log().toFile().list((_, name) -> name.startsWith("log_inprogress_")) instanceof String[] open) {
-            for (String name : open) {
-                TornTail.trim(log().resolve(name));
+        long lastMissing = checkLog(snapshot.getIndex(), -1);
+        long term = snapshot.getTerm();
+        for (Path path : LogFile.in(log())) {
+            LogFile file = LogFile.read(path);
+            term = Math.max(term, file.lastTerm());
+            file.keepAfter(lastMissing);
+        }
+        Path votes = log().resolve("raft-meta");
+        if (Files.exists(votes) && recordedTerm(votes) < term) {
+            replace(votes, ("term=" + term + "\nvotedFor=\n").getBytes(StandardCharsets.US_ASCII));
+        }
+    }
+
+    /** Gives the last entry missing from the log, or -1. Throws if it is one that is still needed. */
+    long checkLog(long snapshotIndex, long writtenIndex) throws IOException {
+        long lastMissing = -1;
+        for (Path path : LogFile.in(log())) {
+            lastMissing = Math.max(lastMissing, LogFile.read(path).lastMissing(writtenIndex));
+        }
+        if (lastMissing > snapshotIndex) {
+            throw new DamagedException("entry " + lastMissing + " in " + log() + " is unreadable");
+        }
+        return lastMissing;
+    }
+
+    /** Gives -1 unless the file is just as Ratis writes it. */
+    private static long recordedTerm(Path votes) throws IOException {
+        Matcher whole = VOTES.matcher(Files.readString(votes, StandardCharsets.ISO_8859_1));
+        return whole.matches() ? Long.parseLong(whole.group(1)) : -1;
+    }
+
+    /** All or nothing, and synced. */
+    static void replace(Path file, byte[]... parts) throws IOException {
+        Path draft = file.resolveSibling("draft");
+        try {
+            try (OutputStream out = Files.newOutputStream(draft)) {
+                for (byte[] part : parts) {
+                    out.write(part);
+                }
             }
+            sync(draft);
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            sync(file.getParent());
+        } finally {
+            Files.deleteIfExists(draft);
         }
     }
 

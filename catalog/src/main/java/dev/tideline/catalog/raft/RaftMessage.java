@@ -21,7 +21,7 @@ sealed interface RaftMessage {
     record AskReport(long start) implements RaftMessage {}
 
     /** Before founding a cluster: does this node know of one? */
-    record AskVersion() implements RaftMessage {}
+    record AskForCluster() implements RaftMessage {}
 
     /** The sender finds the leader much slower than the other voters. */
     record Complain() implements RaftMessage {}

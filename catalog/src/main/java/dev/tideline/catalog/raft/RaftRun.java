@@ -63,8 +63,8 @@ final class RaftRun implements AutoCloseable {
 
     void start(VoterSettings settings) throws IOException {
         founding = Peers.founding(settings.founders());
-        disk.tidy();
         disk.restoreVoters(machine.loadSnapshot());
+        disk.repair(machine.getLastAppliedTermIndex());
         server = RaftServer.newBuilder()
                 .setServerId(Peers.id(self))
                 .setGroup(self < founding.getPeers().size() ? founding : RaftGroup.valueOf(Peers.GROUP))

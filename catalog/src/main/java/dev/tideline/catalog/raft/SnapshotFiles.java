@@ -3,17 +3,18 @@ package dev.tideline.catalog.raft;
 import dev.tideline.columns.wire.Codec;
 import java.io.File;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -44,26 +45,17 @@ final class SnapshotFiles implements StateMachineStorage {
         if (file.isEmpty()) {
             return Optional.empty();
         }
-        Content content = CODEC.decode(verify(file.get()));
+        verify(file.get());
+        byte[] all = Files.readAllBytes(file.get());
+        Content content = CODEC.decode(Arrays.copyOf(all, all.length - Integer.BYTES));
         latest = new SingleFileSnapshotInfo(new FileInfo(file.get(), null), content.term(), content.index());
         return Optional.of(content);
     }
 
     void save(Content content) throws IOException {
         byte[] body = CODEC.encode(content);
-        Path draft = directory.resolve("draft");
         Path file = directory.resolve(PREFIX + content.index());
-        try {
-            try (OutputStream out = Files.newOutputStream(draft)) {
-                out.write(body);
-                out.write(checksum(body));
-            }
-            RaftDisk.sync(draft);
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-            RaftDisk.sync(directory);
-        } finally {
-            Files.deleteIfExists(draft);
-        }
+        RaftDisk.replace(file, body, checksum(body));
         latest = new SingleFileSnapshotInfo(new FileInfo(file, null), content.term(), content.index());
     }
 
@@ -76,19 +68,27 @@ final class SnapshotFiles implements StateMachineStorage {
         RaftDisk.sync(directory.getParent());
     }
 
-    /** Gives the file without its checksum. */
-    static byte[] verify(Path file) throws IOException {
-        byte[] all = Files.readAllBytes(file);
-        byte[] body = Arrays.copyOf(all, Math.max(0, all.length - Integer.BYTES));
-        if (!Arrays.equals(checksum(body), Arrays.copyOfRange(all, body.length, all.length))) {
-            throw new DamagedException(file + " does not match its checksum");
+    static void verify(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            var crc = new CRC32C();
+            var in = new CheckedInputStream(Channels.newInputStream(channel), crc);
+            byte[] buffer = new byte[64 << 10];
+            for (long left = channel.size() - Integer.BYTES; left > 0; left -= buffer.length) {
+                in.readNBytes(buffer, 0, (int) Math.min(left, buffer.length));
+            }
+            if (!Arrays.equals(bytesOf(crc), in.readNBytes(Integer.BYTES))) {
+                throw new DamagedException(file + " does not match its checksum");
+            }
         }
-        return body;
     }
 
     private static byte[] checksum(byte[] body) {
         var crc = new CRC32C();
         crc.update(body);
+        return bytesOf(crc);
+    }
+
+    private static byte[] bytesOf(CRC32C crc) {
         return ByteBuffer.allocate(Integer.BYTES).putInt((int) crc.getValue()).array();
     }
 

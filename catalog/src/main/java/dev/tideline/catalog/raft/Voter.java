@@ -75,7 +75,7 @@ public final class Voter implements AutoCloseable {
             case RaftMessage.Install(byte[] request) -> inbox().install(request);
             case RaftMessage.TakeOver(byte[] request) -> inbox().takeOver(request);
             case RaftMessage.AskReport(long start) -> inbox().report(from, start);
-            case RaftMessage.AskVersion _ -> aside(copy.version() > 0 ? new byte[1] : new byte[0]);
+            case RaftMessage.AskForCluster _ -> aside(new byte[knowsACluster() ? 1 : 0]);
             case RaftMessage.Complain _ -> {
                 if (run instanceof RaftRun running) {
                     running.complaints.put(from, System.nanoTime());
@@ -83,6 +83,11 @@ public final class Voter implements AutoCloseable {
                 yield aside(new byte[0]);
             }
         };
+    }
+
+    private boolean knowsACluster() {
+        return copy.version() > 0
+                || (run instanceof RaftRun running && running.last().index() > 0);
     }
 
     private CompletableFuture<Reply> aside(byte[] body) {
@@ -125,7 +130,9 @@ public final class Voter implements AutoCloseable {
         try (RaftRun started = start()) {
             run = started;
             var canvass = new Canvass(started, transport, copy, settings.seeds(), override);
+            var scrubber = new Scrubber(started, disk);
             while (started.failure() == null && isWanted()) {
+                scrubber.stepIfDue();
                 if (!started.fence.hasCaughtUp()) {
                     canvass.step();
                     started.checkCaughtUp();
