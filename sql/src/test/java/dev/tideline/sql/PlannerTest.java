@@ -146,6 +146,12 @@ class PlannerTest {
         assertRefused(String.join(" UNION ALL ", Collections.nCopies(501, "SELECT k FROM t")), "53200");
     }
 
+    @Test
+    void eachCorrelatedSubqueryAddsTheSameNumberOfReadings() {
+        String query = "SELECT k" + ", (SELECT count(*) FROM t u WHERE u.i < t.i)".repeat(12) + " FROM t";
+        assertThat(steps(plan(query)).filter(Plan.Scan.class::isInstance)).hasSize(1 + 2 * 12);
+    }
+
     private static void assertRefused(String query, String state) {
         assertThatThrownBy(() -> plan(query))
                 .isInstanceOfSatisfying(

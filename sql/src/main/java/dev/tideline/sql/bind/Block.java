@@ -9,6 +9,7 @@ import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plans;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.calcite.sql.SqlNode;
@@ -16,6 +17,9 @@ import org.apache.calcite.sql.SqlNode;
 /** One SELECT while it is being bound: its rows so far, which grow as subqueries are joined in. */
 final class Block {
     private Relation relation;
+    /** The rows before any subquery was joined in; null until one is. */
+    private Relation beforeSubqueries;
+
     private Relation ungrouped;
     private Map<Expression, Expression> groupKeys = Map.of();
     private final Map<SqlNode, Expression> alreadyBound = new IdentityHashMap<>();
@@ -32,25 +36,36 @@ final class Block {
         relation = changed;
     }
 
-    /** The rows so far, for a second use in the plan. */
-    Relation share() {
+    /**
+     * Rows that hold every value of the variables, for a second use in the plan. Earlier subqueries are
+     * left out if possible, or each new one would double the plan.
+     */
+    Relation share(List<Expression> variables) {
         if (Plans.readsFound(relation.plan())) {
             throw SqlException.notSupported("In a recursive term, a subquery correlated by more than equalities");
         }
         relation = Decorrelation.filled(relation).repeatable();
-        return relation;
+        return beforeSubqueries != null && variables.stream().allMatch(beforeSubqueries::covers)
+                ? beforeSubqueries.repeatable()
+                : relation;
     }
 
     void join(JoinKind kind, Relation right, Expression condition) {
         // Filling may share this block's rows, so it comes before they are read.
         Relation filled = Decorrelation.filled(right);
-        relation = relation.join(kind, filled, condition);
+        relation = readyToJoin().join(kind, filled, condition);
     }
 
     /** Adds the columns of a relation that has at most one row for each of this block's. */
     void lookUp(Relation right) {
         JoinKind kind = right.oneRow() && !right.isCorrelated() ? JoinKind.INNER : JoinKind.LEFT;
-        relation = Decorrelation.filled(relation).joinAsItIs(kind, right, Expression.TRUE);
+        relation = readyToJoin().joinAsItIs(kind, right, Expression.TRUE);
+    }
+
+    private Relation readyToJoin() {
+        Relation filled = Decorrelation.filled(relation);
+        beforeSubqueries = beforeSubqueries == null ? filled : beforeSubqueries;
+        return filled;
     }
 
     /**
@@ -61,6 +76,7 @@ final class Block {
      */
     void group(Relation groups, Map<Expression, Expression> keys, Map<SqlNode, Expression> bound) {
         ungrouped = relation;
+        beforeSubqueries = null;
         relation = groups;
         groupKeys = keys;
         remember(bound);

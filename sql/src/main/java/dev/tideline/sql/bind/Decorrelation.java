@@ -118,8 +118,8 @@ final class Decorrelation {
             Map<Reference, Expression> standIns = new LinkedHashMap<>();
             for (Map.Entry<Block, List<Expression>> owner : byOwner.entrySet()) {
                 List<Expression> variables = owner.getValue();
-                Relation.With values =
-                        Aggregation.of(owner.getKey().share().withCorrelations(List.of()), variables, List.of());
+                Relation.With values = Aggregation.of(
+                        owner.getKey().share(variables).withCorrelations(List.of()), variables, List.of());
                 for (int index = 0; index < variables.size(); index++) {
                     standIns.put(
                             (Reference) variables.get(index), values.values().get(index));
