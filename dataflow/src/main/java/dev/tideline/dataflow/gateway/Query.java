@@ -112,13 +112,18 @@ public final class Query {
         return new Job.Policy(
                 options.hedging(),
                 options.taskFailureRate(),
-                options.partitionDeadline().toNanos());
+                options.partitionDeadline().toNanos(), false);
     }
 
     Coordinator coordinate(Job job, List<Unit> units, Coordinator.Client client) {
         Coordinator coordinator = switchboard.coordinate(id, job, units, client);
         coordinators.add(coordinator);
         return coordinator;
+    }
+
+    /** Lets go of a coordinator that has stopped. */
+    void forget(Coordinator coordinator) {
+        coordinators.remove(coordinator);
     }
 
     /** Like {@link #later}, for an event that keeps rows alive until it has run. */
@@ -165,7 +170,7 @@ public final class Query {
         strand.stop();
         decide(() -> {
             over = true;
-            coordinators.forEach(Coordinator::stop);
+            List.copyOf(coordinators).forEach(Coordinator::stop);
             budget.close();
             whenOver.run();
         });

@@ -23,4 +23,9 @@ public record Sizes(
         long leastReducerRows,
         long mostBytesUnasked) {
     public static final Sizes USUAL = new Sizes(1 << 18, 1 << 22, 1 << 22, 8192, 20_000, 500_000, 40_000, 4 << 20);
+
+    /** A recursion over more edges goes to them. Edges are gathered to one node, so more may be than are broadcast. */
+    public long mostGatheredEdges() {
+        return 8 * mostBroadcastRows;
+    }
 }

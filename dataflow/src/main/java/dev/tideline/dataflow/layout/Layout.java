@@ -60,6 +60,10 @@ public final class Layout {
         if (early && step.release() instanceof Release.AtEnd && !waitsByNature && !recursions.readsFound(step.plan())) {
             return Placed.onGateway(gather(step, false).behindBarrier(query.budget()));
         }
+        Optional<Feed> lookedUp = recursions.placeLookup(step, early);
+        if (lookedUp.isPresent()) {
+            return Placed.onGateway(lookedUp.get());
+        }
         Optional<TableRead> read = TableRead.match(step.plan(), snapshot);
         if (read.isPresent()) {
             return Placed.spread(read.get().byMorsel());

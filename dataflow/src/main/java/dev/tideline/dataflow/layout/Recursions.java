@@ -1,5 +1,9 @@
 package dev.tideline.dataflow.layout;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Optional;
+import dev.tideline.dataflow.gateway.Lookup;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
 import dev.tideline.operators.recursion.Fixpoint;
@@ -10,12 +14,17 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /**
- * Closes a recursion on the gateway while its edges are still arriving. It is over when nothing is left
- * to expand and the ledgers say that the seed and every other input are complete.
+ * Closes a recursion. The gateway keeps the rows found, and joins them to few edges itself, while those
+ * are still arriving; to many it sends them (see {@link LookupJoin}). It is over when nothing is left to
+ * expand and the ledgers say that the seed, every other input and every lookup are complete.
  */
 final class Recursions {
+    /** Lookups are cheaper in bulk, so this many batches may come round before any is sent. */
+    private static final int MOST_TURNS_BEFORE_LOOKUP = 256;
+
     private final class Loop {
         final int id;
+        final List<Lookup> lookups = new ArrayList<>();
         Fixpoint fixpoint;
         Sink out;
         boolean stopped;
@@ -42,6 +51,11 @@ final class Recursions {
                     }));
         }
 
+        void stop() {
+            stopped = true;
+            schedule();
+        }
+
         private void schedule() {
             if (!scheduled) {
                 scheduled = true;
@@ -51,9 +65,17 @@ final class Recursions {
 
         private void advance() {
             scheduled = false;
-            if (!stopped && fixpoint.advance()) {
+            if (finished) {
+                return;
+            }
+            boolean advanced = !stopped && fixpoint.advance();
+            for (int turn = 1; advanced && !lookups.isEmpty() && turn < MOST_TURNS_BEFORE_LOOKUP; turn++) {
+                advanced = !stopped && fixpoint.advance();
+            }
+            lookups.forEach(stopped ? Lookup::stop : Lookup::launchIfDue);
+            if (advanced) {
                 schedule();
-            } else if (openInputs == 0 && !finished) {
+            } else if (openInputs == 0 && lookups.stream().allMatch(Lookup::isSettled)) {
                 finished = true;
                 if (stopped) {
                     out.finish();
@@ -94,7 +116,7 @@ final class Recursions {
             return stopper(Layout.input(step));
         }
         Loop loop = loops.get(step);
-        return loop == null ? () -> {} : () -> loop.stopped = true;
+        return loop == null ? () -> {} : loop::stop;
     }
 
     Feed found(Plan.Found found) {
@@ -118,6 +140,14 @@ final class Recursions {
 
     Placed placeFixedInput(Certificate step, boolean early) {
         return Placed.onGateway(current.watch(within(null, () -> layout.gather(step, early))));
+    }
+
+    /** Empty unless this is a join in the step whose edges are too many to gather. */
+    Optional<Feed> placeLookup(Certificate step, boolean early) {
+        Loop loop = current;
+        return loop == null
+                ? Optional.empty()
+                : LookupJoin.match(layout, step).map(join -> join.place(early, loop.lookups::add, loop::schedule));
     }
 
     private Feed within(Loop loop, Supplier<Feed> placing) {

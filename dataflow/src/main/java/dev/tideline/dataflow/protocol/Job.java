@@ -16,6 +16,9 @@ import java.util.Map;
 public record Job(Source source, Plan fragment, Map<Integer, List<Batch>> broadcasts, Output output, Policy policy) {
     public static final int SOURCE = 0;
 
+    /** In a recursion's job, the input that holds the rows found. */
+    public static final int PARTNERS = 1;
+
     /** The number under which a job gets the part of an input that earlier passes covered. */
     public static int earlier(int input) {
         return -1 - input;
@@ -29,5 +32,10 @@ public record Job(Source source, Plan fragment, Map<Integer, List<Batch>> broadc
         record Shuffle(boolean partials) implements Source {}
     }
 
-    public record Policy(boolean hedging, double failureRate, long deadlineNanos) {}
+    /** @param brief the query may run a great many such jobs, so workers forget each one when it ends */
+    public record Policy(boolean hedging, double failureRate, long deadlineNanos, boolean brief) {
+        public Policy forBriefJob() {
+            return new Policy(hedging, failureRate, deadlineNanos, true);
+        }
+    }
 }

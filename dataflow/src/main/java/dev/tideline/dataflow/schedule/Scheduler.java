@@ -135,7 +135,7 @@ public final class Scheduler implements Coordinator {
         // A shuffle's query goes on, and should not have to carry this job's join tables.
         boolean freeTables = !job.broadcasts().isEmpty() && job.output().route() instanceof Output.Route.Hold;
         for (Assignee assignee : assignees.values()) {
-            if (!assignee.owed.isEmpty() || freeTables && assignee.sequence > 0) {
+            if (!assignee.owed.isEmpty() || (freeTables || job.policy().brief()) && assignee.sequence > 0) {
                 switchboard.post().send(assignee.node, new Message.Withdraw(id));
             }
         }

@@ -102,7 +102,12 @@ final class Lane {
                     drill.failAt(Drill.MIDWAY);
                 },
                 () -> {});
-        Sink in = assignment.fragment().open(task.shuffled(), scratch, out);
+        Fragment fragment = assignment.fragment();
+        if (task.work() instanceof Work.Scan scan && !scan.partners().isEmpty()) {
+            fragment = fragment.with(scan.partners(), scratch);
+            scanner = fragment.newScanner();
+        }
+        Sink in = fragment.open(task.shuffled(), scratch, out);
         switch (task.work()) {
             case Work.Scan scan -> scan.morsels().forEach(morsel -> scan(morsel, in));
             case Work.Buckets _ -> task.shuffled().get(Job.SOURCE).forEach(in::accept);

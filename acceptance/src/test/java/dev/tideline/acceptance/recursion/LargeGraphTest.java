@@ -1,0 +1,79 @@
+package dev.tideline.acceptance.recursion;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.TestCluster;
+import dev.tideline.cli.StreamingClient;
+import java.sql.SQLException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Graphs with too many edges to gather. Faults strike when a given row reaches the client, so they are mid-way. */
+class LargeGraphTest {
+
+    @Test
+    void closesExactlyWhileNodesDie() throws SQLException {
+        Links links = new Links(500_000);
+        try (TestCluster cluster = load(links, 6, "768m")) {
+            assertCloses(
+                    cluster,
+                    Links.reach(0, "true"),
+                    links.reachable(),
+                    Map.of(5000, () -> cluster.kill(1), 20_000, () -> cluster.pause(2)));
+            assertCloses(
+                    cluster, Links.reach(links.chainVertex(0), "kind = " + Links.CHAIN_KIND), links.chain(), Map.of());
+        }
+    }
+
+    @Test
+    @Tag("long")
+    void aHundredMillionEdgesAndAHundredThousandHops() throws SQLException {
+        Links links = new Links(10_000_000);
+        try (TestCluster cluster = load(links, 16, "2g")) {
+            assertCloses(
+                    cluster,
+                    Links.reach(0, "true"),
+                    links.reachable(),
+                    Map.of(100_000, () -> cluster.kill(6), 2_000_000, () -> cluster.kill(7)));
+            cluster.restart();
+            assertCloses(
+                    cluster,
+                    Links.reach(links.chainVertex(0), "true"),
+                    links.chain(),
+                    Map.of(30_000, () -> cluster.kill(8), 60_000, () -> cluster.pause(9)));
+        }
+    }
+
+    private static TestCluster load(Links links, int nodes, String memory) throws SQLException {
+        TestCluster cluster = TestCluster.start(nodes, memory);
+        try {
+            cluster.execute(0, Links.CREATE);
+            List<String> urls =
+                    cluster.local().nodes().stream().map(cluster::url).toList();
+            links.load(urls);
+            return cluster;
+        } catch (SQLException | RuntimeException failure) {
+            cluster.close();
+            throw failure;
+        }
+    }
+
+    private static void assertCloses(TestCluster cluster, String sql, BitSet expected, Map<Integer, Runnable> faults)
+            throws SQLException {
+        BitSet found = new BitSet();
+        AtomicInteger rows = new AtomicInteger();
+        try (StreamingClient client = new StreamingClient(cluster.url(0))) {
+            client.run(sql, values -> {
+                found.set(Integer.parseInt(values[0]));
+                faults.getOrDefault(rows.incrementAndGet(), () -> {}).run();
+            });
+        }
+        assertThat(rows).hasValue(expected.cardinality());
+        found.xor(expected);
+        assertThat(found.stream().limit(10)).as("missing or false").isEmpty();
+    }
+}

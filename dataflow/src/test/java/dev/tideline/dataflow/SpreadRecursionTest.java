@@ -1,0 +1,177 @@
+package dev.tideline.dataflow;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.simulation.Client;
+import dev.tideline.dataflow.simulation.Dataset;
+import dev.tideline.dataflow.simulation.SimulatedCluster;
+import dev.tideline.dataflow.simulation.SimulatedCluster.Network;
+import dev.tideline.dataflow.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/** Recursions whose edges stay on the workers. More seeds: {@code -DrecursionSeeds=N}. */
+class SpreadRecursionTest {
+    private static final long SEEDS = Long.getLong("recursionSeeds", 40);
+    private static final Graph GRAPH = new Graph();
+    private static final int HELD_BACK = 7;
+
+    private static final String FORWARD = from("SELECT dst FROM r JOIN edges ON src = n");
+    private static final String BACKWARD = from("SELECT src FROM r JOIN edges ON dst = n");
+    private static final String UNDIRECTED = from("""
+            SELECT b FROM r JOIN (SELECT src AS a, dst AS b, cost FROM edges UNION ALL SELECT dst, src, cost FROM edges) e
+            ON a = n WHERE cost < 5""");
+    private static final String CHAIN = """
+            WITH RECURSIVE r(n) AS (SELECT CAST(%d AS BIGINT) UNION SELECT dst FROM r JOIN edges ON src = n WHERE cost = 0)
+            SELECT n FROM r""".formatted(Graph.CHAIN_START);
+    private static final String SHORTEST = """
+            WITH RECURSIVE r(n, total) %s AS (
+              SELECT CAST(1 AS BIGINT), CAST(0 AS BIGINT)
+              UNION SELECT dst, total + cost FROM r JOIN edges ON src = n WHERE total + cost < 40)
+            """;
+
+    static final List<String> WITH_A_PARTITION_HELD = List.of(FORWARD, BACKWARD, UNDIRECTED, CHAIN);
+    static final List<String> SHAPES = List.of(
+            FORWARD,
+            BACKWARD,
+            UNDIRECTED,
+            CHAIN,
+            from("SELECT dst FROM r JOIN edges ON src IS NOT DISTINCT FROM n"),
+            from("SELECT dst FROM r JOIN edges ON src = n + 1 AND dst + cost > n - 100"),
+            from("SELECT b.dst FROM r JOIN edges a ON a.src = n JOIN edges b ON b.src = a.dst WHERE a.cost < b.cost"),
+            from("SELECT dst FROM r JOIN edges ON src = n WHERE NOT EXISTS (SELECT 1 FROM edges x WHERE x.dst = n AND x.cost = 9)"),
+            """
+            WITH RECURSIVE r(n) AS (SELECT dst FROM named WHERE cost = 1 UNION SELECT dst FROM r JOIN named ON src = n)
+            SELECT n FROM r""",
+            """
+            WITH RECURSIVE r(origin, n) AS (
+              SELECT src, dst FROM edges WHERE src < 4 UNION SELECT origin, dst FROM r JOIN edges ON src = n)
+            SELECT origin, n FROM r""",
+            """
+            WITH RECURSIVE r(n, hops) AS (
+              SELECT src, 0 FROM edges WHERE src < 3
+              UNION ALL SELECT dst, hops + 1 FROM r JOIN edges ON src = n WHERE hops < 4)
+            SELECT n, hops FROM r""");
+
+    @ParameterizedTest
+    @FieldSource("SHAPES")
+    void faultsNeverChangeAnAnswer(String sql) {
+        assertThat(GRAPH.answer(sql)).hasSizeGreaterThan(50);
+        LongStream.range(0, SEEDS).parallel().forEach(seed -> play(seed, sql, sql));
+    }
+
+    @Test
+    void shortestPathsSurviveFaults() {
+        String sql = SHORTEST.formatted("USING KEY (n, min(total))") + "SELECT n, total FROM r";
+        String everyPath = SHORTEST.formatted("") + "SELECT n, min(total) FROM r GROUP BY n";
+        LongStream.range(0, SEEDS).parallel().forEach(seed -> play(seed, sql, everyPath));
+    }
+
+    /** The deadline is short, so that the chain is still being followed when it passes. */
+    @ParameterizedTest
+    @FieldSource("WITH_A_PARTITION_HELD")
+    void provenRowsArriveBeforeTheError(String sql) {
+        Snapshot snapshot = GRAPH.dataset.place(segment -> segment.partition() == HELD_BACK
+                ? List.of(5, 6, 7)
+                : List.of(segment.partition() % 5, (segment.partition() + 1) % 5, 5 + segment.partition() % 3));
+        SimulatedCluster cluster = new SimulatedCluster(1, 8, GRAPH.dataset, snapshot, sizes(0), Network.RELIABLE);
+        cluster.nodes().subList(5, 8).forEach(node -> node.pause(60 * SECOND));
+        Client client = run(cluster, snapshot, sql, new QueryOptions(false, true, 0, Duration.ofMillis(300)));
+
+        assertThat(client.error()).hasMessageContaining("partition_id " + HELD_BACK + ":");
+        assertThat(client.error().state()).isEqualTo(SqlState.UNREACHABLE);
+        assertThat(Scenario.bag(client.rows()))
+                .hasSizeGreaterThan(50)
+                .isEqualTo(GRAPH.answer(sql, row -> Dataset.partitionOf(Graph.EDGES, row) != HELD_BACK));
+    }
+
+    @Test
+    void aLimitEndsAnEndlessRecursion() {
+        String sql = FORWARD.replace("UNION", "UNION ALL") + " LIMIT 500";
+        Snapshot snapshot = GRAPH.place(1, 8);
+        SimulatedCluster cluster = new SimulatedCluster(1, 8, GRAPH.dataset, snapshot, sizes(10), Network.RELIABLE);
+        Client client = run(cluster, snapshot, sql, QueryOptions.DEFAULT);
+
+        assertThat(client.isFinal()).isTrue();
+        assertThat(client.rows()).hasSize(500).isSubsetOf(GRAPH.answer(FORWARD).keySet());
+    }
+
+    @Test
+    void aHopGoesToOnePartition() {
+        long everywhere = tasks(CHAIN.replace("src = n", "src + 0 = n"), 0);
+        assertThat(tasks(CHAIN, 0)).isBetween((long) Graph.CHAIN_HOPS, everywhere / 20);
+    }
+
+    @Test
+    void aDeepRecursionGathersItsEdgesIfTheyFit() {
+        long fitting = Graph.CHAIN_HOPS / 8 + 1;
+        assertThat(tasks(CHAIN, fitting)).isLessThan(tasks(CHAIN, fitting - 2) - Graph.CHAIN_HOPS / 3);
+    }
+
+    private static long tasks(String sql, long mostBroadcastRows) {
+        Snapshot snapshot = GRAPH.place(1, 8);
+        SimulatedCluster cluster =
+                new SimulatedCluster(1, 8, GRAPH.dataset, snapshot, sizes(mostBroadcastRows), Network.RELIABLE);
+        Client client = run(cluster, snapshot, sql, QueryOptions.DEFAULT);
+        assertThat(client.isFinal()).isTrue();
+        assertThat(Scenario.bag(client.rows())).isEqualTo(GRAPH.answer(CHAIN));
+        return client.counts().tasks();
+    }
+
+    /** Two nodes die at any time up to a few seconds in, and others are slowed and cut off. */
+    private static void play(long seed, String sql, String reference) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int nodes = random.nextInt(4) == 0 ? 40 : 8;
+        Snapshot snapshot = GRAPH.place(seed, nodes);
+        Network network = random.nextBoolean() ? Network.RELIABLE : new Network(0.01, 0.1, 0.02);
+        Sizes sizes = sizes(random.nextBoolean() ? 10 : 100);
+        SimulatedCluster cluster = new SimulatedCluster(seed, nodes, GRAPH.dataset, snapshot, sizes, network);
+        for (int fault = 0; fault < 6; fault++) {
+            SimulatedNode node = cluster.node(1 + random.nextInt(nodes - 1));
+            cluster.after(
+                    random.nextLong((20L << random.nextInt(8)) * MILLISECOND),
+                    switch (fault) {
+                        case 0 -> node::crash;
+                        case 1 -> random.nextBoolean() ? node::crash : node::loseDisk;
+                        case 2 -> () -> node.slowDown(20);
+                        case 3 -> () -> node.pause(700 * MILLISECOND);
+                        case 4 -> () -> node.cutOutgoing(95 * MILLISECOND);
+                        default -> node::restart;
+                    });
+        }
+        QueryOptions options = new QueryOptions(
+                random.nextInt(6) == 0, random.nextInt(4) > 0, random.nextInt(3) * 0.1, Duration.ofSeconds(30));
+        Client client = run(cluster, snapshot, sql, options);
+
+        assertThat(client.error()).as("seed %d", seed).isNull();
+        assertThat(Scenario.bag(client.rows())).as("seed %d", seed).isEqualTo(GRAPH.answer(reference));
+        cluster.runUntil(() -> false, 20 * SECOND);
+        assertThat(cluster.nodes()).as("memory held, seed %d", seed).allMatch(node -> node.reservedBytes() == 0);
+    }
+
+    private static Client run(SimulatedCluster cluster, Snapshot snapshot, String sql, QueryOptions options) {
+        Client client =
+                new Client(cluster, 0, GRAPH.certify(sql, snapshot, options.allBarriers()), options, MILLISECOND);
+        assertThat(cluster.runUntil(client::isOver, 300 * SECOND)).isTrue();
+        return client;
+    }
+
+    private static Sizes sizes(long mostBroadcastRows) {
+        return new Sizes(200, 1000, 1000, 8192, 20_000, mostBroadcastRows, 50, 2000);
+    }
+
+    private static String from(String step) {
+        return "WITH RECURSIVE r(n) AS (SELECT CAST(1 AS BIGINT) UNION " + step + ") SELECT n FROM r";
+    }
+}
