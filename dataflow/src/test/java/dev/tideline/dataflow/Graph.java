@@ -86,7 +86,8 @@ final class Graph {
     }
 
     Map<List<Object>, Integer> answer(String sql, Predicate<List<Long>> kept) {
-        String values = rows.stream().filter(kept).toList().toString().replace('[', '(').replace(']', ')');
+        String values =
+                rows.stream().filter(kept).toList().toString().replace('[', '(').replace(']', ')');
         try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:");
                 var statement = duckdb.createStatement()) {
             statement.execute("CREATE TABLE edges (src BIGINT, dst BIGINT, cost BIGINT)");

@@ -31,7 +31,8 @@ class ScanOrderTest {
             int partition = dayByDay ? segment % PARTITIONS : segment / DAYS;
             trial.dataset.addSegment(table, partition, Collections.nCopies(100, List.of(day)));
         }
-        Client client = trial.on(SMALL_PORTIONS).start("SELECT day, count(*) FROM t GROUP BY day", QueryOptions.DEFAULT);
+        Client client =
+                trial.on(SMALL_PORTIONS).start("SELECT day, count(*) FROM t GROUP BY day", QueryOptions.DEFAULT);
 
         trial.cluster.runUntil(() -> client.counts().tasks() > DAYS * PARTITIONS * 3 / 4, 60 * SECOND);
         assertThat(client.rows()).hasSizeGreaterThan(DAYS / 4);

@@ -50,7 +50,8 @@ class SpreadRecursionTest {
             from("SELECT dst FROM r JOIN edges ON src IS NOT DISTINCT FROM n"),
             from("SELECT dst FROM r JOIN edges ON src = n + 1 AND dst + cost > n - 100"),
             from("SELECT b.dst FROM r JOIN edges a ON a.src = n JOIN edges b ON b.src = a.dst WHERE a.cost < b.cost"),
-            from("SELECT dst FROM r JOIN edges ON src = n WHERE NOT EXISTS (SELECT 1 FROM edges x WHERE x.dst = n AND x.cost = 9)"),
+            from(
+                    "SELECT dst FROM r JOIN edges ON src = n WHERE NOT EXISTS (SELECT 1 FROM edges x WHERE x.dst = n AND x.cost = 9)"),
             """
             WITH RECURSIVE r(n) AS (SELECT dst FROM named WHERE cost = 1 UNION SELECT dst FROM r JOIN named ON src = n)
             SELECT n FROM r""",

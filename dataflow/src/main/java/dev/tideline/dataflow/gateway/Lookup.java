@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.gateway;
 
-import java.util.Arrays;
-import dev.tideline.dataflow.protocol.Unit;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -12,7 +10,9 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Output;
+import dev.tideline.dataflow.protocol.Unit;
 import dev.tideline.plan.Plan;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -95,7 +95,8 @@ public final class Lookup implements Sink {
     /** Nothing is final until every partition has answered, even one that no found row leads to. */
     public void callRoll() {
         unheardSites = unitsAtSite.length;
-        Wave.over(query, route.edges(), (_, counted) -> heard(counted.length), this::failed).startAsRollCall();
+        Wave.over(query, route.edges(), (_, counted) -> heard(counted.length), this::failed)
+                .startAsRollCall();
     }
 
     @Override
@@ -173,7 +174,8 @@ public final class Lookup implements Sink {
     /** One unreachable unit ends a wave, so the rest are sent again: their rows are still due before the error. */
     private void send(Flight flight) {
         int[] numbers = flight.uncounted.stream().toArray();
-        List<Unit> units = Arrays.stream(numbers).mapToObj(flight.load.units()::get).toList();
+        List<Unit> units =
+                Arrays.stream(numbers).mapToObj(flight.load.units()::get).toList();
         Job job = new Job(
                 route.edges().source(),
                 route.fragment(),
@@ -183,8 +185,8 @@ public final class Lookup implements Sink {
         flight.wave = new Wave(query, job, units, (rows, counted) -> land(flight, numbers, rows, counted), error -> {
             failed(error);
             if (!stopped) {
- send(flight);
-}
+                send(flight);
+            }
         });
         flight.wave.start();
     }

@@ -112,7 +112,8 @@ public final class Query {
         return new Job.Policy(
                 options.hedging(),
                 options.taskFailureRate(),
-                options.partitionDeadline().toNanos(), false);
+                options.partitionDeadline().toNanos(),
+                false);
     }
 
     Coordinator coordinate(Job job, List<Unit> units, Coordinator.Client client) {

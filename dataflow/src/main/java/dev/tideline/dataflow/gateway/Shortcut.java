@@ -6,13 +6,10 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.dataflow.protocol.Job;
-import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.operators.join.JoinTable;
 import dev.tideline.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Every hop of a {@link Lookup} costs a round trip, and the query's filter may leave few of a large

@@ -1,15 +1,15 @@
 package dev.tideline.dataflow.gateway;
 
-import java.util.Map;
-import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.dataflow.protocol.Piece;
 import dev.tideline.dataflow.protocol.Unit;
 import dev.tideline.dataflow.schedule.Coordinator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -39,9 +39,15 @@ final class Wave implements Coordinator.Client {
     }
 
     /** A wave that reads the pipeline's rows as they are. */
-    static Wave over(Query query, Pipeline pipeline, BiConsumer<List<Batch>, int[]> onPiece, Consumer<SqlException> onFailure) {
+    static Wave over(
+            Query query, Pipeline pipeline, BiConsumer<List<Batch>, int[]> onPiece, Consumer<SqlException> onFailure) {
         Output output = new Output(Output.Form.Rows.ALL, new Output.Route.Send(false));
-        Job job = new Job(pipeline.source(), pipeline.fragment(), Map.of(), output, query.policy().forBriefJob());
+        Job job = new Job(
+                pipeline.source(),
+                pipeline.fragment(),
+                Map.of(),
+                output,
+                query.policy().forBriefJob());
         return new Wave(query, job, pipeline.scanUnits(), onPiece, onFailure);
     }
 

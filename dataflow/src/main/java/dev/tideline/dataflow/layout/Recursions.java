@@ -1,16 +1,16 @@
 package dev.tideline.dataflow.layout;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Optional;
-import dev.tideline.dataflow.gateway.Lookup;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
+import dev.tideline.dataflow.gateway.Lookup;
 import dev.tideline.operators.recursion.Fixpoint;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certify.Certificate;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**

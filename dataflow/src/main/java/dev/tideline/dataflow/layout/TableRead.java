@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.layout;
 
-import java.util.Comparator;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.gateway.Pipeline;
@@ -13,6 +12,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Pruning;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;

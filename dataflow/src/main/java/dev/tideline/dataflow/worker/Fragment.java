@@ -44,7 +44,8 @@ final class Fragment {
     /** The same chain for a unit that brings the other side of its join with it. */
     Fragment with(List<Batch> partners, MemoryBudget budget) {
         return new Fragment(
-                new Job(job.source(), job.fragment(), Map.of(Job.PARTNERS, partners), job.output(), job.policy()), budget);
+                new Job(job.source(), job.fragment(), Map.of(Job.PARTNERS, partners), job.output(), job.policy()),
+                budget);
     }
 
     Job job() {
