@@ -1,20 +1,26 @@
 package dev.tideline.bench;
 
 import dev.tideline.bench.check.Reference;
-import dev.tideline.bench.run.Clients;
+import dev.tideline.bench.report.Scorecard;
 import dev.tideline.bench.run.Condition;
+import dev.tideline.bench.run.Cpus;
 import dev.tideline.bench.run.Loading;
-import dev.tideline.bench.run.Report;
-import dev.tideline.bench.run.Saboteur;
-import dev.tideline.bench.run.Timing;
+import dev.tideline.bench.run.Run;
+import dev.tideline.bench.run.Runner;
+import dev.tideline.bench.run.Venue;
+import dev.tideline.bench.targets.Section;
+import dev.tideline.bench.targets.Study;
 import dev.tideline.bench.workload.Freight;
-import dev.tideline.bench.workload.GeneratedTable;
-import dev.tideline.bench.workload.Template;
+import dev.tideline.bench.workload.Shop;
 import dev.tideline.bench.workload.Workload;
+import dev.tideline.cli.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,14 +30,25 @@ import picocli.CommandLine.Option;
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         sortOptions = false,
-        description =
-                "Runs the freight mix with fresh parameters, and checks every answer. The last line is the geometric"
-                        + " mean, over the kinds of query, of the p99 milliseconds to the final answer in the last condition.")
+        description = {
+            "Runs a mix of queries with fresh parameters, and checks every answer. The last line is the geometric"
+                    + " mean, over the kinds of query, of the p99 milliseconds to the final answer in the last condition.",
+            "With --targets it measures the whole table of targets, by default with 100 million rows, 16 pinned nodes"
+                    + " and 500 queries of each kind. The last line is then the number of targets missed."
+        })
 final class BenchCommand implements Callable<Integer> {
+    private enum Schema {
+        FREIGHT,
+        SHOP
+    }
+
     @Mixin
     private Venue venue = new Venue("2g");
 
-    @Option(names = "--rows", description = "Rows in each event table.")
+    @Option(names = "--workload", description = "freight, or shop: text keys, many groups and large joins.")
+    private Schema schema = Schema.FREIGHT;
+
+    @Option(names = "--rows", description = "Rows in each of the largest tables.")
     private long rows = 10_000_000;
 
     @Option(names = "--seed", description = "For the data.")
@@ -72,94 +89,85 @@ final class BenchCommand implements Callable<Integer> {
             description = "Only generate and load part K (from 0) of N, as one of N machines.")
     private String slice;
 
+    @Option(
+            names = "--targets",
+            arity = "0..1",
+            split = ",",
+            paramLabel = "PART",
+            description = "Measure the targets: all, or only some of ${COMPLETION-CANDIDATES}.")
+    private List<Section> sections;
+
+    @Option(
+            names = "--secondary-per-kind",
+            description = "With --targets: as --per-kind, for the lesser conditions. The default is a fifth of that.")
+    private Integer secondaryPerKind;
+
+    @Option(
+            names = "--peer-seconds",
+            description =
+                    "With --targets: the time limit on each run of a peer. Clusters warm up for three times as long.")
+    private int peerSeconds = 35;
+
+    @Option(names = "--out", description = "Where to save the timings, and with --targets the tables and plots.")
+    private Path out = Path.of(System.getProperty("tideline.root", "."), "target", "benchmarks");
+
+    /** The set-up for which the targets are stated. */
+    static Map<String, String> defaultsForTargets() {
+        List<Integer> cpus = Cpus.ALL.numbers();
+        int pin = cpus.size() >= 16 && cpus.get(15) == cpus.getFirst() + 15 ? cpus.getFirst() : LocalCluster.NOT_PINNED;
+        return Map.of(
+                "--rows", "100000000", "--nodes", "16", "--pin", "" + pin, "--per-kind", "500", "--warm-up", "1000");
+    }
+
     @Override
     public Integer call() throws Exception {
-        Workload workload = only == null
-                ? Freight.workload(rows, seed)
-                : Freight.workload(rows, seed).only(only);
+        Workload whole = schema == Schema.FREIGHT ? Freight.workload(rows, seed) : Shop.workload(rows, seed);
+        Workload workload = only == null ? whole : whole.only(only);
         try (var _ = venue.open()) {
-            Loading loading = new Loading(workload, venue.urls());
-            loading.createTables();
             if (slice != null) {
+                Loading loading = new Loading(workload, venue.urls());
+                loading.createTables();
                 loading.load(Integer.parseInt(slice.split("/")[0]), Integer.parseInt(slice.split("/")[1]));
                 return 0;
             }
-            prepare(loading);
+            System.out.printf("Query seed %d.%n", querySeed);
+            Files.createDirectories(out);
             try (Reference reference = new Reference(
                     workload, venue.directory().resolve("reference-%d-%d.duckdb".formatted(rows, seed)))) {
-                return measure(workload, loading, reference);
+                Random random = new Random(querySeed);
+                Runner runner = new Runner(venue, reference, new Runner.Severity(victims, failureRate), random);
+                runner.prepare(workload);
+                String figure;
+                if (sections == null) {
+                    figure = "%.1f".formatted(runConditions(workload, runner, random));
+                } else {
+                    int secondary = secondaryPerKind == null ? Math.max(1, perKind / 5) : secondaryPerKind;
+                    Study.Effort effort = new Study.Effort(warmUp, perKind, secondary, Duration.ofSeconds(peerSeconds));
+                    Study study =
+                            new Study(workload, seed, effort, venue, runner, reference, random, new Scorecard(out));
+                    figure = "" + Section.measure(sections, study);
+                }
+                runner.save(out.resolve("timings.csv"));
+                System.out.println(runner.wrong() == 0 ? figure : "WRONG ANSWERS");
+                return runner.wrong() == 0 ? 0 : 1;
             }
         }
     }
 
-    private void prepare(Loading loading) throws Exception {
-        long start = System.nanoTime();
-        if (!loading.isLoaded()) {
-            loading.load(0, 1);
-            double seconds = (System.nanoTime() - start) / 1e9;
-            long loaded = loading.workload().tables().stream()
-                    .mapToLong(GeneratedTable::rows)
-                    .sum();
-            System.out.printf(
-                    "Loaded %,d rows in %.1f s: %,.0f rows a second for each node.%n",
-                    loaded, seconds, loaded / seconds / venue.urls().size());
-        }
-        loading.settle();
-        System.out.printf(
-                "Storage settled after %.1f s. Query seed %d.%n", (System.nanoTime() - start) / 1e9, querySeed);
-    }
-
-    private int measure(Workload workload, Loading loading, Reference reference) throws Exception {
-        Random random = new Random(querySeed);
-        // Gateways are taken from the far end, so that the catalog's voters can be victims.
-        int nodes = venue.urls().size();
-        List<Integer> gateways = IntStream.range(0, Math.min(clientCount, (nodes + 1) / 2))
-                .mapToObj(index -> nodes - 1 - index)
-                .toList();
-        Clients clients = new Clients(
-                clientCount, gateways.stream().map(venue.urls()::get).toList());
-        long wrong = countWrong(
-                clients.run(
-                        workload.drawMix(warmUp, random),
-                        Condition.parse("healthy").settings(0)),
-                reference);
+    /** Returns the last condition's tail. */
+    private double runConditions(Workload workload, Runner runner, Random random) throws Exception {
+        List<Condition> parsed = conditions.stream().map(Condition::parse).toList();
+        runner.run("warm-up", Condition.parse("healthy"), clientCount, workload.drawMix(warmUp, random));
         double tail = 0;
-        for (Condition condition : conditions.stream().map(Condition::parse).toList()) {
-            List<Template.Instance> queries = workload.drawEachKind(perKind, random);
-            int leader = (int) loading.number("SELECT node FROM system.nodes WHERE leader");
-            List<Timing> timings;
-            double seconds;
-            try (var _ = venue.impose(
-                    condition, cluster -> new Saboteur(cluster, gateways, victims, random).impose(condition, leader))) {
-                long start = System.nanoTime();
-                timings = clients.run(queries, condition.settings(failureRate));
-                seconds = (System.nanoTime() - start) / 1e9;
-            }
-            Report report = new Report(timings);
+        for (Condition condition : parsed) {
+            Run run = runner.run(condition.name(), condition, clientCount, workload.drawEachKind(perKind, random));
             System.out.printf("%n== %s%n", condition.name());
-            report.print(System.out);
-            wrong += countWrong(timings, reference);
-            tail = report.tail();
+            run.timings().print(System.out);
+            tail = run.timings().tail();
             System.out.printf(
                     "%s: %.1f queries a second; typical %.1f ms; tail %.1f ms; %d wrong answers so far%n",
-                    condition.name(), timings.size() / seconds, report.typical(), tail, wrong);
+                    condition.name(), run.queriesPerSecond(), run.timings().typical(), tail, runner.wrong());
         }
-        System.out.println(wrong == 0 ? "%.1f".formatted(tail) : "WRONG ANSWERS");
-        return wrong == 0 ? 0 : 1;
-    }
-
-    private static long countWrong(List<Timing> timings, Reference reference) {
-        List<Timing> wrong = timings.parallelStream()
-                .filter(timing ->
-                        !timing.digest().matches(reference.answer(timing.query().sql())))
-                .toList();
-        wrong.stream()
-                .limit(5)
-                .forEach(timing -> System.out.printf(
-                        "WRONG: %d rows where DuckDB has %d: %s%n",
-                        timing.digest().rows(),
-                        reference.answer(timing.query().sql()).rows(),
-                        timing.query().sql()));
-        return wrong.size();
+        return tail;
     }
 }

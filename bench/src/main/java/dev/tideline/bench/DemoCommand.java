@@ -5,6 +5,7 @@ import dev.tideline.bench.demo.Races;
 import dev.tideline.bench.demo.Screen;
 import dev.tideline.bench.run.Loading;
 import dev.tideline.bench.run.Slowdown;
+import dev.tideline.bench.run.Venue;
 import dev.tideline.bench.workload.Freight;
 import dev.tideline.bench.workload.Workload;
 import java.util.concurrent.Callable;

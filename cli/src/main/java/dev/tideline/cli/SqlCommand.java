@@ -25,8 +25,13 @@ import picocli.CommandLine.Option;
 final class SqlCommand implements Callable<Integer> {
     private static final Set<String> QUIT = Set.of("\\q", "quit", "exit");
 
-    @Option(names = "--url", paramLabel = "URL", description = "Any node. The default is ${DEFAULT-VALUE}.")
-    private String url = Connections.DEFAULT_URL;
+    @Option(
+            names = "--url",
+            paramLabel = "URL",
+            split = ",",
+            description = "Any node; with several, the shell leaves one that is slow or lost. The default is "
+                    + Connections.DEFAULT_URL + ".")
+    private List<String> urls = List.of(Connections.DEFAULT_URL);
 
     @Option(
             names = "-c",
@@ -39,13 +44,13 @@ final class SqlCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException {
-        try (StreamingClient client = new StreamingClient(url)) {
+        try (RoamingClient client = new RoamingClient(urls)) {
             return (commands == null ? runInput(client) : run(client, String.join("\n;", commands))) ? 0 : 1;
         }
     }
 
     /** A script stops at its first error. A person carries on. */
-    private boolean runInput(StreamingClient client) throws IOException {
+    private boolean runInput(RoamingClient client) throws IOException {
         boolean interactive = System.console() != null && System.console().isTerminal();
         BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
         StringBuilder pending = new StringBuilder();
@@ -61,7 +66,7 @@ final class SqlCommand implements Callable<Integer> {
                 pending.append(line).append('\n');
             }
             if (line.contains(";") && isComplete(pending.toString())) {
-                if (!run(client, pending.toString()) && (!interactive || client.isClosed())) {
+                if (!run(client, pending.toString()) && (!interactive || client.isStranded())) {
                     return false;
                 }
                 pending.setLength(0);
@@ -80,7 +85,7 @@ final class SqlCommand implements Callable<Integer> {
         }
     }
 
-    private boolean run(StreamingClient client, String sql) {
+    private boolean run(RoamingClient client, String sql) {
         ResultPrinter printer = new ResultPrinter(out, client::hasMoreReady);
         try {
             client.run(sql, printer);

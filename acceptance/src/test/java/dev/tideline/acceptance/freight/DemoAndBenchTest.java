@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.LocalCluster;
+import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The two commands that show Tideline off, run small. */
 class DemoAndBenchTest {
@@ -28,6 +30,21 @@ class DemoAndBenchTest {
                 "bench --rows 300000 --memory 768m --per-kind 5 --warm-up 5 --conditions healthy,slow+failing,kill");
         assertThat(bench.output()).contains("== slow+failing", "kind: reachability", " 0 wrong answers");
         assertThat(bench.lines().getLast()).matches("\\d+\\.\\d");
+    }
+
+    /** Trino and Spark are left out: they take minutes to install and to warm up. */
+    @Test
+    void theTableOfTargetsIsMeasuredAndSaved(@TempDir Path out) {
+        Finished bench = run(
+                "bench --targets tail,moving,streaming,chains,gateway,skew,crowd,shop,cost,lost,duckdb --rows 200000"
+                        + " --nodes 5 --pin -1 --memory 1g --per-kind 5 --warm-up 5 --out " + out);
+        assertThat(out.resolve("targets.md"))
+                .content()
+                .contains(" 0 wrong", "the leader killed mid-query", "unfusable_4", "never_ordered", "zstd Parquet")
+                .doesNotContain("NOT MEASURED");
+        assertThat(out.resolve("timings.csv")).content().containsPattern("\"slow.failing\",\\w+,reachability,");
+        assertThat(out.resolve("tails.svg")).content().startsWith("<svg").doesNotContain("NaN");
+        assertThat(bench.lines().getLast()).matches("\\d+");
     }
 
     private static Finished run(String command) {

@@ -14,6 +14,13 @@ public final class Digest {
         this.ordered = upper.lastIndexOf("ORDER BY") > upper.lastIndexOf(')');
     }
 
+    /** For a result whose values were not read. */
+    public static Digest ofCount(long rows) {
+        Digest digest = new Digest("");
+        digest.rows = rows;
+        return digest;
+    }
+
     /** Takes PostgreSQL's text forms. */
     public void add(String[] values) {
         long row = ordered ? rows : 0;

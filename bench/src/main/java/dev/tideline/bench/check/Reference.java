@@ -22,13 +22,17 @@ import java.sql.Statement;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 
@@ -47,31 +51,38 @@ public final class Reference implements AutoCloseable {
 
     private final DuckDBConnection database;
     private final Map<String, List<Column>> columns = new HashMap<>();
-    private final String doubleColumns;
+    private final Set<String> doubleColumns = new HashSet<>(Set.of("no_such_column"));
     private final Map<String, Digest> answers = new ConcurrentHashMap<>();
 
-    /** Generates the data into the file, unless an earlier run has. */
     public Reference(Workload workload, Path file) throws SQLException {
         database = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:" + file);
-        List<String> doubles = new ArrayList<>(List.of("no_such_column"));
-        for (String definition : Statements.split(workload.schema())) {
-            CreateTable table = (CreateTable) Statements.parse(definition);
-            columns.put(table.name(), table.columns());
-            table.columns().stream()
+        execute(EXACT_MACROS);
+        add(workload);
+    }
+
+    /** Generates the workload's tables into the file, unless an earlier run has. */
+    public void add(Workload workload) throws SQLException {
+        for (GeneratedTable table : workload.tables()) {
+            String definition = workload.definition(table.name()).replaceAll("PARTITION BY HASH.*", "");
+            columns.put(table.name(), ((CreateTable) Statements.parse(definition)).columns());
+            columns.get(table.name()).stream()
                     .filter(column -> column.type().equals(Type.DOUBLE))
-                    .forEach(column -> doubles.add(column.name()));
-        }
-        doubleColumns = String.join("|", doubles);
-        try (Statement statement = database.createStatement()) {
-            if (!statement
-                    .executeQuery("FROM duckdb_tables() WHERE table_name = 'loaded'")
-                    .next()) {
-                statement.execute(workload.schema()
-                        .replaceAll("PARTITION BY HASH[^;]*", "")
-                        .replace("CREATE TABLE", "CREATE OR REPLACE TABLE"));
-                workload.tables().forEach(this::load);
-                statement.execute(EXACT_MACROS + "; CREATE TABLE loaded (done BOOLEAN); CHECKPOINT");
+                    .forEach(column -> doubleColumns.add(column.name()));
+            execute(definition.replace("CREATE TABLE", "CREATE TABLE IF NOT EXISTS"));
+            String[] count = new String[1];
+            rows("SELECT count(*) FROM " + table.name(), row -> count[0] = row[0]);
+            if (Long.parseLong(count[0]) != table.rows()) {
+                execute(definition.replace("CREATE TABLE", "CREATE OR REPLACE TABLE"));
+                load(table);
             }
+        }
+        execute("CHECKPOINT");
+    }
+
+    public void execute(String sql) throws SQLException {
+        try (Connection connection = connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute(sql);
         }
     }
 
@@ -89,7 +100,8 @@ public final class Reference implements AutoCloseable {
 
     /** Gives each row of the exact answer, in PostgreSQL's text forms. */
     public void rows(String sql, Consumer<String[]> out) {
-        String exact = sql.replaceAll("(SUM|AVG)(\\((\\w+\\.)?(" + doubleColumns + ")\\))", "exact_$1$2");
+        String exact =
+                sql.replaceAll("(SUM|AVG)(\\((\\w+\\.)?(" + String.join("|", doubleColumns) + ")\\))", "exact_$1$2");
         try (Connection connection = connect();
                 Statement statement = connection.createStatement();
                 ResultSet result = statement.executeQuery(exact)) {
@@ -134,22 +146,34 @@ public final class Reference implements AutoCloseable {
         };
     }
 
+    /**
+     * Each slice is one transaction, and they commit in order. Left to itself, the appender commits every 2,048
+     * rows, and slices that interleave would blunt DuckDB's zone maps.
+     */
     private void load(GeneratedTable table) {
-        int slices =
-                Math.clamp(table.rows() / 250_000, 1, 4 * Runtime.getRuntime().availableProcessors());
-        IntStream.range(0, slices).parallel().forEach(slice -> {
-            try (DuckDBConnection connection = (DuckDBConnection) connect();
-                    Statement statement = connection.createStatement()) {
-                // Otherwise every 2,048 rows are a commit, and the slices interleave, which blunts DuckDB's zone maps.
-                statement.execute("BEGIN");
-                try (DuckDBAppender appender = connection.createAppender(table.name())) {
-                    table.generate(slice, slices, batch -> append(batch, columns.get(table.name()), appender));
-                }
-                statement.execute("COMMIT");
-            } catch (SQLException failure) {
-                throw new IllegalStateException(failure);
+        int threads = Runtime.getRuntime().availableProcessors();
+        int slices = Math.clamp(table.rows() / 250_000, 1, 2 * threads);
+        try (var pool = Executors.newFixedThreadPool(threads)) {
+            Future<?> last = CompletableFuture.completedFuture(null);
+            for (int slice = 0; slice < slices; slice++) {
+                int number = slice;
+                Future<?> previous = last;
+                last = pool.submit(() -> {
+                    try (DuckDBConnection connection = (DuckDBConnection) connect();
+                            Statement statement = connection.createStatement()) {
+                        statement.execute("BEGIN");
+                        try (DuckDBAppender appender = connection.createAppender(table.name())) {
+                            table.generate(number, slices, batch -> append(batch, columns.get(table.name()), appender));
+                        }
+                        previous.get();
+                        return statement.execute("COMMIT");
+                    }
+                });
             }
-        });
+            last.get();
+        } catch (InterruptedException | ExecutionException failure) {
+            throw new IllegalStateException("DuckDB could not load " + table.name(), failure);
+        }
     }
 
     private static void append(Batch batch, List<Column> columns, DuckDBAppender appender) {

@@ -4,8 +4,8 @@ import dev.tideline.bench.check.Digest;
 import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.demo.Screen.Style;
 import dev.tideline.bench.run.Condition;
-import dev.tideline.bench.run.Report;
 import dev.tideline.bench.run.Timing;
+import dev.tideline.bench.run.Timings;
 import dev.tideline.bench.workload.Template;
 import dev.tideline.bench.workload.Workload;
 import dev.tideline.cli.StreamingClient;
@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -95,9 +96,7 @@ public final class Races {
         screen.line("  Time runs to the right:  · waiting   █ rows arriving   ▏final");
         for (Scene scene : SCENES) {
             screen.linger(Duration.ofSeconds(2));
-            String sql = workload.template(scene.query())
-                    .draw(random, workload.rows())
-                    .sql();
+            String sql = withRows(workload.template(scene.query()));
             screen.heading(scene.question());
             sql.replaceAll("\\s+", " ")
                     .replaceAll("(.{1,88})( |$)", "$1\n")
@@ -118,7 +117,7 @@ public final class Races {
                     for (Way way : Way.values()) {
                         try (StreamingClient client = connect(way)) {
                             for (Template.Instance query : queries) {
-                                timings.get(way).add(Timing.of(query, client));
+                                timings.get(way).add(Timing.of(query, client::run));
                             }
                         }
                     }
@@ -141,6 +140,14 @@ public final class Races {
             screen.line("For a cluster of your own:  ./tideline up --dir /tmp/tideline && ./tideline sql");
         }
         return wrong.isEmpty();
+    }
+
+    /** On small data, some parameters leave nothing to watch. */
+    private String withRows(Template template) {
+        return Stream.generate(() -> template.draw(random, workload.rows()).sql())
+                .limit(3)
+                .max(Comparator.comparingLong(sql -> reference.answer(sql).rows()))
+                .orElseThrow();
     }
 
     private void race(String sql) throws Exception {
@@ -181,8 +188,8 @@ public final class Races {
                 + "%6.1f s %6.0f ms %5.0f ms"
                         .formatted(
                                 done.stream().mapToDouble(Timing::toFinal).sum() / 1000,
-                                Report.percentile(done, Timing::toFinal, 0.5),
-                                Report.percentile(done, Timing::toFinal, 1));
+                                new Timings(done).median(),
+                                new Timings(done).worst());
     }
 
     private String waits(String sql) throws SQLException {

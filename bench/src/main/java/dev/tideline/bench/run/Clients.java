@@ -20,7 +20,7 @@ public record Clients(int count, List<String> gateways) {
                 try (StreamingClient client = new StreamingClient(url)) {
                     client.run(settings);
                     for (var query = waiting.poll(); query != null; query = waiting.poll()) {
-                        timings.add(Timing.of(query, client));
+                        timings.add(Timing.of(query, client::run));
                     }
                 }
                 return timings;

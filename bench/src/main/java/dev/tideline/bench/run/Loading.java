@@ -44,6 +44,14 @@ public record Loading(Workload workload, List<String> urls) {
         }
     }
 
+    public void dropTables() throws SQLException {
+        try (StreamingClient client = new StreamingClient(urls.getFirst())) {
+            for (GeneratedTable table : workload.tables()) {
+                client.run("DROP TABLE " + table.name());
+            }
+        }
+    }
+
     /** Waits until compaction and repair have nothing left to do. */
     public void settle() throws SQLException, InterruptedException {
         while (number("SELECT count(*) FROM system.storage WHERE to_compact + to_move + under_replicated > 0") > 0) {

@@ -8,10 +8,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Imposes a condition on a local cluster's processes, until what it returns is closed. */
-public record Saboteur(LocalCluster cluster, List<Integer> gateways, int victims, RandomGenerator random) {
+public record Saboteur(Venue venue, List<Integer> gateways, int victims, RandomGenerator random) {
     public AutoCloseable impose(Condition condition, int leader) {
+        if (Stream.of(Part.SLOW, Part.MOVING, Part.KILL).noneMatch(condition::has)) {
+            return () -> {};
+        }
+        LocalCluster cluster = venue.cluster();
         List<Integer> chosen = condition.has(Part.LEADER)
                 ? List.of(leader)
                 : condition.has(Part.GATEWAY) ? gateways.subList(0, 1) : anyButGateways();
@@ -21,23 +26,22 @@ public record Saboteur(LocalCluster cluster, List<Integer> gateways, int victims
         if (condition.has(Part.SLOW)) {
             return new Slowdown(() -> processes(chosen));
         }
-        if (condition.has(Part.KILL)) {
-            var killed = CompletableFuture.runAsync(
-                    () -> cluster.kill(chosen),
-                    CompletableFuture.delayedExecutor(500 + random.nextInt(500), TimeUnit.MILLISECONDS));
-            return () -> killed.thenRun(cluster::start).join();
-        }
-        return () -> {};
+        var killed = CompletableFuture.runAsync(
+                () -> cluster.kill(chosen),
+                CompletableFuture.delayedExecutor(500 + random.nextInt(500), TimeUnit.MILLISECONDS));
+        return () -> killed.thenRun(cluster::start).join();
     }
 
-    private List<Integer> anyButGateways() {
-        List<Integer> nodes = new ArrayList<>(cluster.nodes());
+    public List<Integer> anyButGateways() {
+        List<Integer> nodes = new ArrayList<>(venue.cluster().nodes());
         nodes.removeAll(gateways);
         Collections.shuffle(nodes, random);
         return nodes.subList(0, victims);
     }
 
     private List<ProcessHandle> processes(List<Integer> nodes) {
-        return nodes.stream().flatMap(node -> cluster.process(node).stream()).toList();
+        return nodes.stream()
+                .flatMap(node -> venue.cluster().process(node).stream())
+                .toList();
     }
 }

@@ -8,7 +8,11 @@ import java.util.stream.LongStream;
 
 /** One query as its client saw it, in milliseconds. With no rows, all three times are the time to final. */
 public record Timing(Template.Instance query, double firstRow, double mostRows, double toFinal, Digest digest) {
-    public static Timing of(Template.Instance query, StreamingClient client) throws SQLException {
+    public interface Asker {
+        void run(String sql, StreamingClient.Listener listener) throws SQLException;
+    }
+
+    public static Timing of(Template.Instance query, Asker client) throws SQLException {
         Digest digest = new Digest(query.sql());
         LongStream.Builder arrivals = LongStream.builder();
         long start = System.nanoTime();

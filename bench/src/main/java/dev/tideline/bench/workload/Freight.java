@@ -44,6 +44,11 @@ public final class Freight {
         return new Freight(rows, seed, 0).workload();
     }
 
+    /** Chains of one to four groupings over shipment_events. */
+    public static List<Template> chains() {
+        return Workload.readTemplates("freight/chains.sql");
+    }
+
     private Workload workload() {
         return Workload.read(
                 "freight", rows, List.of(shipmentEvents(), sensorEvents(), routeLegs(), depots(), customers()));

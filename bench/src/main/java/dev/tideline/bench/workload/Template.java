@@ -16,6 +16,24 @@ public record Template(String name, int weight, String waits, String kind, Strin
 
     public record Instance(Template template, String sql) {}
 
+    public boolean reads(String table) {
+        return Pattern.compile("\\b" + table + "\\b").matcher(text).find();
+    }
+
+    /** The same query, under the same name, over another table. */
+    Template reading(String table, String instead) {
+        return new Template(name, weight, waits, kind, text.replace(table, instead));
+    }
+
+    /** Whether it finds a few rows by their key. */
+    public boolean isLookup() {
+        return name.startsWith("filter_one_");
+    }
+
+    public boolean isRecursive() {
+        return text.contains("RECURSIVE");
+    }
+
     /** A parameter that is written the same way twice gets the same value. */
     public Instance draw(RandomGenerator random, long rows) {
         Map<String, String> drawn = new HashMap<>();

@@ -5,8 +5,10 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 
@@ -17,7 +19,11 @@ public record Workload(long rows, String schema, List<GeneratedTable> tables, Li
 
     /** Takes schema.sql and queries.sql from the resource folder of this name. */
     static Workload read(String folder, long rows, List<GeneratedTable> tables) {
-        List<Template> templates = QUERY.matcher(resource(folder + "/queries.sql"))
+        return new Workload(rows, resource(folder + "/schema.sql"), tables, readTemplates(folder + "/queries.sql"));
+    }
+
+    static List<Template> readTemplates(String file) {
+        return QUERY.matcher(resource(file))
                 .results()
                 .map(match -> new Template(
                         match.group(1),
@@ -26,7 +32,38 @@ public record Workload(long rows, String schema, List<GeneratedTable> tables, Li
                         match.group(4),
                         match.group(5)))
                 .toList();
-        return new Workload(rows, resource(folder + "/schema.sql"), tables, templates);
+    }
+
+    /** The table's CREATE TABLE, without comments. */
+    public String definition(String table) {
+        return Arrays.stream(schema.replaceAll("--.*", "").split(";"))
+                .map(String::strip)
+                .filter(statement -> statement.startsWith("CREATE TABLE " + table + " "))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** One table under another name, and the queries that read it. */
+    public Workload twin(String table, String name) {
+        return new Workload(
+                rows,
+                definition(table).replace(table, name),
+                tables.stream()
+                        .filter(original -> original.name().equals(table))
+                        .map(original -> new GeneratedTable(name, original.rows(), original.columns()))
+                        .toList(),
+                templates.stream()
+                        .filter(query -> query.reads(table))
+                        .map(query -> query.reading(table, name))
+                        .toList());
+    }
+
+    public Workload with(List<Template> queries) {
+        return new Workload(rows, schema, tables, queries);
+    }
+
+    public Workload only(Predicate<Template> wanted) {
+        return with(templates.stream().filter(wanted).toList());
     }
 
     public Template template(String name) {
@@ -37,8 +74,15 @@ public record Workload(long rows, String schema, List<GeneratedTable> tables, Li
     }
 
     public Workload only(List<String> names) {
-        return new Workload(
-                rows, schema, tables, names.stream().map(this::template).toList());
+        return with(names.stream().map(this::template).toList());
+    }
+
+    /** Every query once, and then again, so that a run that is cut short has still seen them all. */
+    public List<Template.Instance> drawRounds(int rounds, RandomGenerator random) {
+        return Collections.nCopies(rounds, templates).stream()
+                .flatMap(List::stream)
+                .map(template -> template.draw(random, rows))
+                .toList();
     }
 
     /** Queries in the mix's own proportions. */

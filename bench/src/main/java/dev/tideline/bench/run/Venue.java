@@ -1,7 +1,5 @@
-package dev.tideline.bench;
+package dev.tideline.bench.run;
 
-import dev.tideline.bench.run.Condition;
-import dev.tideline.bench.run.Condition.Part;
 import dev.tideline.cli.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,12 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** The cluster to run on: one that is started for the occasion, or one that is there already. */
-final class Venue {
+public final class Venue {
     @Option(names = "--url", split = ",", description = "Use these running nodes, and start none.")
     private List<String> urls;
 
@@ -42,23 +39,22 @@ final class Venue {
     private int firstCpu = LocalCluster.NOT_PINNED;
 
     private LocalCluster cluster;
+    private boolean ours;
 
-    Venue(String memory) {
+    public Venue(String memory) {
         this.memory = memory;
     }
 
     /** Starts what is needed. Closing the result, or ending the program, undoes that. */
-    AutoCloseable open() throws IOException {
+    public AutoCloseable open() throws IOException {
         boolean temporary = directory == null;
         directory = temporary ? Files.createTempDirectory("tideline-") : Files.createDirectories(directory);
-        boolean ours = urls == null
+        ours = urls == null
                 && LocalCluster.open(directory)
                         .flatMap(existing -> existing.process(0))
                         .isEmpty();
         Runnable cleanUp = () -> {
-            if (ours && cluster != null) {
-                cluster.stop();
-            }
+            vacate();
             if (temporary) {
                 delete(directory);
             }
@@ -78,35 +74,57 @@ final class Venue {
         };
     }
 
-    List<String> urls() {
+    public List<String> urls() {
         return urls;
     }
 
-    LocalCluster cluster() {
+    public LocalCluster cluster() {
         if (cluster == null) {
-            throw new IllegalArgumentException("This needs a cluster on this machine, and not --url.");
+            throw new IllegalArgumentException(
+                    "Only a cluster on this machine can be slowed, killed or metered, and not one given by --url.");
         }
         return cluster;
     }
 
-    Path directory() {
+    public Path directory() {
         return directory;
     }
 
-    /** Faults can be imposed only on this machine's processes. */
-    AutoCloseable impose(Condition condition, Function<LocalCluster, AutoCloseable> faults) {
-        if (cluster != null) {
-            return faults.apply(cluster);
-        }
-        if (Stream.of(Part.SLOW, Part.MOVING, Part.KILL).anyMatch(condition::has)) {
-            throw new IllegalArgumentException(
-                    "With --url, slow or kill the machines yourself; only a local cluster can be `" + condition.name()
-                            + "`.");
-        }
-        return () -> {};
+    public int cores() {
+        return cluster == null
+                ? urls.size() * cores
+                : urls.size() * cluster.settings().cores();
     }
 
-    private static void delete(Path folder) {
+    /** The processors that the nodes are pinned to, or all if they are not. */
+    public Cpus nodeCpus() {
+        return cluster == null || cluster.settings().firstCpu() == LocalCluster.NOT_PINNED
+                ? Cpus.ALL
+                : Cpus.range(cluster.settings().firstCpu(), cores());
+    }
+
+    /** Clients keep off the nodes' processors, if there are others. */
+    public Cpus clientCpus() {
+        return Cpus.ALL.avoiding(nodeCpus());
+    }
+
+    /** The nodes' processes; none if they run elsewhere. */
+    public List<ProcessHandle> processes() {
+        return cluster == null
+                ? List.of()
+                : cluster.nodes().stream()
+                        .flatMap(node -> cluster.process(node).stream())
+                        .toList();
+    }
+
+    /** Stops the nodes, unless they were running before we came. */
+    public void vacate() {
+        if (ours && cluster != null) {
+            cluster.stop();
+        }
+    }
+
+    public static void delete(Path folder) {
         try (Stream<Path> files = Files.walk(folder)) {
             for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
                 Files.delete(file);

@@ -1,0 +1,65 @@
+package dev.tideline.acceptance;
+
+import static dev.tideline.acceptance.TestCluster.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.bench.run.Slowdown;
+import dev.tideline.cli.RoamingClient;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Our own client, given several nodes, leaves one that is slow or lost. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RoamingClientTest {
+    private static final TestCluster CLUSTER = TestCluster.start(5);
+    private static final List<String> URLS = List.of(CLUSTER.url(4), CLUSTER.url(3), CLUSTER.url(2));
+
+    @AfterAll
+    static void stop() {
+        CLUSTER.close();
+    }
+
+    @Test
+    void itLeavesASlowNodeAndTakesItsSettingsAlong() throws SQLException {
+        try (RoamingClient client = new RoamingClient(URLS);
+                var _ = new Slowdown(() -> CLUSTER.local().process(4).stream().toList())) {
+            ask(client, "SET tideline.hedging = off; SELECT 1; SET tideline.barriers = 'all'");
+            while (client.url().equals(CLUSTER.url(4))) {
+                ask(
+                        client,
+                        "WITH RECURSIVE n(x) AS (SELECT 1 UNION SELECT x + 1 FROM n WHERE x < 2000) SELECT max(x) FROM n");
+            }
+            assertThat(ask(client, "SHOW tideline.hedging; SHOW tideline.barriers"))
+                    .containsExactly("off", "all");
+        }
+    }
+
+    @Test
+    void itLeavesALostNodeUnlessTheSessionHoldsMoreThanSettings() throws SQLException {
+        try (RoamingClient free = new RoamingClient(URLS);
+                RoamingClient loading = new RoamingClient(URLS);
+                RoamingClient fetching = new RoamingClient(URLS)) {
+            ask(loading, "SET tideline.load_id = 'once'");
+            ask(fetching, "BEGIN; DECLARE one CURSOR FOR SELECT 1");
+            CLUSTER.kill(4);
+            for (RoamingClient client : List.of(free, loading, fetching)) {
+                assertFails("08006", () -> ask(client, "SELECT 1"));
+            }
+            assertThat(ask(free, "SELECT 2")).containsExactly("2");
+            assertFails("08006", () -> ask(loading, "SELECT 2"));
+            assertFails("08006", () -> ask(fetching, "FETCH one"));
+        } finally {
+            CLUSTER.restart();
+        }
+    }
+
+    private static List<String> ask(RoamingClient client, String sql) throws SQLException {
+        List<String> values = new ArrayList<>();
+        client.run(sql, row -> values.add(row[0]));
+        return values;
+    }
+}

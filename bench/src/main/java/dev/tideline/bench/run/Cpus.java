@@ -1,0 +1,73 @@
+package dev.tideline.bench.run;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Some of this machine's processors. Only on Linux can a process be kept to them. */
+public record Cpus(List<Integer> numbers) {
+    private static final Path STATUS = Path.of("/proc/self/status");
+
+    /** Those that this program was started with. */
+    public static final Cpus ALL = allowed();
+
+    static Cpus range(int first, int count) {
+        return new Cpus(IntStream.range(first, first + count).boxed().toList());
+    }
+
+    /** These without the others, unless that leaves none. */
+    Cpus avoiding(Cpus others) {
+        List<Integer> rest =
+                numbers.stream().filter(cpu -> !others.numbers.contains(cpu)).toList();
+        return rest.isEmpty() ? this : new Cpus(rest);
+    }
+
+    /** Keeps this program to these processors until the result is closed. */
+    public AutoCloseable occupy() throws IOException, InterruptedException {
+        if (equals(ALL)) {
+            return () -> {};
+        }
+        moveHere();
+        return ALL::moveHere;
+    }
+
+    @Override
+    public String toString() {
+        return numbers.stream().map(String::valueOf).collect(Collectors.joining(","));
+    }
+
+    private void moveHere() throws IOException, InterruptedException {
+        // It gives up at a thread that has just ended.
+        for (int attempt = 0; attempt < 5; attempt++) {
+            Process taskset = new ProcessBuilder(
+                            "taskset",
+                            "-apc",
+                            toString(),
+                            "" + ProcessHandle.current().pid())
+                    .redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                    .start();
+            if (taskset.waitFor() == 0) {
+                return;
+            }
+        }
+        throw new IOException("Could not move to processors " + this);
+    }
+
+    private static Cpus allowed() {
+        if (!Files.exists(STATUS)) {
+            return range(0, Runtime.getRuntime().availableProcessors());
+        }
+        return new Cpus(Arrays.stream(Meters.status(ProcessHandle.current(), "Cpus_allowed_list")
+                        .split(","))
+                .map(span -> span.split("-"))
+                .flatMap(ends -> IntStream.rangeClosed(
+                                Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+                        .boxed())
+                .toList());
+    }
+}

@@ -1,0 +1,8 @@
+package dev.tideline.bench.run;
+
+/** @param cpuSeconds what all the nodes' processes used meanwhile */
+public record Run(Timings timings, double seconds, double cpuSeconds) {
+    public double queriesPerSecond() {
+        return timings.count() / seconds;
+    }
+}

@@ -1,0 +1,177 @@
+package dev.tideline.cli;
+
+import dev.tideline.sql.Statements;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * A client that leaves a slow or lost gateway for another node, since no replica can stand in for that one.
+ * It moves only between statements and never repeats one. It takes its settings along, and stays for good
+ * once the session holds anything else, such as a cursor or a load id.
+ */
+public final class RoamingClient implements AutoCloseable {
+    private static final Duration PULSE = Duration.ofMillis(25);
+    private static final Duration LATE = Duration.ofMillis(50);
+    /** A collection makes one answer late. It takes a slow node to make several in a row. */
+    private static final int LATE_IN_A_ROW = 3;
+
+    private static final int CANDIDATES = 3;
+    private static final Set<String> LEAVE_NO_STATE =
+            Set.of("SELECT", "EXPLAIN", "SHOW", "INSERT", "COPY", "CREATE", "DROP");
+
+    private record Gateway(int index, StreamingClient client) {}
+
+    private final List<String> urls;
+    private final List<String> settings = new ArrayList<>();
+    private Gateway gateway;
+    private boolean tied;
+    private volatile Gateway foundSlow;
+    private volatile boolean waiting;
+
+    /** Starts at the first node that takes the connection. */
+    public RoamingClient(List<String> urls) throws SQLException {
+        this.urls = urls;
+        this.tied = urls.size() == 1;
+        for (int index = 0; gateway == null; index++) {
+            try {
+                settle(new Gateway(index, new StreamingClient(urls.get(index))));
+            } catch (SQLException e) {
+                if (index == urls.size() - 1) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** As {@link StreamingClient#run}. */
+    public void run(String sql, StreamingClient.Listener listener) throws SQLException {
+        if (!tied && (foundSlow == gateway || gateway.client().isClosed())) {
+            move();
+        }
+        List<String> tags = new ArrayList<>();
+        waiting = true;
+        try {
+            gateway.client().run(sql, new StreamingClient.Listener() {
+                @Override
+                public void row(String[] values) {
+                    listener.row(values);
+                }
+
+                @Override
+                public void columns(List<String> names) {
+                    listener.columns(names);
+                }
+
+                @Override
+                public void copied(byte[] line) {
+                    listener.copied(line);
+                }
+
+                @Override
+                public void completed(String tag) {
+                    tags.add(tag.split(" ")[0]);
+                    listener.completed(tag);
+                }
+            });
+        } finally {
+            waiting = false;
+            remember(sql, tags);
+        }
+    }
+
+    /** The node that the last statement went to. */
+    public String url() {
+        return urls.get(gateway.index());
+    }
+
+    public boolean hasMoreReady() {
+        return gateway.client().hasMoreReady();
+    }
+
+    /** Whether the connection is lost, with nowhere else to go. */
+    public boolean isStranded() {
+        return tied && gateway.client().isClosed();
+    }
+
+    @Override
+    public void close() {
+        gateway.client().close();
+    }
+
+    private void remember(String sql, List<String> tags) {
+        for (int index = 0; index < tags.size() && !tied; index++) {
+            if (tags.get(index).equals("SET") || tags.get(index).equals("RESET")) {
+                settings.add(Statements.split(sql).get(index));
+                // Set again elsewhere, a load id would make the next write a repeat of an earlier one.
+                tied = settings.getLast().toLowerCase(Locale.ROOT).contains("load_id");
+            } else {
+                tied = !LEAVE_NO_STATE.contains(tags.get(index));
+            }
+        }
+    }
+
+    /** To whichever of the next few nodes is ready first. */
+    private void move() throws SQLException {
+        int count = Math.min(CANDIDATES, urls.size() - 1);
+        List<String> replay = List.copyOf(settings);
+        CompletableFuture<Gateway> first = new CompletableFuture<>();
+        AtomicInteger failures = new AtomicInteger();
+        for (int step = 1; step <= count; step++) {
+            int index = (gateway.index() + step) % urls.size();
+            Thread.startVirtualThread(() -> {
+                try {
+                    StreamingClient client = new StreamingClient(urls.get(index));
+                    for (String setting : replay) {
+                        client.run(setting);
+                    }
+                    if (!first.complete(new Gateway(index, client))) {
+                        client.close();
+                    }
+                } catch (SQLException e) {
+                    if (failures.incrementAndGet() == count) {
+                        first.completeExceptionally(e);
+                    }
+                }
+            });
+        }
+        try {
+            Gateway next = first.join();
+            gateway.client().close();
+            settle(next);
+        } catch (CompletionException e) {
+            if (gateway.client().isClosed()) {
+                throw (SQLException) e.getCause();
+            }
+        }
+    }
+
+    private void settle(Gateway next) {
+        gateway = next;
+        if (!tied) {
+            Thread.startVirtualThread(() -> takePulse(next));
+        }
+    }
+
+    /** A query's own time says nothing about its node, so while one runs, a second connection asks for nothing. */
+    private void takePulse(Gateway watched) {
+        try (StreamingClient pulse = new StreamingClient(urls.get(watched.index()))) {
+            for (int late = 0; late < LATE_IN_A_ROW && !watched.client().isClosed(); Thread.sleep(PULSE)) {
+                if (waiting) {
+                    long start = System.nanoTime();
+                    pulse.run("");
+                    late = System.nanoTime() - start > LATE.toNanos() ? late + 1 : 0;
+                }
+            }
+        } catch (SQLException | InterruptedException _) {
+            // A node that cannot be asked is no better than a slow one.
+        }
+        foundSlow = watched;
+    }
+}
