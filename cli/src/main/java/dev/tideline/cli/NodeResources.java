@@ -48,7 +48,12 @@ record NodeResources(long memoryBytes, int cores) {
                 marker(options.directory()),
                 "-Xmx" + heapBytes / MEGABYTE + "m",
                 "-Xms" + heapBytes / MEGABYTE + "m",
-                "-Xmn" + (heapBytes - cacheBytes()) / 4 / MEGABYTE + "m",
+                "-Xmn" + (heapBytes - cacheBytes()) / 3 / MEGABYTE + "m",
+// A query's state should outlast one collection without being promoted; the cache's should not be copied often.
+"-XX:SurvivorRatio=4",
+"-XX:TargetSurvivorRatio=90",
+"-XX:InitialTenuringThreshold=2",
+"-XX:MaxTenuringThreshold=2",
                 cores <= 2 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
                 "-XX:ActiveProcessorCount=" + cores,
                 // Without this, each step of the class metadata's growth costs a full collection.
