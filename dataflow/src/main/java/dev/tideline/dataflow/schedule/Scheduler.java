@@ -25,9 +25,7 @@ import java.util.TreeMap;
  */
 public final class Scheduler implements Coordinator {
     private static final long POLL_INTERVAL = 250 * MILLISECOND;
-    private static final long SHORT_JOB = 200 * MILLISECOND;
-private static final int CROWD = 12;
-private static final int MOST_FAILURES = 500;
+    private static final int MOST_FAILURES = 500;
     private static final byte[] ALREADY_SENT = new byte[0];
 
     private final Switchboard switchboard;
@@ -370,9 +368,7 @@ private static final int MOST_FAILURES = 500;
             return Rank.UNUSABLE;
         }
         boolean slow = job.policy().hedging() && suspicion.isSlow(assignee.node);
-        // All the others wait on this node's answers, which costs a short job more than its one core would give.
-boolean needed = assignee.node == id.coordinator() && assignees.size() >= CROWD && clock.now() < SHORT_JOB;
-return slow || needed || client.shunned().contains(assignee.node) ? Rank.LAST_RESORT : Rank.GOOD;
+        return slow || client.shunned().contains(assignee.node) ? Rank.LAST_RESORT : Rank.GOOD;
     }
 
     private void enlistReplicas(Unit unit) {
