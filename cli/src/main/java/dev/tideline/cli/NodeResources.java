@@ -58,6 +58,9 @@ record NodeResources(long memoryBytes, int cores) {
                 "-XX:ActiveProcessorCount=" + cores,
                 // Without this, each step of the class metadata's growth costs a full collection.
                 "-XX:MetaspaceSize=256m",
+// The compiler works for minutes after a start. It should mostly use the gaps between queries.
+"-XX:ThreadPriorityPolicy=1",
+"-XX:CompilerThreadPriority=5",
                 // Scans and hash tables touch memory all over, and small pages cost them a miss each time.
                 "-XX:+UseTransparentHugePages",
                 // A node that ran out of memory may have lost a thread. The cluster copes better with a dead one.
