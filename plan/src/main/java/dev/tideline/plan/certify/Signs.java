@@ -95,6 +95,7 @@ record Signs(Snapshot snapshot) {
                         .toList();
                 yield switch (call.function()) {
                     case CAST -> Casts.keepsOrder(call) ? signs.getFirst() : Sign.UNKNOWN;
+                    case ABS, LENGTH, OCTET_LENGTH -> Casts.isExact(call.type()) ? Sign.NON_NEGATIVE : Sign.UNKNOWN;
                     case NEGATE -> signs.getFirst().negated();
                     case ADD, COALESCE -> signs.stream().reduce(Sign.ZERO, Sign::or);
                     case MULTIPLY, DIVIDE -> signs.getFirst().times(signs.getLast());

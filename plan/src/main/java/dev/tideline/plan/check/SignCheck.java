@@ -83,6 +83,7 @@ record SignCheck(Snapshot snapshot) {
         return (Checker.exact(call) || call.type().equals(Type.DOUBLE))
                 && switch (call.function()) {
                     case CAST -> Checker.orderedCast(call) && value(input, first, sign);
+                    case ABS, LENGTH, OCTET_LENGTH -> sign > 0 && Checker.exact(call);
                     case NEGATE -> value(input, first, -sign);
                     case ADD, COALESCE -> arguments.stream().allMatch(argument -> value(input, argument, sign));
                     case MULTIPLY, DIVIDE ->

@@ -19,7 +19,7 @@ import java.util.List;
 public final class Estimates {
     private static final double UNKNOWN_ROWS = 1000;
     private static final double UNKNOWN_SHARE = 0.3;
-private static final double MOST_SHARED_VALUES = 1024;
+    private static final double MOST_SHARED_VALUES = 1024;
 
     private final Snapshot snapshot;
     private final Bounds bounds;
@@ -107,8 +107,9 @@ private static final double MOST_SHARED_VALUES = 1024;
         double segments = Math.max(1, table.segments().size());
         double perSegment = Math.max(1, statistics.distinctHint());
         // A few values that repeat often inside a segment are taken to repeat between segments too,
-// unless the partition key keeps them apart. Many may just be the head of a long tail.
-boolean shared = perSegment <= MOST_SHARED_VALUES && perSegment * 16 < statistics.rows() / segments
+        // unless the partition key keeps them apart. Many may just be the head of a long tail.
+        boolean shared = perSegment <= MOST_SHARED_VALUES
+                && perSegment * 16 < statistics.rows() / segments
                 && !table.table().partitionKey().equals(List.of(ordinal));
         double values = Math.min(
                 shared ? perSegment : perSegment * segments, width(statistics.minimum(), statistics.maximum()));

@@ -31,7 +31,7 @@ final class FuseGroupings {
         List<Integer> keys = new ArrayList<>();
         for (int key : outer.keys()) {
             Expression expression = between.expressions().get(key);
-            if (!Expressions.readsOnly(expression, 0, inner.keys().size())) {
+            if (!Expressions.readsOnly(expression, 0, inner.keys().size()) || Regrouping.splitsGroups(expression)) {
                 return plan;
             }
             keys.add(input.add(Expressions.remap(expression, inner.keys()::get)));
@@ -43,7 +43,7 @@ final class FuseGroupings {
             }
             Expression argument = between.expressions().get(call.arguments().getFirst());
             if (Expressions.readsOnly(argument, 0, inner.keys().size())) {
-                if (!Regrouping.ignoresRepeats(call.function())) {
+                if (!Regrouping.ignoresRepeats(call.function()) || Regrouping.splitsGroups(argument)) {
                     return plan;
                 }
                 int column = input.add(Expressions.remap(argument, inner.keys()::get));

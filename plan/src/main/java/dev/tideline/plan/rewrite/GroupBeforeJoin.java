@@ -46,7 +46,8 @@ final class GroupBeforeJoin {
         keys.forEach(key -> Expressions.addColumnsUsed(key, used));
         join.keys().forEach(key -> used.set(key.left()));
         List<Integer> earlyKeys = Lists.of(used.get(0, leftWidth));
-        if (earlyKeys.isEmpty() || !pays(join, earlyKeys, estimates)) {
+        boolean splits = keys.stream().anyMatch(Regrouping::splitsGroups) || Regrouping.splitsGroups(join.residual());
+        if (earlyKeys.isEmpty() || splits || !pays(join, earlyKeys, estimates)) {
             return plan;
         }
 

@@ -55,6 +55,7 @@ record PushFilters(Bounds bounds) {
         List<Expression> above = new ArrayList<>();
         for (Expression conjunct : conjuncts) {
             if (Expressions.columnsUsed(conjunct).stream().allMatch(keys::contains)
+                    && !Regrouping.splitsGroups(conjunct)
                     && (above.isEmpty() || !bounds.mayFail(grouping, conjunct))) {
                 below.add(Expressions.remap(conjunct, inputColumn));
             } else {

@@ -2,7 +2,9 @@ package dev.tideline.plan.rewrite;
 
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Type;
 import dev.tideline.plan.AggregateCall;
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.estimate.Bounds;
 import java.util.Optional;
@@ -26,6 +28,33 @@ final class Regrouping {
                                 call.arguments().getFirst(),
                                 call.result().type()));
         return adds ? Optional.of(BuiltIn.SUM) : Optional.empty();
+    }
+
+    /**
+     * Whether an expression over a group's keys may differ between its rows. A double's two zeros are one key,
+     * yet as text, for one, they differ.
+     */
+    static boolean splitsGroups(Expression expression) {
+        if (!(expression instanceof Expression.Call call)) {
+            return false;
+        }
+        boolean compares = switch (call.function()) {
+            case EQUAL,
+                    NOT_EQUAL,
+                    LESS,
+                    LESS_OR_EQUAL,
+                    GREATER,
+                    GREATER_OR_EQUAL,
+                    NOT_DISTINCT,
+                    IN,
+                    IS_NULL,
+                    IS_NOT_NULL -> true;
+            default -> false;
+        };
+        return call.arguments().stream()
+                .anyMatch(argument -> argument instanceof Expression.Reference
+                        ? !compares && argument.type().equals(Type.DOUBLE)
+                        : splitsGroups(argument));
     }
 
     static boolean ignoresRepeats(AggregateFunction function) {

@@ -23,7 +23,7 @@ public final class Rewriter {
         Bounds bounds = new Bounds(snapshot);
         Estimates estimates = new Estimates(snapshot);
 
-        Plan plan = Plans.transformUp(original, step -> NotInAsAntiJoin.apply(step, bounds));
+        Plan plan = Plans.transformUp(original, step -> NotInAsAntiJoin.apply(UnseenOrder.apply(step), bounds));
         plan = new PushFilters(bounds).apply(plan);
         plan = Plans.transformUp(plan, step -> FuseGroupings.apply(MergeProjections.apply(step), bounds));
         plan = Plans.transformUp(plan, step -> FilterBeforeExtreme.apply(step, bounds));
