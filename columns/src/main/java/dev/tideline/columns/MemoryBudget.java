@@ -41,6 +41,11 @@ public final class MemoryBudget implements AutoCloseable {
         return usedBytes;
     }
 
+    /** Whether the node's queries together hold half of all that they may, so that what can go to disk should. */
+    public synchronized boolean isTight() {
+        return parent == null ? usedBytes > limitBytes / 2 : parent.isTight();
+    }
+
     /** Whether the work that this budget was for has ended, so that whatever still runs may give up. */
     public synchronized boolean isClosed() {
         return closed || parent != null && parent.isClosed();

@@ -8,12 +8,14 @@ import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.layout.Layout;
+import dev.tideline.dataflow.layout.Surprises;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Post;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.schedule.Suspicion;
 import dev.tideline.dataflow.schedule.Switchboard;
 import dev.tideline.dataflow.worker.Worker;
+import dev.tideline.plan.Plan;
 import dev.tideline.plan.certify.Certificate;
 import java.util.HashSet;
 import java.util.Set;
@@ -47,17 +49,25 @@ public final class Engine {
 
     /** Starts a query, from any thread. The snapshot's files must be kept until it ends. */
     public RunningQuery start(Certificate certificate, Snapshot snapshot, QueryOptions options) {
+        RunningQuery results = new RunningQuery(budget.child());
+        run(certificate, snapshot, options, results, Set.of());
+        return results;
+    }
+
+    /** A query whose steps outgrow the gateway may start over, knowing that they are large. */
+    private void run(
+            Certificate certificate, Snapshot snapshot, QueryOptions options, RunningQuery results, Set<Plan> large) {
         QueryId id = new QueryId(host.self(), host.random());
-        Query query = new Query(id, switchboard, options, budget, () -> {
-            running.remove(id);
-            forget(id);
-        });
         host.control(() -> {
             running.add(id);
             switchboard.open(id);
         });
-        query.start(() -> new Layout(query, snapshot).connect(certificate));
-        return query.results();
+        Query query = new Query(id, switchboard, options, budget, results, () -> {
+            running.remove(id);
+            forget(id);
+        });
+        Surprises surprises = new Surprises(query, large, more -> run(certificate, snapshot, options, results, more));
+        query.start(() -> new Layout(query, snapshot, surprises).connect(certificate));
     }
 
     /** Call on the control thread. */

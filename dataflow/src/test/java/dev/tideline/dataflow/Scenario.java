@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.simulation.Client;
@@ -31,6 +32,7 @@ final class Scenario {
     private record Run(String sql, QueryOptions options, boolean cancelled, Client client) {}
 
     private final long seed;
+    private final List<String> queries;
     private final SplittableRandom random;
     private final int nodeCount;
     private final Workload workload;
@@ -40,6 +42,11 @@ final class Scenario {
     private final List<Run> runs = new ArrayList<>();
 
     Scenario(long seed) {
+        this(seed, Memory.USUAL, Workload.all());
+    }
+
+    Scenario(long seed, Memory memory, List<String> queries) {
+        this.queries = queries;
         this.seed = seed;
         this.random = new SplittableRandom(seed);
         this.nodeCount = seed % 200 == 0 ? 1000 : seed % 50 == 0 ? 200 : oneOf(5, 5, 8, 16, 33, 70);
@@ -57,7 +64,7 @@ final class Scenario {
         Network network = random.nextInt(3) == 0
                 ? Network.RELIABLE
                 : new Network(oneOf(0.0, 0.01, 0.05), oneOf(0.0, 0.1), oneOf(0.0, 0.05));
-        this.cluster = new SimulatedCluster(seed, nodeCount, workload.dataset, snapshot, sizes, network);
+        this.cluster = new SimulatedCluster(seed, nodeCount, workload.dataset, snapshot, sizes.with(memory), network);
         this.gateway = random.nextInt(nodeCount);
     }
 
@@ -74,7 +81,14 @@ final class Scenario {
         runs.forEach(this::check);
         cluster.runUntil(() -> false, 20 * SECOND);
         assertThat(cluster.nodes()).as("memory still held, seed %d", seed).allMatch(node -> node.reservedBytes() == 0);
+        assertThat(cluster.nodes())
+                .as("spill files left, seed %d", seed)
+                .allMatch(node -> node.spills().isEmpty());
         return cluster.trace();
+    }
+
+    SimulatedCluster cluster() {
+        return cluster;
     }
 
     Counts counts() {
@@ -88,7 +102,7 @@ final class Scenario {
     }
 
     private void startQuery() {
-        String sql = Workload.all().get(random.nextInt(Workload.all().size()));
+        String sql = queries.get(random.nextInt(queries.size()));
         QueryOptions options = new QueryOptions(
                 random.nextInt(8) == 0, random.nextInt(4) > 0, oneOf(0.0, 0.01, 0.3), Duration.ofSeconds(30));
         Client client = new Client(

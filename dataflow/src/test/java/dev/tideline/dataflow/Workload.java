@@ -28,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Small, skewed tables with NULLs; a query for every way of laying out a plan; and DuckDB's answers. */
 final class Workload {
@@ -78,6 +79,17 @@ final class Workload {
             "SELECT x, count(*) FROM (SELECT g AS x FROM facts UNION ALL SELECT dst FROM edges UNION ALL SELECT 3) a GROUP BY x",
             "SELECT a.k, a.c, d.w FROM (SELECT k, count(*) AS c FROM facts GROUP BY k) a LEFT JOIN dimensions d ON d.g = a.c",
             REACH + "SELECT g FROM dimensions WHERE g NOT IN (SELECT n FROM reach)");
+
+    /** Hot keys on either side of a join, many groups beneath one, and extra conditions. */
+    static final List<String> AWKWARD = List.of(
+            "SELECT a.k, b.v FROM facts a JOIN facts b ON a.day * a.k / 400 = b.k WHERE b.v > 45",
+            "SELECT count(*), sum(a.v) FROM facts a JOIN (SELECT day / 2 AS d FROM facts) b ON a.k = b.d",
+            "SELECT f.k, e.src FROM facts f FULL JOIN edges e ON e.dst = f.v",
+            "SELECT k, v FROM facts f WHERE EXISTS (SELECT 1 FROM edges e WHERE e.dst = f.g AND e.src > f.v)",
+            "SELECT k FROM facts f WHERE day IN (SELECT g FROM facts GROUP BY g HAVING count(*) > 3)",
+            "SELECT a.v, d.w FROM (SELECT DISTINCT g, v FROM facts) a JOIN dimensions d ON d.g = a.g",
+            "SELECT g FROM facts GROUP BY g HAVING max(v) * 100000000000000000 > 0 AND count(*) > 2",
+            "SELECT DISTINCT v / 2 FROM (SELECT DISTINCT g, v FROM facts) a");
 
     final Dataset dataset = new Dataset();
     private final Map<Table, List<List<Long>>> rows = new HashMap<>();
@@ -149,6 +161,7 @@ final class Workload {
     private static Map<String, List<List<Object>>> evaluate(Map<Table, List<List<Long>>> tables) {
         try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:");
                 var statement = duckdb.createStatement()) {
+            statement.execute("SET integer_division = true");
             for (var entry : tables.entrySet()) {
                 String columns = entry.getKey().columns().stream()
                         .map(column -> column.name() + " BIGINT")
@@ -160,13 +173,17 @@ final class Workload {
                         .formatted(entry.getKey().name(), values.substring(1, values.length() - 1)));
             }
             Map<String, List<List<Object>>> answers = new HashMap<>();
-            for (String sql : all()) {
+            for (String sql : withAwkward()) {
                 answers.put(sql, read(statement.executeQuery(sql)));
             }
             return answers;
         } catch (SQLException failure) {
             throw new IllegalStateException(failure);
         }
+    }
+
+    static List<String> withAwkward() {
+        return Stream.concat(all().stream(), AWKWARD.stream()).toList();
     }
 
     static List<String> all() {

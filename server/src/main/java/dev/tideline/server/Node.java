@@ -21,6 +21,7 @@ import dev.tideline.storage.StorageOptions;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.ShortTurns;
 import dev.tideline.transport.Transport;
+import java.nio.file.Path;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +67,12 @@ public final class Node {
                 catalog,
                 new ChunkCache(options.cacheBytes()),
                 StorageOptions.forHeap(workingBytes));
-        Engine engine = startEngine(catalog, transport, storage, new MemoryBudget(workingBytes / 2));
+        Engine engine = startEngine(
+                catalog,
+                transport,
+                storage,
+                workingBytes / 2,
+                options.directory().resolve("spill"));
         QueryLog log = new QueryLog(catalog, transport);
         Thread.ofPlatform().name("warm-up").daemon().start(() -> WarmUp.run(engine));
 
@@ -82,10 +88,14 @@ public final class Node {
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());
     }
 
-    private static Engine startEngine(Catalog catalog, Transport transport, Storage storage, MemoryBudget budget) {
+    private static Engine startEngine(
+            Catalog catalog, Transport transport, Storage storage, long budgetBytes, Path spillFolder) {
         int cores = Runtime.getRuntime().availableProcessors();
         Engine engine = new Engine(
-                new ThreadedHost(new EngineCluster(catalog, transport), transport.loop(), cores), storage, budget);
+                new ThreadedHost(
+                        new EngineCluster(catalog, transport), transport.loop(), cores, budgetBytes, spillFolder),
+                storage,
+                new MemoryBudget(budgetBytes));
         transport.execute(ShortTurns::forThisThread);
         transport.listen(DATAFLOW, engine::receive);
         transport.onPeerLost(engine::peerLost);

@@ -8,6 +8,9 @@ import java.util.List;
 
 /** Rows gathered on the gateway, to be sent to every worker as one side of a join. */
 public final class Broadcast extends Side {
+    /** The rows, the job that holds them encoded, the message that holds that, and a buffer on the way. */
+    private static final int COPIES = 4;
+
     private final Query query;
     private final List<Batch> batches = new ArrayList<>();
 
@@ -18,7 +21,7 @@ public final class Broadcast extends Side {
     public Sink inlet() {
         return Sink.of(
                 batch -> {
-                    query.budget().reserve(Batches.bytes(batch));
+                    query.budget().reserve(COPIES * Batches.bytes(batch));
                     query.decide(() -> batches.add(batch));
                 },
                 () -> query.decide(this::markComplete));

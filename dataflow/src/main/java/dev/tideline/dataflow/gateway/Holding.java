@@ -30,6 +30,17 @@ final class Holding {
         return held.rows() == 0 ? Optional.empty() : Optional.of(new Holding(pass, piece.units(), held));
     }
 
+    /** Where all these rows are best fetched now. */
+    static List<Piece.Location> locate(List<Holding> lots) {
+        List<Piece.Location> located = new ArrayList<>();
+        for (int lot = 0; lot < lots.size(); lot++) {
+            for (Holding part : lots.get(lot).current().toList()) {
+                located.add(new Piece.Location(part.held.node(), part.held.id(), lot));
+            }
+        }
+        return located;
+    }
+
     Piece.Held held() {
         return held;
     }

@@ -55,8 +55,7 @@ public final class Pass {
         this.freeRedos = 1 + query.sizes().mostBytesUnasked() / (1 + broadcastBytes);
         this.units = pipeline.source() instanceof Job.Source.Table
                 ? pipeline.scanUnits()
-                : Reducers.forRows(
-                        holdings().mapToLong(holding -> holding.held().rows()).sum(), query);
+                : new Reducers(query, shuffled, pipeline.divisibleInputs()).units(output);
     }
 
     void start(Outlet outlet, boolean rollCall, Runnable whenDone) {
@@ -159,14 +158,9 @@ public final class Pass {
         }
 
         @Override
-        public Map<Integer, List<Piece.Held>> shuffled() {
-            Map<Integer, List<Piece.Held>> located = new TreeMap<>();
-            shuffled.forEach((input, holdings) -> located.put(
-                    input,
-                    holdings.stream()
-                            .flatMap(Holding::current)
-                            .map(Holding::held)
-                            .toList()));
+        public Map<Integer, List<Piece.Location>> shuffled() {
+            Map<Integer, List<Piece.Location>> located = new TreeMap<>();
+            shuffled.forEach((input, holdings) -> located.put(input, Holding.locate(holdings)));
             return located;
         }
 

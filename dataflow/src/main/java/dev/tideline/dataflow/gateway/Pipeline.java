@@ -8,6 +8,7 @@ import dev.tideline.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -38,6 +39,10 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
      * Empty if the pass has no need of that earlier part.
      */
     Optional<Plan> fragmentAfterEarlierPasses(Input input) {
+        if (input.id() == Job.SOURCE && source.equals(new Job.Source.Shuffle(true))) {
+            // A streaming grouping needs the earlier states, to add to and to know which keys have left.
+            return Optional.of(fragment);
+        }
         Plan changed = Plans.transformUp(fragment, step -> {
             if (step instanceof Plan.Join(JoinKind kind, Plan left, Plan.Received right, var keys, var residual)
                     && kind == JoinKind.SEMI
@@ -49,5 +54,20 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
             return step;
         });
         return changed.equals(fragment) ? Optional.empty() : Optional.of(changed);
+    }
+
+    /** The inputs of a shuffled join that can be cut anywhere, each part meeting the whole of the other input. */
+    Set<Integer> divisibleInputs() {
+        Plan lowest = fragment;
+        while (!lowest.inputs().isEmpty()
+                && !lowest.inputs().getFirst().inputs().isEmpty()) {
+            lowest = lowest.inputs().getFirst();
+        }
+        if (!(lowest instanceof Plan.Join join) || join.kind() == JoinKind.FULL) {
+            return Set.of();
+        }
+        return join.kind() == JoinKind.INNER
+                ? Set.of(Job.SOURCE, ((Plan.Received) join.right()).id())
+                : Set.of(Job.SOURCE);
     }
 }

@@ -3,6 +3,7 @@ package dev.tideline.dataflow.gateway;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
+import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.protocol.Errors;
@@ -12,12 +13,17 @@ import dev.tideline.dataflow.protocol.Unit;
 import dev.tideline.dataflow.schedule.Coordinator;
 import dev.tideline.dataflow.schedule.Suspicion;
 import dev.tideline.dataflow.schedule.Switchboard;
+import dev.tideline.dataflow.spill.Spill;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** One query on its gateway. Stages are decided on the control thread, and operators run on the strand. */
 public final class Query {
+    /** Unwinds the operators of a query that has started over. */
+    private static final class Superseded extends RuntimeException {}
+
+    private static final long LOOK_FOR_ROOM = 2 * Durations.MILLISECOND;
 
     private final QueryId id;
     private final Switchboard switchboard;
@@ -26,24 +32,33 @@ public final class Query {
     private final Runnable whenOver;
     private final Strand strand;
     private final RunningQuery results;
+    private final Spill spill;
     private final List<Stage> stages = new ArrayList<>();
     private final List<Coordinator> coordinators = new ArrayList<>();
     private final AtomicLong unmergedBytes = new AtomicLong();
     private final long startedAt;
     private long progressedAt;
     private boolean over;
+    private volatile boolean superseded;
 
     public Query(
-            QueryId id, Switchboard switchboard, QueryOptions options, MemoryBudget nodeBudget, Runnable whenOver) {
+            QueryId id,
+            Switchboard switchboard,
+            QueryOptions options,
+            MemoryBudget nodeBudget,
+            RunningQuery results,
+            Runnable whenOver) {
         this.id = id;
         this.switchboard = switchboard;
         this.options = options;
         this.budget = nodeBudget.child();
         this.whenOver = whenOver;
-        this.strand = new Strand(host(), failure -> failNow(Errors.forClient(failure)));
-        this.results = new RunningQuery(this::end, nodeBudget.child());
+        this.strand = new Strand(host(), this::failNow);
+        this.results = results;
+        this.spill = new Spill(host());
         this.startedAt = host().nanos();
         this.progressedAt = startedAt;
+        results.onCancel(this::end);
     }
 
     /** Runs the wiring, which adds the stages, and then starts them. */
@@ -52,6 +67,38 @@ public final class Query {
             wiring.run();
             decide(() -> stages.forEach(Stage::start));
         });
+    }
+
+    /** Like {@link #start}, for stages that turn out to be needed while others run. The wiring may only add stages. */
+    public void extend(Runnable wiring) {
+        decide(() -> {
+            int started = stages.size();
+            wiring.run();
+            stages.subList(started, stages.size()).forEach(Stage::start);
+        });
+    }
+
+    /** On the strand: if the client has had no row, ends this query in favour of another, and does not return. */
+    public void startOverIfUnseen(Runnable startOther) {
+        if (!results.hasGivenRows()) {
+            superseded = true;
+            end();
+            startOther.run();
+            throw new Superseded();
+        }
+    }
+
+    public Spill spill() {
+        return spill;
+    }
+
+    /** Like {@link #later}, once the client has caught up. */
+    public void whenThereIsRoom(Runnable event) {
+        if (isCongested()) {
+            host().controlAfter(LOOK_FOR_ROOM, () -> decide(() -> whenThereIsRoom(event)));
+        } else {
+            later(event);
+        }
     }
 
     public RunningQuery results() {
@@ -91,7 +138,7 @@ public final class Query {
                     decision.run();
                 }
             } catch (RuntimeException | Error failure) {
-                failNow(Errors.forClient(failure));
+                failNow(failure);
             }
         });
     }
@@ -129,9 +176,16 @@ public final class Query {
 
     /** Like {@link #later}, for an event that keeps rows alive until it has run. */
     void merge(long bytes, Runnable event) {
+        try {
+            budget.reserve(bytes);
+        } catch (SqlException noRoom) {
+            failNow(noRoom);
+            return;
+        }
         unmergedBytes.addAndGet(bytes);
         later(() -> {
             unmergedBytes.addAndGet(-bytes);
+            budget.reserve(-bytes);
             event.run();
         });
     }
@@ -162,9 +216,11 @@ public final class Query {
         later(() -> failNow(error));
     }
 
-    private void failNow(SqlException error) {
-        results.fail(error);
-        end();
+    private void failNow(Throwable failure) {
+        if (!superseded) {
+            results.fail(Errors.forClient(failure));
+            end();
+        }
     }
 
     private void end() {
@@ -173,6 +229,7 @@ public final class Query {
             over = true;
             List.copyOf(coordinators).forEach(Coordinator::stop);
             budget.close();
+            spill.close();
             whenOver.run();
         });
     }

@@ -1,31 +1,48 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.Output;
+import dev.tideline.dataflow.protocol.Piece;
 import dev.tideline.dataflow.protocol.Unit;
+import dev.tideline.dataflow.protocol.Work;
 import dev.tideline.dataflow.protocol.Work.Buckets;
 import dev.tideline.dataflow.schedule.Suspicion;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Chooses how many reducers a shuffle gets, from its actual size, and where they run. */
+/** Chooses a shuffle's reducers from its actual size: enough that each one's input fits, and more for a hot key. */
 final class Reducers {
-
-    private static final long MOST_ROWS = 2_000_000;
-
     /** Fetching and hashing a row costs about as much as scanning this many. */
     private static final long WEIGHT_PER_ROW = 8;
 
-    private Reducers() {}
+    private final Query query;
+    private final Map<Integer, List<Holding>> inputs;
+    private final Set<Integer> divisible;
+    private final Map<Integer, double[]> bytesByBucket = new TreeMap<>();
+    private long rows;
+    private long bytes;
 
-    static List<Unit> forRows(long rows, Query query) {
+    Reducers(Query query, Map<Integer, List<Holding>> inputs, Set<Integer> divisible) {
+        this.query = query;
+        this.inputs = inputs;
+        this.divisible = divisible;
+        inputs.forEach((input, holdings) -> bytesByBucket.put(input, measure(holdings)));
+    }
+
+    List<Unit> units(Output output) {
         List<Integer> nodes = healthyNodes(query);
         int self = query.host().self();
-        long wanted = Math.max(
-                Math.min(
-                        rows / query.sizes().leastReducerRows(),
-                        (long) nodes.size() * query.host().cores()),
-                rows / MOST_ROWS);
-        int count = Math.clamp(wanted, 1, Buckets.COUNT);
+        long mostBytes = query.sizes().memory().mostReducerBytes();
+        // Every node's result may reach the gateway at the same moment.
+        boolean sendsRows = output.route() instanceof Output.Route.Send && output.form() instanceof Output.Form.Rows;
+        List<Buckets> work = cut(nodes.size() * query.host().cores(), sendsRows ? mostBytes / 3 : mostBytes);
+        int count = work.size();
         List<Unit> units = new ArrayList<>();
         for (int reducer = 0; reducer < count; reducer++) {
             // A lone reducer's rows are best left on the gateway, which is also every reducer's last resort.
@@ -37,13 +54,87 @@ final class Reducers {
                             self)
                     .distinct()
                     .toList();
-            Buckets buckets = new Buckets(
-                    reducer * Buckets.COUNT / count,
-                    (reducer + 1) * Buckets.COUNT / count,
-                    WEIGHT_PER_ROW * rows / count);
-            units.add(new Unit(buckets, replicas));
+            units.add(new Unit(work.get(reducer), replicas));
         }
         return units;
+    }
+
+    private List<Buckets> cut(int cores, long mostBytes) {
+        long needed = Math.ceilDiv(bytes, mostBytes);
+        long wanted = needed > cores
+                ? Math.ceilDiv(needed, cores) * cores
+                : Math.clamp(rows / query.sizes().leastReducerRows(), Math.max(1, needed), cores);
+        double fairBytes = (double) bytes / wanted;
+        double usualBucket = IntStream.range(0, Buckets.COUNT)
+                .mapToDouble(this::bytesIn)
+                .sorted()
+                .toArray()[Buckets.COUNT / 2];
+        int parts = Math.clamp((long) Math.ceil(usualBucket / mostBytes), 1, Buckets.WIDTH);
+        long weight = WEIGHT_PER_ROW * rows / wanted;
+        List<Buckets> work = new ArrayList<>();
+        int from = 0;
+        for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
+            List<Work.Share> shares = shares(bucket, usualBucket, fairBytes);
+            if (shares.size() > 1 && from < bucket) {
+                work.add(new Buckets(from * Buckets.WIDTH, bucket * Buckets.WIDTH, Work.Share.WHOLE, weight));
+                from = bucket;
+            }
+            if (shares.size() > 1 || (bucket + 1) * wanted / Buckets.COUNT > bucket * wanted / Buckets.COUNT) {
+                int start = from * Buckets.WIDTH;
+                int width = (bucket + 1 - from) * Buckets.WIDTH;
+                for (int part = 0; part < parts; part++) {
+                    for (Work.Share share : shares) {
+                        work.add(new Buckets(
+                                start + part * width / parts, start + (part + 1) * width / parts, share, weight));
+                    }
+                }
+                from = bucket + 1;
+            }
+        }
+        return work;
+    }
+
+    /** What a bucket has beyond the usual is a few keys' rows, so only cutting up an input can spread it. */
+    private List<Work.Share> shares(int bucket, double usualBytes, double fairBytes) {
+        int input = inputs.keySet().stream()
+                .filter(divisible::contains)
+                .max(Comparator.comparingDouble(candidate -> bytesByBucket.get(candidate)[bucket]))
+                .orElse(Job.SOURCE);
+        double excess = divisible.isEmpty() ? 0 : bytesByBucket.get(input)[bucket] - usualBytes;
+        if (excess <= fairBytes) {
+            return List.of(Work.Share.WHOLE);
+        }
+        int count =
+                (int) Math.min(Math.ceil(excess / fairBytes), inputs.get(input).size());
+        return IntStream.range(0, count)
+                .mapToObj(number -> new Work.Share(input, number, count))
+                .toList();
+    }
+
+    private double bytesIn(int bucket) {
+        double sum = 0;
+        for (double[] input : bytesByBucket.values()) {
+            sum += input[bucket];
+        }
+        return sum;
+    }
+
+    private double[] measure(List<Holding> holdings) {
+        double[] buckets = new double[Buckets.COUNT];
+        double evenlySpread = 0;
+        for (Holding holding : holdings) {
+            Piece.Held piece = holding.held();
+            rows += piece.rows();
+            bytes += piece.bytes();
+            evenlySpread += piece.rowsByBucket().length == 0 ? piece.bytes() : 0;
+            for (int bucket = 0; bucket < piece.rowsByBucket().length; bucket++) {
+                buckets[bucket] += (double) piece.bytes() * piece.rowsByBucket()[bucket] / piece.rows();
+            }
+        }
+        for (int bucket = 0; bucket < buckets.length; bucket++) {
+            buckets[bucket] += evenlySpread / Buckets.COUNT;
+        }
+        return buckets;
     }
 
     /** Starting after the gateway, so that different gateways use different reducers. */

@@ -13,18 +13,19 @@ import java.util.concurrent.TimeUnit;
 
 /** The client's end of a query: certain rows, then either "final" or an error. Thread-safe. */
 public final class RunningQuery implements AutoCloseable {
-    private final Runnable stopWork;
+
     private final MemoryBudget budget;
     private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
     private volatile long waitingBytes;
     private volatile Counts counts = Counts.NONE;
+    private Runnable stopWork;
+    private boolean anyRow;
     private boolean complete;
     private SqlException error;
 
     /** Rows that wait are charged to the budget: holding work back cannot stop one join from multiplying its input. */
-    RunningQuery(Runnable stopWork, MemoryBudget budget) {
+    public RunningQuery(MemoryBudget budget) {
         this.budget = budget;
-        this.stopWork = stopWork;
     }
 
     /** Waits for more rows. Empty means final. An error is thrown only after the rows that came before it. */
@@ -82,6 +83,18 @@ public final class RunningQuery implements AutoCloseable {
         }
     }
 
+    /** Says how to stop the work, which changes if the query starts over. */
+    synchronized void onCancel(Runnable stop) {
+        stopWork = stop;
+        if (error != null) {
+            stop.run();
+        }
+    }
+
+    synchronized boolean hasGivenRows() {
+        return anyRow;
+    }
+
     long waitingBytes() {
         return waitingBytes;
     }
@@ -95,6 +108,7 @@ public final class RunningQuery implements AutoCloseable {
         if (error == null && batch.size() > 0) {
             charge(Batches.bytes(batch));
             waiting.add(batch);
+            anyRow = true;
             notifyAll();
         }
     }

@@ -1,6 +1,7 @@
 package dev.tideline.dataflow.host;
 
 import dev.tideline.columns.table.Snapshot;
+import java.io.IOException;
 
 /**
  * All that dataflow needs from the world, so that a simulation can supply it. Decisions are made on
@@ -41,4 +42,7 @@ public interface Host {
 
     /** This node's newest view of the catalog. Used only to find copies that have moved. */
     Snapshot latestSnapshot();
+
+    /** Call on a compute thread. */
+    SpillFile newSpillFile() throws IOException;
 }

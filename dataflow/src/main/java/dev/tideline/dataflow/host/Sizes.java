@@ -21,11 +21,46 @@ public record Sizes(
         long mostGatewayJoinRows,
         long mostBroadcastRows,
         long leastReducerRows,
-        long mostBytesUnasked) {
+        long mostBytesUnasked,
+        Memory memory) {
     public static final Sizes USUAL = new Sizes(1 << 18, 1 << 22, 1 << 22, 8192, 20_000, 500_000, 40_000, 4 << 20);
 
     /** A recursion over more edges goes to them. Edges are gathered to one node, so more may be than are broadcast. */
     public long mostGatheredEdges() {
         return 8 * mostBroadcastRows;
+    }
+
+    public Sizes(
+            long leastPortionRows,
+            long mostPortionRows,
+            long mostUnitRows,
+            long mostGatewayGroups,
+            long mostGatewayJoinRows,
+            long mostBroadcastRows,
+            long leastReducerRows,
+            long mostBytesUnasked) {
+        this(
+                leastPortionRows,
+                mostPortionRows,
+                mostUnitRows,
+                mostGatewayGroups,
+                mostGatewayJoinRows,
+                mostBroadcastRows,
+                leastReducerRows,
+                mostBytesUnasked,
+                Memory.USUAL);
+    }
+
+    public Sizes with(Memory other) {
+        return new Sizes(
+                leastPortionRows,
+                mostPortionRows,
+                mostUnitRows,
+                mostGatewayGroups,
+                mostGatewayJoinRows,
+                mostBroadcastRows,
+                leastReducerRows,
+                mostBytesUnasked,
+                other);
     }
 }

@@ -1,6 +1,8 @@
 package dev.tideline.dataflow.host;
 
 import dev.tideline.columns.table.Snapshot;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -24,11 +26,16 @@ public final class ThreadedHost implements Host, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadedHost.class);
 
     private final Cluster cluster;
+    private final Sizes sizes;
+    private final Path spillFolder;
     private final ScheduledExecutorService controlLoop;
     private final int cores;
     private final ComputePool pool;
 
-    public ThreadedHost(Cluster cluster, ScheduledExecutorService controlLoop, int cores) {
+    public ThreadedHost(
+            Cluster cluster, ScheduledExecutorService controlLoop, int cores, long budgetBytes, Path spillFolder) {
+        this.sizes = Sizes.USUAL.with(Memory.of(budgetBytes, cores));
+        this.spillFolder = spillFolder;
         this.cluster = cluster;
         this.controlLoop = controlLoop;
         this.cores = cores;
@@ -52,7 +59,7 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
     @Override
     public Sizes sizes() {
-        return Sizes.USUAL;
+        return sizes;
     }
 
     @Override
@@ -103,6 +110,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
     @Override
     public Snapshot latestSnapshot() {
         return cluster.latestSnapshot();
+    }
+
+    @Override
+    public SpillFile newSpillFile() throws IOException {
+        return new TemporaryFile(spillFolder);
     }
 
     @Override

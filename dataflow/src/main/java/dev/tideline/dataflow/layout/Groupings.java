@@ -1,7 +1,10 @@
 package dev.tideline.dataflow.layout;
 
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.Aggregates;
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Shuffle;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.operators.group.Grouping;
@@ -11,21 +14,25 @@ import dev.tideline.plan.certify.Certificate;
 import dev.tideline.plan.certify.PartitionKeys;
 import dev.tideline.plan.certify.Release;
 import dev.tideline.plan.certify.Wait;
+import dev.tideline.plan.estimate.Bounds;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
  * Where groups are merged: within their partition if they hold its key, on the gateway if they are few
- * or can leave early, and otherwise by reducers.
+ * or can leave early, and otherwise by reducers, to which they also move if they outgrow the gateway.
  */
 record Groupings(Layout layout) {
+    private static final Set<BuiltIn> NEVER_FAIL =
+            Set.of(BuiltIn.COUNT, BuiltIn.MIN, BuiltIn.MAX, BuiltIn.BOOL_AND, BuiltIn.BOOL_OR);
 
     Placed place(Certificate step, boolean early) {
         Plan.Grouped grouped = (Plan.Grouped) step.plan();
         if (!isMergeable(grouped)) {
             Feed rows = layout.gather(Layout.input(step), false);
-            return Placed.onGateway(onGateway(grouped, Placed.onGateway(rows), false));
+            return Placed.onGateway(onGateway(grouped, Placed.onGateway(rows), false, List.of()));
         }
         boolean leavesEarly = early && !(step.release() instanceof Release.AtEnd);
         if (PartitionKeys.of(grouped).isPresent() && leavesEarly == early) {
@@ -34,35 +41,66 @@ record Groupings(Layout layout) {
                 return local.get();
             }
         }
+        boolean large = layout.surprises.isLarge(grouped);
         boolean few = grouped.keys().isEmpty()
-                || layout.estimates.distinct(grouped.input(), grouped.keys())
-                        <= layout.query.sizes().mostGatewayGroups();
-        if (early && step.release() instanceof Release.ByRange range && (few || step.waits() != Wait.BARRIER)) {
+                || !large
+                        && layout.estimates.distinct(grouped.input(), grouped.keys())
+                                <= layout.query.sizes().mostGatewayGroups();
+        if (early
+                && step.release() instanceof Release.ByRange range
+                && (few || !large && step.waits() != Wait.BARRIER)) {
             return Placed.onGateway(byRange(grouped, range));
         }
         boolean atOnce = early && step.release() instanceof Release.AtOnce;
         Placed input = layout.place(Layout.input(step), atOnce);
-        if (few || atOnce || !input.isAllSpread()) {
-            return Placed.onGateway(onGateway(grouped, input, atOnce));
+        if (grouped.keys().isEmpty() || !input.isAllSpread()) {
+            return Placed.onGateway(onGateway(grouped, input, atOnce, List.of()));
         }
-        Shuffle partials = layout.exchanges.shuffle(
-                input.pipelines(),
-                partials(grouped),
-                IntStream.range(0, grouped.keys().size()).boxed().toList());
-        return Placed.spread(Exchanges.reduce(partials, grouped.input(), true, false)
-                .then(source -> Plans.withInputs(grouped, List.of(source))));
+        if (atOnce && !large) {
+            return Placed.onGateway(sink -> new StreamingKeys(layout, grouped, input.pipelines(), sink).connect());
+        }
+        return few
+                ? Placed.onGateway(onGateway(grouped, input, false, List.of(grouped)))
+                : Placed.spread(byReducers(grouped, input.pipelines(), atOnce));
     }
 
-    Feed onGateway(Plan.Grouped grouped, Placed input, boolean atOnce) {
+    /** With {@code atOnce}, reducers make passes while states still arrive, each giving the keys that are new. */
+    Pipeline byReducers(Plan.Grouped grouped, List<Pipeline> input, boolean atOnce) {
+        Shuffle partials = layout.exchanges.shuffle(
+                input,
+                partials(grouped),
+                IntStream.range(0, grouped.keys().size()).boxed().toList());
+        return Exchanges.reduce(partials, grouped.input(), true, atOnce && !mayFailMidway(grouped))
+                .then(source -> Plans.withInputs(grouped, List.of(source)));
+    }
+
+    /** A pass knows which keys have left only by working it out again, which a passing error would upset. */
+    private boolean mayFailMidway(Plan.Grouped grouped) {
+        Bounds bounds = new Bounds(layout.snapshot);
+        return grouped instanceof Plan.Having having
+                && (bounds.mayFail(
+                                new Plan.Aggregate(having.input(), having.keys(), having.calls()), having.condition())
+                        || !having.calls().stream()
+                                .allMatch(call -> call.function() == BuiltIn.SUM
+                                        ? bounds.totalFits(
+                                                having.input(),
+                                                call.arguments().getFirst(),
+                                                call.result().type())
+                                        : NEVER_FAIL.contains(call.function())));
+    }
+
+    /** @param movable the step itself, if reducers could take it over */
+    private Feed onGateway(Plan.Grouped grouped, Placed input, boolean atOnce, List<Plan> movable) {
         return sink -> {
-            Grouping grouping = new Grouping(grouped, atOnce, layout.query.budget(), sink);
+            MemoryBudget kept = layout.query.budget().child();
+            Grouping grouping = new Grouping(grouped, atOnce, kept, sink);
             Countdown open =
                     new Countdown(input.feeds().size() + input.pipelines().size(), grouping::finish);
             input.feeds().forEach(feed -> feed.into(Sink.of(grouping::addRows, open)));
             input.pipelines()
                     .forEach(pipeline -> layout.exchanges
                             .gather(Placed.spread(pipeline), partials(grouped), atOnce)
-                            .into(Sink.of(grouping::addPartials, open)));
+                            .into(layout.surprises.watch(Sink.of(grouping::addPartials, open), kept, movable)));
         };
     }
 
@@ -84,13 +122,14 @@ record Groupings(Layout layout) {
     private Feed byRange(Plan.Grouped grouped, Release.ByRange range) {
         TableRead read = TableRead.chain(grouped.input(), layout.snapshot).lowestFirst(range.ordinal());
         return sink -> {
-            Grouping grouping = new Grouping(grouped, false, layout.query.budget(), sink);
+            MemoryBudget kept = layout.query.budget().child();
+            Grouping grouping = new Grouping(grouped, false, kept, sink);
             RangeSeal seal = new RangeSeal(range, read.segmentOfEachMorsel(), grouping);
             layout.exchanges.send(
                     read.byMorsel(),
                     partials(grouped),
                     true,
-                    Sink.of(grouping::addPartials, grouping::finish),
+                    layout.surprises.watch(Sink.of(grouping::addPartials, grouping::finish), kept, List.of(grouped)),
                     seal::merged);
         };
     }

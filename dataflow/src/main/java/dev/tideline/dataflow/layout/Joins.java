@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.layout;
 
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.gateway.Broadcast;
 import dev.tideline.dataflow.gateway.Pipeline;
@@ -11,6 +13,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.certify.Certificate;
 import dev.tideline.plan.certify.Release;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Where a join runs: on the gateway if it is small, beside the left rows if only the right is, and else shuffled. */
 record Joins(Layout layout) {
@@ -21,35 +24,48 @@ record Joins(Layout layout) {
         boolean bothStream = early && step.release() instanceof Release.AtOnce;
         Placed left = layout.place(step.inputs().getFirst(), early);
         Placed right = layout.place(step.inputs().getLast(), bothStream);
-        boolean smallRight =
-                layout.estimates.rows(join.right()) <= layout.query.sizes().mostBroadcastRows();
-        boolean smallLeft =
-                layout.estimates.rows(join.left()) <= layout.query.sizes().mostGatewayJoinRows();
+        boolean provedLarge = layout.surprises.isLarge(join.right());
+        double rightRows = provedLarge ? Double.POSITIVE_INFINITY : layout.estimates.rows(join.right());
+        long mostRows = layout.query.sizes().mostBroadcastRows();
+        boolean smallLeft = !layout.surprises.isLarge(join.left())
+                && layout.estimates.rows(join.left()) <= layout.query.sizes().mostGatewayJoinRows();
+        boolean mayShuffle =
+                !join.keys().isEmpty() && join.kind() != JoinKind.NOT_IN && !layout.recursions.readsFound(join);
+        boolean shuffles = mayShuffle && left.isAllSpread() && right.isAllSpread();
         if (left.pipelines().isEmpty()
-                || smallLeft && smallRight
-                || join.kind() == JoinKind.FULL
+                || smallLeft && rightRows <= mostRows
+                || join.kind() == JoinKind.FULL && !shuffles
                 || layout.recursions.readsFound(join)) {
-            return onGateway(join, gather(left, early), gather(right, bothStream));
+            return onGateway(
+                    join, gather(left, early), gather(right, bothStream), mayShuffle ? join.inputs() : List.of());
         }
         // A semi join's right side is often far smaller than estimated, and then filters the left scan.
-        boolean probablySmall = smallRight
-                || bothStream
-                        && join.kind() == JoinKind.SEMI
-                        && layout.estimates.rows(join.right())
-                                <= SEMI_JOIN_DOUBT * layout.query.sizes().mostBroadcastRows();
-        boolean mayShuffle = !join.keys().isEmpty() && join.kind() != JoinKind.NOT_IN;
-        if (!probablySmall && mayShuffle && left.isAllSpread() && right.isAllSpread()) {
+        boolean hopeful = bothStream && join.kind() == JoinKind.SEMI;
+        if (shuffles && (join.kind() == JoinKind.FULL || rightRows > (hopeful ? SEMI_JOIN_DOUBT : 1) * mostRows)) {
             return shuffled(join, left, right, early, bothStream);
         }
-        return broadcast(join, left, gather(right, bothStream), bothStream);
+        Feed rows = gather(right, bothStream);
+        return broadcast(join, left, mayShuffle ? rows.through(sink -> measured(join, sink)) : rows, bothStream);
     }
 
-    private Placed onGateway(Plan.Join join, Feed left, Feed right) {
+    /** @param movable the inputs, if a shuffle could take the join over */
+    private Placed onGateway(Plan.Join join, Feed left, Feed right, List<Plan> movable) {
         return Placed.onGateway(sink -> {
-            StreamingJoin operator = new StreamingJoin(join, layout.query.budget(), sink);
-            left.into(operator.left());
-            right.into(operator.right());
+            MemoryBudget kept = layout.query.budget().child();
+            StreamingJoin operator = new StreamingJoin(join, kept, sink);
+            left.into(layout.surprises.watch(operator.left(), kept, movable));
+            right.into(layout.surprises.watch(operator.right(), kept, movable));
         });
+    }
+
+    private Sink measured(Plan.Join join, Sink broadcast) {
+        AtomicLong bytes = new AtomicLong();
+        return Sink.of(
+                batch -> {
+                    layout.surprises.check(bytes.addAndGet(Batches.bytes(batch)), join.inputs());
+                    broadcast.accept(batch);
+                },
+                broadcast::finish);
     }
 
     private Placed broadcast(Plan.Join join, Placed left, Feed right, boolean piecemeal) {
@@ -76,7 +92,8 @@ record Joins(Layout layout) {
                         () -> {
                             inlet.finish();
                             local.finish();
-                        }))));
+                        })),
+                List.of()));
     }
 
     private Placed shuffled(Plan.Join join, Placed left, Placed right, boolean leftPiecemeal, boolean rightPiecemeal) {

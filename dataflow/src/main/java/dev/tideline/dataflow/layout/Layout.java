@@ -6,6 +6,7 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.dataflow.gateway.Stage;
 import dev.tideline.dataflow.protocol.Output;
+import dev.tideline.dataflow.spill.ExternalSort;
 import dev.tideline.operators.Filter;
 import dev.tideline.operators.Limiter;
 import dev.tideline.operators.Projection;
@@ -27,13 +28,18 @@ import java.util.Optional;
  * it ends; if not, it is laid out only to end soon.
  */
 public final class Layout {
+    /** A generous guess, used only to tell a top few rows from a sort that may need the disk. */
+    private static final int BYTES_PER_TOP_ROW = 256;
+
     final Query query;
     final Snapshot snapshot;
     final Estimates estimates;
     final Exchanges exchanges;
+    final Surprises surprises;
     final Recursions recursions = new Recursions(this);
 
-    public Layout(Query query, Snapshot snapshot) {
+    public Layout(Query query, Snapshot snapshot, Surprises surprises) {
+        this.surprises = surprises;
         this.query = query;
         this.snapshot = snapshot;
         this.estimates = new Estimates(snapshot);
@@ -116,7 +122,19 @@ public final class Layout {
         Output.Form form = sort.limit() == Plan.Sort.ALL
                 ? Output.Form.Rows.ALL
                 : new Output.Form.Top(new Plan.Sort(Exchanges.source(sort.input()), sort.keys(), sort.limit()));
-        return exchanges.gather(input, form, false).through(sink -> new Sorter(sort, query.budget(), sink));
+        long runBytes = query.sizes().memory().mostGatewayBytes();
+        return exchanges
+                .gather(input, form, false)
+                .through(sink -> sort.limit() < runBytes / BYTES_PER_TOP_ROW
+                        ? new Sorter(sort, query.budget(), sink)
+                        : new ExternalSort(
+                                sort,
+                                runBytes,
+                                query.spill(),
+                                query.budget(),
+                                query::whenThereIsRoom,
+                                () -> surprises.startOverOnce(List.of(sort)),
+                                sink));
     }
 
     private Feed limit(Plan.Limit limit, Certificate source, boolean early) {

@@ -32,16 +32,19 @@ public sealed interface Message {
             int[] units,
             List<Work> work,
             boolean apart,
-            Map<Integer, List<Piece.Held>> shuffled,
+            Map<Integer, List<Piece.Location>> shuffled,
             boolean rollCall)
             implements ToWorker {}
+
+    /** A large definition goes ahead of the first assignment, so that one copy of it serves every worker. */
+    record Define(JobId job, byte[] definition) implements ToWorker {}
 
     /** Asks a worker that has been quiet whether it is still at work. */
     record Poll(JobId job, int sequence) implements ToWorker {}
 
     record Withdraw(JobId job) implements ToWorker {}
 
-    record Fetch(QueryId query, long request, List<Long> pieces, int fromBucket, int toBucket) implements ToWorker {}
+    record Fetch(QueryId query, long request, List<Long> pieces, int from, int to) implements ToWorker {}
 
     /** The asked buckets of each piece that the holder still has. */
     record Fetched(QueryId query, long request, Map<Long, List<Batch>> slices, List<Long> missing)

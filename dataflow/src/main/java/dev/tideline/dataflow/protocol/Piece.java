@@ -14,7 +14,11 @@ public record Piece(int[] units, Content content) {
         }
     }
 
-    public record Held(int node, long id, long rows) implements Content {}
+    /** @param rowsByBucket empty unless some bucket has far more than its share, as a hot key's does */
+    public record Held(int node, long id, long rows, long bytes, int[] rowsByBucket) implements Content {}
+
+    /** Where a held piece is. A piece and all that are made again in its place have the same lot number. */
+    public record Location(int node, long id, int lot) {}
 
     /** The same piece, where unit {@code i} goes by the number {@code numbers[i]}. */
     public Piece renumbered(int[] numbers) {

@@ -37,9 +37,25 @@ public sealed interface Work {
         }
     }
 
-    /** A range of the buckets of a shuffle. */
-    record Buckets(int from, int to, long weight) implements Work {
-        public static final int BITS = 8;
-        public static final int COUNT = 1 << BITS;
+    /** The shuffled rows whose hashes begin with a number in this range. */
+    record Buckets(int from, int to, Share share, long weight) implements Work {
+        /** A piece is held in this many buckets. A range may also be a part of one. */
+        public static final int COUNT = 256;
+
+        public static final int WIDTH = 256;
+
+        /** Where a hash falls, from zero up to {@code COUNT * WIDTH}. */
+        public static int position(long hash) {
+            return (int) (hash >>> 48);
+        }
+    }
+
+    /** No hash can split a hot key, so several reducers each take some lots of one input, and all of the others. */
+    record Share(int input, int number, int outOf) {
+        public static final Share WHOLE = new Share(Job.SOURCE, 0, 1);
+
+        public boolean includes(int ofInput, Piece.Location piece) {
+            return ofInput != input || piece.lot() % outOf == number;
+        }
     }
 }

@@ -33,7 +33,7 @@ public interface Coordinator {
         }
 
         /** Where the pieces of each shuffled input are now. */
-        default Map<Integer, List<Piece.Held>> shuffled() {
+        default Map<Integer, List<Piece.Location>> shuffled() {
             return Map.of();
         }
 

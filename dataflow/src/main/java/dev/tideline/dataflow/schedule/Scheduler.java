@@ -3,12 +3,14 @@ package dev.tideline.dataflow.schedule;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.columns.SqlException;
+import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.dataflow.protocol.Piece;
+import dev.tideline.dataflow.protocol.Post;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.Unit;
 import dev.tideline.dataflow.protocol.Work;
@@ -46,6 +48,7 @@ public final class Scheduler implements Coordinator {
     private long checkedAt;
     private boolean rollCall;
     private boolean stopped;
+    private byte[] encodedDefine;
 
     public Scheduler(
             Switchboard switchboard, QueryId query, Job job, byte[] definition, List<Unit> units, Client client) {
@@ -131,6 +134,7 @@ public final class Scheduler implements Coordinator {
             return;
         }
         stopped = true;
+        encodedDefine = null;
         switchboard.unregister(id);
         // A shuffle's query goes on, and should not have to carry this job's join tables.
         boolean freeTables = !job.broadcasts().isEmpty() && job.output().route() instanceof Output.Route.Hold;
@@ -278,6 +282,7 @@ public final class Scheduler implements Coordinator {
         }
         assignee.assigned(weight, clock.now());
         client.attempted(new Counts(portion.size(), 0, 0, 0));
+        defineAheadIfLarge(assignee);
         switchboard.involve(
                 assignee.node,
                 id.query(),
@@ -291,6 +296,19 @@ public final class Scheduler implements Coordinator {
                         client.shuffled(),
                         rollCall));
         assignee.knowsJob = true;
+    }
+
+    private void defineAheadIfLarge(Assignee assignee) {
+        Host host = switchboard.host();
+        if (!assignee.knowsJob
+                && assignee.node != host.self()
+                && !job.broadcasts().isEmpty()
+                && definition.length > host.sizes().memory().mostGatewayBytes() / 16) {
+            encodedDefine =
+                    encodedDefine == null ? Post.MESSAGES.encode(new Message.Define(id, definition)) : encodedDefine;
+            host.send(assignee.node, encodedDefine);
+            assignee.knowsJob = true;
+        }
     }
 
     private void tick() {

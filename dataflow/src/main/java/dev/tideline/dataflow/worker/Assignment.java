@@ -1,6 +1,7 @@
 package dev.tideline.dataflow.worker;
 
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Errors;
@@ -11,8 +12,6 @@ import dev.tideline.dataflow.protocol.Piece;
 import dev.tideline.dataflow.protocol.Post;
 import dev.tideline.dataflow.protocol.Work;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /** This node's queue of tasks for one job. The control thread adds to it, and lanes take from it. */
@@ -25,7 +24,7 @@ final class Assignment {
     private final SegmentSource segments;
     private final MemoryBudget budget;
     private final Shelf shelf;
-    private final Map<Long, Fetcher> fetchers = new LinkedHashMap<>();
+    private final Fetches fetches;
     private final Object building = new Object();
     private volatile Fragment fragment;
     private volatile boolean rollCall;
@@ -47,6 +46,7 @@ final class Assignment {
         this.segments = segments;
         this.budget = budget;
         this.shelf = shelf;
+        this.fetches = new Fetches(post, id, budget, this::enqueue);
         for (int core = 0; core < host.cores(); core++) {
             idleLanes.add(new Lane(this, host));
         }
@@ -56,13 +56,13 @@ final class Assignment {
         rollCall |= assign.rollCall();
         if (assign.sequence() > sequence) {
             sequence = assign.sequence();
-            List.copyOf(fetchers.values()).forEach(fetcher -> fetcher.need(assign.shuffled()));
+            fetches.relocate(assign.shuffled());
         }
         for (int i = 0; i < assign.units().length; i++) {
             int unit = assign.units()[i];
             switch (assign.work().get(i)) {
                 case Work.Scan scan -> enqueue(new Task(unit, scan, assign.apart(), Map.of()));
-                case Work.Buckets buckets -> fetch(unit, buckets, assign);
+                case Work.Buckets buckets -> fetches.add(unit, buckets, assign.apart());
             }
         }
         // Asking early keeps the queue from running dry while the answer travels.
@@ -71,14 +71,15 @@ final class Assignment {
     }
 
     void receive(Message.Fetched fetched) {
-        Fetcher fetcher = fetchers.get(fetched.request());
-        if (fetcher != null) {
-            fetcher.receive(fetched);
+        try {
+            fetches.receive(fetched);
+        } catch (SqlException noRoom) {
+            fail(noRoom);
         }
     }
 
     synchronized boolean isIdle() {
-        return fetchers.isEmpty() && idleLanes.size() == host.cores();
+        return fetches.isIdle() && idleLanes.size() == host.cores();
     }
 
     /** If the report of its error was lost, the job is started afresh and meets it again. */
@@ -88,7 +89,7 @@ final class Assignment {
 
     void stop() {
         stopped = true;
-        fetchers.values().forEach(Fetcher::stop);
+        fetches.stop();
         budget.close();
     }
 
@@ -97,6 +98,8 @@ final class Assignment {
         if (fragment == null) {
             synchronized (building) {
                 if (fragment == null) {
+                    // Broadcast rows stay here both encoded and decoded.
+                    budget.reserve(2L * definition.length);
                     fragment = new Fragment(Post.JOBS.decode(definition), budget);
                 }
             }
@@ -133,21 +136,10 @@ final class Assignment {
         if (bytesSinceAsked > host.sizes().mostBytesUnasked() && !queue.isEmpty()) {
             post.reply(
                     new Message.Returned(id, queue.stream().mapToInt(Task::unit).toArray(), Reason.NOT_STARTED));
+            queue.forEach(fetches::release);
             queue.clear();
             queuedWeight = 0;
         }
-    }
-
-    private void fetch(int unit, Work.Buckets buckets, Message.Assign assign) {
-        long request = host.random();
-        Fetcher fetcher = new Fetcher(post, id, request, buckets, inputs -> {
-            fetchers.remove(request);
-            inputs.ifPresentOrElse(
-                    rows -> enqueue(new Task(unit, buckets, assign.apart(), rows)),
-                    () -> giveBack(unit, Reason.FAILED));
-        });
-        fetchers.put(request, fetcher);
-        fetcher.need(assign.shuffled());
     }
 
     private synchronized void enqueue(Task task) {
@@ -176,6 +168,7 @@ final class Assignment {
                 Task task = take();
                 if (task != null) {
                     lane.run(task);
+                    fetches.release(task);
                 }
                 next = peek();
                 lane.deliverDue(next);
@@ -184,11 +177,15 @@ final class Assignment {
                 host.compute(() -> step(lane));
             }
         } catch (RuntimeException | Error failure) {
-            // Work that was told to stop may give up with an error, which is no news to the gateway.
-            if (!stopped) {
-                stopped = true;
-                post.reply(Errors.report(id, failure));
-            }
+            fail(failure);
+        }
+    }
+
+    private void fail(Throwable failure) {
+        // Work that was told to stop may give up with an error, which is no news to the gateway.
+        if (!stopped) {
+            stopped = true;
+            post.reply(Errors.report(id, failure));
         }
     }
 

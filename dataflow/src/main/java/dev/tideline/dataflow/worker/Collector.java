@@ -27,18 +27,23 @@ sealed interface Collector {
 
     static Collector of(Output.Form form, MemoryBudget budget) {
         return switch (form) {
-            case Output.Form.Rows(long limit) -> new Rows(limit);
+            case Output.Form.Rows(long limit) -> new Rows(limit, budget);
             case Output.Form.Partials(var grouping) -> new Partials(new PartialGrouping(grouping, budget));
             case Output.Form.Top(var sort) -> new Top(sort, budget);
         };
     }
 
     final class Rows implements Collector, Sink {
+        /** On their way out, rows are put together and then encoded. */
+        private static final int COPIES = 3;
+
         private final List<Batch> batches = new ArrayList<>();
         private final long limit;
+        private final MemoryBudget budget;
         private long rows;
 
-        Rows(long limit) {
+        Rows(long limit, MemoryBudget budget) {
+            this.budget = budget;
             this.limit = limit;
         }
 
@@ -48,6 +53,7 @@ sealed interface Collector {
             if (wanted > 0) {
                 batches.add(wanted == batch.size() ? batch : Batches.slice(batch, 0, wanted));
                 rows += wanted;
+                budget.reserve(COPIES * Batches.bytes(batches.getLast()));
             }
         }
 
@@ -94,12 +100,13 @@ sealed interface Collector {
     }
 
     final class Top implements Collector {
-        private final Rows best = new Rows(Long.MAX_VALUE);
+        private final Rows best;
         private final Sorter sorter;
         private final long limit;
         private long seen;
 
         Top(Plan.Sort sort, MemoryBudget budget) {
+            this.best = new Rows(Long.MAX_VALUE, budget);
             this.sorter = new Sorter(sort, budget, best);
             this.limit = sort.limit();
         }

@@ -10,13 +10,15 @@ import java.util.List;
 /** A piece in the making. A unit enters it whole or not at all. */
 final class Draft {
     private final Output output;
+    private final MemoryBudget memory;
     private final Collector collector;
     private final BitSet units = new BitSet();
     private final long startedAt;
 
     Draft(Output output, MemoryBudget budget, long now) {
         this.output = output;
-        this.collector = Collector.of(output.form(), budget);
+        this.memory = budget.child();
+        this.collector = Collector.of(output.form(), memory);
         this.startedAt = now;
     }
 
@@ -32,6 +34,11 @@ final class Draft {
         return collector.rows();
     }
 
+    /** The limit is lower while the node is short of memory. */
+    boolean isLarge(long mostBytes) {
+        return memory.usedBytes() > (memory.isTight() ? mostBytes / 4 : mostBytes);
+    }
+
     long startedAt() {
         return startedAt;
     }
@@ -42,6 +49,7 @@ final class Draft {
             case Output.Route.Send _ -> new Piece.Sent(batches);
             case Output.Route.Hold(var keys) -> shelf.hold(batches, keys);
         };
+        memory.close();
         return new Piece(units.stream().toArray(), content);
     }
 }

@@ -4,6 +4,8 @@ import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Piece;
@@ -33,11 +35,12 @@ final class Fetcher {
     private final JobId job;
     private final long request;
     private final Work.Buckets buckets;
+    private final MemoryBudget budget;
     private final Consumer<Optional<Map<Integer, List<Batch>>>> whenOver;
     private final Map<Long, List<Batch>> arrived = new HashMap<>();
-    private final Map<Long, Piece.Held> outstanding = new LinkedHashMap<>();
+    private final Map<Long, Piece.Location> outstanding = new LinkedHashMap<>();
     private final Set<Long> asked = new HashSet<>();
-    private Map<Integer, List<Piece.Held>> needed;
+    private Map<Integer, List<Piece.Location>> needed;
     private long waited;
     private long lastArrivalAt;
     private boolean over;
@@ -47,29 +50,40 @@ final class Fetcher {
             JobId job,
             long request,
             Work.Buckets buckets,
+            MemoryBudget budget,
             Consumer<Optional<Map<Integer, List<Batch>>>> whenOver) {
         this.post = post;
         this.job = job;
         this.request = request;
         this.buckets = buckets;
+        this.budget = budget;
         this.whenOver = whenOver;
     }
 
     /** Starts, or carries on with a new list of the pieces that make up each input. */
-    void need(Map<Integer, List<Piece.Held>> pieces) {
+    void need(Map<Integer, List<Piece.Location>> pieces) {
         if (needed == null) {
             checkAfter(FIRST_PATIENCE);
         }
-        needed = pieces;
+        needed = new TreeMap<>();
+        pieces.forEach((input, all) -> needed.put(
+                input,
+                all.stream()
+                        .filter(piece -> buckets.share().includes(input, piece))
+                        .toList()));
         outstanding.clear();
-        pieces.values().forEach(input -> input.forEach(piece -> outstanding.put(piece.id(), piece)));
+        needed.values().forEach(input -> input.forEach(piece -> outstanding.put(piece.id(), piece)));
         arrived.keySet().forEach(outstanding::remove);
         ask();
         completeIfArrived();
     }
 
     void receive(Message.Fetched fetched) {
-        arrived.putAll(fetched.slices());
+        fetched.slices().forEach((id, slice) -> {
+            if (arrived.put(id, slice) == null) {
+                budget.reserve(slice.stream().mapToLong(Batches::bytes).sum());
+            }
+        });
         fetched.slices().keySet().forEach(outstanding::remove);
         lastArrivalAt = fetched.slices().isEmpty() ? lastArrivalAt : waited;
         if (!fetched.missing().isEmpty()) {
@@ -80,11 +94,12 @@ final class Fetcher {
 
     void stop() {
         over = true;
+        arrived.clear();
     }
 
     private void ask() {
         Map<Integer, List<Long>> byHolder = new TreeMap<>();
-        for (Piece.Held piece : outstanding.values()) {
+        for (Piece.Location piece : outstanding.values()) {
             if (asked.add(piece.id())) {
                 byHolder.computeIfAbsent(piece.node(), _ -> new ArrayList<>()).add(piece.id());
             }

@@ -9,6 +9,7 @@ import dev.tideline.operators.Filter;
 import dev.tideline.operators.Projection;
 import dev.tideline.operators.group.Grouping;
 import dev.tideline.operators.join.JoinTable;
+import dev.tideline.operators.join.StreamingJoin;
 import dev.tideline.operators.scan.KeyFilter;
 import dev.tideline.operators.scan.Scanner;
 import dev.tideline.plan.Expression;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A job's chain of operators, with its broadcast sides built once and shared by all units. */
 final class Fragment {
@@ -74,7 +76,13 @@ final class Fragment {
                 case Plan.Join join
                 when broadcastTables.containsKey(sideOf(join)) ->
                     broadcastTables.get(sideOf(join)).probe(sink);
-                case Plan.Join join -> new JoinTable(join, shuffled.get(sideOf(join)), budget).probe(sink);
+                case Plan.Join join
+                when join.kind() == JoinKind.FULL -> fullJoin(join, shuffled.get(sideOf(join)), budget, sink);
+                case Plan.Join join ->
+                    JoinTable.compact(join, shuffled.get(sideOf(join)), budget).probe(sink);
+                case Plan.Grouped grouped
+                when shuffled.containsKey(Job.earlier(Job.SOURCE)) ->
+                    onlyNewKeys(grouped, shuffled.get(Job.earlier(Job.SOURCE)), budget, sink);
                 case Plan.Grouped grouped -> inlet(grouped, new Grouping(grouped, false, budget, sink));
                 default ->
                     throw new IllegalArgumentException(
@@ -82,6 +90,32 @@ final class Fragment {
             };
         }
         return sink;
+    }
+
+    private static Sink fullJoin(Plan.Join join, List<Batch> right, MemoryBudget budget, Sink out) {
+        StreamingJoin operator = new StreamingJoin(join, budget, out);
+        right.forEach(operator.right()::accept);
+        operator.right().finish();
+        return operator.left();
+    }
+
+    /** A later pass of a DISTINCT or a threshold. The keys that the earlier states prove have left already. */
+    private static Sink onlyNewKeys(Plan.Grouped step, List<Batch> earlier, MemoryBudget budget, Sink out) {
+        AtomicBoolean caughtUp = new AtomicBoolean();
+        Grouping grouping = new Grouping(
+                step,
+                true,
+                budget,
+                Sink.of(
+                        keys -> {
+                            if (caughtUp.get()) {
+                                out.accept(keys);
+                            }
+                        },
+                        out::finish));
+        earlier.forEach(grouping::addPartials);
+        caughtUp.set(true);
+        return Sink.of(grouping::addPartials, grouping::finish);
     }
 
     private Sink inlet(Plan.Grouped step, Grouping grouping) {

@@ -79,6 +79,7 @@ final class Lane {
     private boolean isDue(Draft draft) {
         long age = host.nanos() - draft.startedAt();
         return age > OLDEST_DRAFT
+                || draft.isLarge(host.sizes().memory().mostDraftBytes())
                 || switch (assignment.fragment().job().output().route()) {
                     case Output.Route.Send(boolean early) ->
                         draft.rows() >= MOST_SENT_ROWS || early && draft.rows() > 0 && age >= earlyInterval;

@@ -7,56 +7,166 @@ import dev.tideline.columns.RowHash;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Piece;
+import dev.tideline.dataflow.protocol.Post;
 import dev.tideline.dataflow.protocol.Work.Buckets;
+import dev.tideline.dataflow.spill.Spill;
+import dev.tideline.operators.state.Room;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The pieces that this node holds for one query's reducers. They stay until it ends, so any reducer can be redone. */
+/**
+ * The pieces that this node holds for one query's reducers. They stay until it ends, so any reducer can be
+ * redone. When memory is short they go to disk, and one that cannot be read back is simply lost, and made again.
+ */
 final class Shelf {
-    /** Row numbers in bucket order; bucket {@code b} starts at {@code starts[b]}. */
-    private record Bucketed(Batch rows, int[] order, int[] starts) {}
+    private sealed interface Piled {
+        List<Integer> keys();
+    }
 
+    /** Row numbers in bucket order; bucket {@code b} starts at {@code starts[b]}. */
+    private record InMemory(List<Integer> keys, Batch rows, int[] order, int[] starts) implements Piled {
+        Batch buckets(int from, int to) {
+            return rows.gather(Arrays.copyOfRange(order, starts[from], starts[to]), starts[to] - starts[from]);
+        }
+    }
+
+    /** Each block has an equal range of buckets, and is null if they are empty. */
+    private record OnDisk(List<Integer> keys, Spill.Block[] blocks) implements Piled {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
+    private static final int CROWDED_TIMES_SHARE = 4;
+    private static final int BYTES_PER_BLOCK = 32;
+    private static final int LEAST_BLOCK_ROWS = 64;
+
+    private final Post post;
     private final Host host;
     private final MemoryBudget budget;
-    private final Map<Long, Bucketed> pieces = new ConcurrentHashMap<>();
+    private final Spill spill;
+    private final Map<Long, Piled> pieces = new ConcurrentHashMap<>();
+    private final Set<Message.Fetch> beingRead = ConcurrentHashMap.newKeySet();
 
-    Shelf(Host host, MemoryBudget budget) {
-        this.host = host;
+    Shelf(Post post, MemoryBudget budget) {
+        this.post = post;
+        this.host = post.host();
         this.budget = budget;
+        this.spill = new Spill(host);
     }
 
     Piece.Held hold(List<Batch> batches, List<Integer> keys) {
         long id = host.random();
         if (batches.isEmpty()) {
-            return new Piece.Held(host.self(), id, 0);
+            return new Piece.Held(host.self(), id, 0, 0, Room.NO_INTS);
         }
-        Batch rows = batches.size() == 1 ? batches.getFirst() : Batches.concatenate(batches);
-        budget.reserve(Batches.bytes(rows) + (long) Integer.BYTES * rows.size());
-        pieces.put(id, bucket(rows, RowHash.of(rows.columns(keys), rows.size())));
-        return new Piece.Held(host.self(), id, rows.size());
+        InMemory piece = bucket(Batches.concatenate(batches), keys);
+        long bytes = Batches.bytes(piece.rows());
+        pieces.put(id, keep(piece, bytes + (long) Integer.BYTES * piece.rows().size()));
+        return new Piece.Held(host.self(), id, piece.rows().size(), bytes, rowsByBucketIfUneven(piece));
     }
 
-    Message.Fetched serve(Message.Fetch fetch) {
+    /** Call on the control thread, which must not wait for a disk. */
+    void serve(int reducer, Message.Fetch fetch) {
+        if (fetch.pieces().stream().noneMatch(id -> pieces.get(id) instanceof OnDisk)) {
+            post.send(reducer, answer(fetch));
+        } else if (beingRead.add(fetch)) {
+            host.computeFirst(() -> {
+                try {
+                    post.send(reducer, answer(fetch));
+                } finally {
+                    beingRead.remove(fetch);
+                }
+            });
+        }
+    }
+
+    void close() {
+        pieces.clear();
+        spill.close();
+    }
+
+    private Piled keep(InMemory piece, long bytes) {
+        if (budget.isTight()
+                || budget.usedBytes() + bytes > host.sizes().memory().mostShelvedBytes()) {
+            try {
+                int count = Math.clamp(Integer.highestOneBit(piece.rows().size() / LEAST_BLOCK_ROWS), 1, Buckets.COUNT);
+                Spill.Block[] blocks = new Spill.Block[count];
+                for (int block = 0; block < count; block++) {
+                    Batch rows = piece.buckets(block * Buckets.COUNT / count, (block + 1) * Buckets.COUNT / count);
+                    blocks[block] = rows.size() == 0 ? null : spill.write(rows);
+                }
+                budget.reserve((long) BYTES_PER_BLOCK * count);
+                return new OnDisk(piece.keys(), blocks);
+            } catch (IOException failure) {
+                LOG.debug("A piece stays in memory, if it fits, since {}", failure.getMessage());
+            }
+        }
+        budget.reserve(bytes);
+        return piece;
+    }
+
+    private Message.Fetched answer(Message.Fetch fetch) {
         Map<Long, List<Batch>> slices = new HashMap<>();
         List<Long> missing = new ArrayList<>();
         for (long id : fetch.pieces()) {
-            Bucketed piece = pieces.get(id);
+            Piled piece = pieces.get(id);
             if (piece == null) {
                 missing.add(id);
                 continue;
             }
-            int[] rows = Arrays.copyOfRange(
-                    piece.order(), piece.starts()[fetch.fromBucket()], piece.starts()[fetch.toBucket()]);
-            slices.put(id, rows.length == 0 ? List.of() : List.of(piece.rows().gather(rows, rows.length)));
+            try {
+                slices.put(id, slice(piece, fetch.from(), fetch.to()));
+            } catch (IOException failure) {
+                LOG.warn("A spilled piece will be made again, since {}", failure.getMessage());
+                pieces.remove(id);
+                missing.add(id);
+            }
         }
         return new Message.Fetched(fetch.query(), fetch.request(), slices, missing);
     }
 
-    private static Bucketed bucket(Batch rows, long[] hashes) {
+    private List<Batch> slice(Piled piece, int from, int to) throws IOException {
+        int width = Buckets.WIDTH * (piece instanceof OnDisk held ? Buckets.COUNT / held.blocks().length : 1);
+        int first = from / width;
+        int end = Math.ceilDiv(to, width);
+        List<Batch> slice = new ArrayList<>();
+        switch (piece) {
+            case InMemory held -> slice.add(held.buckets(first, end));
+            case OnDisk held -> {
+                for (int block = first; block < end; block++) {
+                    if (held.blocks()[block] != null) {
+                        slice.add(spill.read(held.blocks()[block]));
+                    }
+                }
+            }
+        }
+        if (from % width != 0 || to % width != 0) {
+            slice.replaceAll(rows -> within(rows, piece.keys(), from, to));
+        }
+        slice.removeIf(rows -> rows.size() == 0);
+        return slice;
+    }
+
+    private static Batch within(Batch rows, List<Integer> keys, int from, int to) {
+        long[] hashes = RowHash.of(rows.columns(keys), rows.size());
+        int[] chosen = new int[rows.size()];
+        int count = 0;
+        for (int row = 0; row < rows.size(); row++) {
+            int position = Buckets.position(hashes[row]);
+            chosen[count] = row;
+            count += position >= from && position < to ? 1 : 0;
+        }
+        return rows.gather(chosen, count);
+    }
+
+    private static InMemory bucket(Batch rows, List<Integer> keys) {
+        long[] hashes = RowHash.of(rows.columns(keys), rows.size());
         int[] starts = new int[Buckets.COUNT + 1];
         for (int row = 0; row < rows.size(); row++) {
             starts[bucketOf(hashes[row]) + 1]++;
@@ -69,10 +179,17 @@ final class Shelf {
         for (int row = 0; row < rows.size(); row++) {
             order[next[bucketOf(hashes[row])]++] = row;
         }
-        return new Bucketed(rows, order, starts);
+        return new InMemory(keys, rows, order, starts);
+    }
+
+    private static int[] rowsByBucketIfUneven(InMemory piece) {
+        int[] rows = new int[Buckets.COUNT];
+        Arrays.setAll(rows, bucket -> piece.starts()[bucket + 1] - piece.starts()[bucket]);
+        int most = CROWDED_TIMES_SHARE * Math.ceilDiv(piece.rows().size(), Buckets.COUNT);
+        return Arrays.stream(rows).anyMatch(count -> count > most) ? rows : Room.NO_INTS;
     }
 
     private static int bucketOf(long hash) {
-        return (int) (hash >>> (Long.SIZE - Buckets.BITS));
+        return Buckets.position(hash) / Buckets.WIDTH;
     }
 }

@@ -21,7 +21,7 @@ public final class Worker {
 
     private final class Visit {
         final MemoryBudget budget = nodeBudget.child();
-        final Shelf shelf = new Shelf(post.host(), budget);
+        final Shelf shelf = new Shelf(post, budget.child());
         final Map<JobId, Assignment> assignments = new LinkedHashMap<>();
         final Map<JobId, Relay> relays = new LinkedHashMap<>();
         int unanswered;
@@ -46,6 +46,7 @@ public final class Worker {
     public void receive(int from, Message.ToWorker message) {
         switch (message) {
             case Message.Assign assign -> assign(assign);
+            case Message.Define define -> define(define.job(), define.definition());
             case Message.Poll poll -> {
                 Assignment assignment = assignment(poll.job());
                 if (assignment == null || assignment.isIdle()) {
@@ -55,11 +56,11 @@ public final class Worker {
             case Message.Withdraw withdraw -> withdraw(withdraw.job());
             case Message.Fetch fetch -> {
                 Visit visit = visits.get(fetch.query());
-                post.send(
-                        from,
-                        visit == null
-                                ? new Message.Fetched(fetch.query(), fetch.request(), Map.of(), fetch.pieces())
-                                : visit.shelf.serve(fetch));
+                if (visit == null) {
+                    post.send(from, new Message.Fetched(fetch.query(), fetch.request(), Map.of(), fetch.pieces()));
+                } else {
+                    visit.shelf.serve(from, fetch);
+                }
             }
             case Message.Fetched fetched -> {
                 Visit visit = visits.get(fetched.query());
@@ -95,22 +96,27 @@ public final class Worker {
         if (visit != null) {
             visit.assignments.values().forEach(Assignment::stop);
             visit.relays.values().forEach(Relay::stop);
+            visit.shelf.close();
             visit.budget.close();
         }
     }
 
     private void assign(Message.Assign assign) {
-        Assignment assignment = assignment(assign.job());
-        if (assignment == null && assign.definition().length > 0) {
-            Visit visit = visit(assign.job());
-            assignment = new Assignment(
-                    post, assign.job(), assign.definition(), segments, visit.budget.child(), visit.shelf);
-            visit.assignments.put(assign.job(), assignment);
-        }
+        Assignment assignment = define(assign.job(), assign.definition());
         // Without the definition it stays undone, until a poll finds this node idle.
         if (assignment != null) {
             assignment.add(assign);
         }
+    }
+
+    private Assignment define(JobId job, byte[] definition) {
+        Assignment assignment = assignment(job);
+        if (assignment == null && definition.length > 0) {
+            Visit visit = visit(job);
+            assignment = new Assignment(post, job, definition, segments, visit.budget.child(), visit.shelf);
+            visit.assignments.put(job, assignment);
+        }
+        return assignment;
     }
 
     private void startRelay(Message.Delegate delegate) {

@@ -9,6 +9,7 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.host.SpillFile;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,6 +20,7 @@ public final class SimulatedNode {
     private final int number;
     private final int cores;
     private final Map<Integer, Long> lastArrivalAt = new HashMap<>();
+    private final SimulatedDisk spills = new SimulatedDisk();
     private Process process;
     private long pausedUntil;
     private long muteUntil;
@@ -47,11 +49,17 @@ public final class SimulatedNode {
         return messages;
     }
 
+    public SimulatedDisk spills() {
+        return spills;
+    }
+
     public void crash() {
+        spills.reboot();
         process = null;
     }
 
     public void restart() {
+        spills.reboot();
         process = new Process();
     }
 
@@ -181,6 +189,11 @@ public final class SimulatedNode {
         @Override
         public Snapshot latestSnapshot() {
             return cluster.snapshot;
+        }
+
+        @Override
+        public SpillFile newSpillFile() {
+            return spills.newFile();
         }
 
         private void runDue() {

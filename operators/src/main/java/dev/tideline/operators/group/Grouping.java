@@ -84,7 +84,7 @@ public final class Grouping {
 
     private void added(int[] groupOfRow, int count) {
         states = Room.ensure(states, groups.size());
-        memory.resize(groups.retainedBytes() + states.length);
+        memory.resizeTable(groups.retainedBytes() + states.length);
         if (streamsNewKeys) {
             closeGroups((_, fresh) -> fresh);
         } else if (streamsPassingKeys) {

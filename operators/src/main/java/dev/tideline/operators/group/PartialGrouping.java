@@ -24,13 +24,13 @@ public final class PartialGrouping {
     /** Keeps none of the batch's arrays, which a scan goes on to reuse. */
     public void addRows(Batch rows) {
         groups.addRows(rows);
-        memory.resize(groups.retainedBytes());
+        memory.resizeTable(groups.retainedBytes());
     }
 
     /** Merges what another partial grouping of the same plan drained. */
     public void addPartials(Batch partials) {
         groups.addPartials(partials);
-        memory.resize(groups.retainedBytes());
+        memory.resizeTable(groups.retainedBytes());
     }
 
     /** The number of groups. */

@@ -20,12 +20,22 @@ public final class JoinTable implements AutoCloseable {
     private final Sightings sightings;
     private final Reservation memory;
 
+    /** For a table that far more rows will probe than fill, which may spend a few megabytes to be quick. */
     public JoinTable(Plan.Join join, List<Batch> right, MemoryBudget budget) {
+        this(join, right, budget, true);
+    }
+
+    /** A table whose size follows the number of its rows. */
+    public static JoinTable compact(Plan.Join join, List<Batch> right, MemoryBudget budget) {
+        return new JoinTable(join, right, budget, false);
+    }
+
+    private JoinTable(Plan.Join join, List<Batch> right, MemoryBudget budget, boolean manyLookups) {
         if (join.kind() == JoinKind.FULL) {
             throw new IllegalArgumentException("A full join must see all its left rows in one place");
         }
         shape = JoinShape.of(join);
-        table = KeyTable.forManyLookups(shape.keyTypes());
+        table = manyLookups ? KeyTable.forManyLookups(shape.keyTypes()) : KeyTable.of(shape.keyTypes());
         rows = new KeptRows(shape, shape.right());
         sightings = new Sightings(shape.right());
         memory = new Reservation(budget);
@@ -36,7 +46,7 @@ public final class JoinTable implements AutoCloseable {
             rows.ensureGroups(table.size());
             rows.add(batch, groups, null);
             sightings.note(batch);
-            memory.resize(table.retainedBytes() + rows.retainedBytes());
+            memory.resizeTable(table.retainedBytes() + rows.retainedBytes());
         }
     }
 

@@ -69,7 +69,7 @@ public final class StreamingJoin {
             kept.ensureGroups(table.size());
             others.ensureGroups(table.size());
             keep(batch, matcher.match(batch, groups, others));
-            memory.resize(table.retainedBytes() + kept.retainedBytes() + others.retainedBytes());
+            memory.resizeTable(table.retainedBytes() + kept.retainedBytes() + others.retainedBytes());
         }
 
         @Override
@@ -81,7 +81,7 @@ public final class StreamingJoin {
             other.kept = null;
             if (prober == null) {
                 other.prober = new Prober(other.input, kept, sightings, table, out, memory);
-                memory.resize(table.retainedBytes() + kept.retainedBytes());
+                memory.resizeTable(table.retainedBytes() + kept.retainedBytes());
             } else {
                 prober = null;
                 table = null;

@@ -75,7 +75,7 @@ public final class Tallying {
             if (finder == null) {
                 table.insert(batch.columns(), batch.size(), groups);
                 surplus = Room.ensure(surplus, table.size());
-                memory.resize(table.retainedBytes() + 8L * surplus.length);
+                memory.resizeTable(table.retainedBytes() + 8L * surplus.length);
             } else {
                 finder.find(batch.columns(), batch.size(), groups);
             }

@@ -97,7 +97,7 @@ public final class Fixpoint {
                                 .formatted(MAX_DERIVED_ROWS));
             }
             frontier.add(batch);
-            memory.resize(frontier.retainedBytes());
+            memory.resizeTable(frontier.retainedBytes());
         }
 
         /** The step ends only after the loop does, so the end of an input says nothing here. */

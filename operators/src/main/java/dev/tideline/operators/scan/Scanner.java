@@ -1,5 +1,4 @@
 package dev.tideline.operators.scan;
-import java.util.Comparator;
 
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.chunk.Chunk;
@@ -9,6 +8,7 @@ import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,10 +42,12 @@ public final class Scanner {
                             test -> packed.merge(test.column(), new Sieve.Packed(test, conjunct), Sieve.Packed::and),
                             () -> general.add(new Sieve.General(conjunct)));
         }
-        
+
         sieves.addAll(packed.values());
-        keyFilters.stream().sorted(Comparator.comparing(filter -> !filter.exact())).forEach(filter -> sieves.add(new Sieve.Keys(filter)));
-infallibleSieves = sieves.size();
+        keyFilters.stream()
+                .sorted(Comparator.comparing(filter -> !filter.exact()))
+                .forEach(filter -> sieves.add(new Sieve.Keys(filter)));
+        infallibleSieves = sieves.size();
         sieves.addAll(general);
     }
 

@@ -24,10 +24,14 @@ abstract sealed class Sieve {
     }
 
     /** Roughly, in tests of a packed value. */
-double costPerRow() { return 1; }
+    double costPerRow() {
+        return 1;
+    }
 
-/** Going by the rows so far. Sieves are best run in this order. */
-final double costPerRowDropped() { return costPerRow() * rowsIn / (rowsIn - rowsOut); }
+    /** Going by the rows so far. Sieves are best run in this order. */
+    final double costPerRowDropped() {
+        return costPerRow() * rowsIn / (rowsIn - rowsOut);
+    }
 
     /** Tests one column without unpacking it. */
     static final class Packed extends Sieve {
@@ -62,10 +66,13 @@ final double costPerRowDropped() { return costPerRow() * rowsIn / (rowsIn - rows
 
         Keys(KeyFilter filter) {
             this.filter = filter;
-            range = ValueSet.above(filter.minimum(), true).intersection(ValueSet.below(filter.maximum(), true)); }
+            range = ValueSet.above(filter.minimum(), true).intersection(ValueSet.below(filter.maximum(), true));
+        }
 
-@Override
-double costPerRow() { return filter.exact() ? 8 : 24; }
+        @Override
+        double costPerRow() {
+            return filter.exact() ? 8 : 24;
+        }
 
         @Override
         void narrow(Stripe stripe) {

@@ -13,9 +13,9 @@ import java.util.List;
  * of one key, and then each run of ties by the next word. Runs that begin beyond the wanted rows are
  * left as they are.
  */
-final class RowOrder {
+public final class RowOrder {
     /** Two arrays of rows and two of words. */
-    static final int BYTES_PER_ROW = 24;
+    public static final int BYTES_PER_ROW = 24;
 
     private static final int INSERTION_SORT_ROWS = 24;
     private static final int MAX_DIGIT_BITS = 11;
@@ -43,7 +43,7 @@ final class RowOrder {
     }
 
     /** Row numbers, of which the first {@code wanted} are in order. Equal rows keep their order. */
-    static int[] of(Batch batch, List<SortKey> keys, int wanted) {
+    public static int[] of(Batch batch, List<SortKey> keys, int wanted) {
         RowOrder order = new RowOrder(batch, keys, wanted);
         order.sortLater(0, batch.size(), 0, 0);
         while (!order.unsorted.isEmpty()) {

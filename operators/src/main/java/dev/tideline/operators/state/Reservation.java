@@ -6,6 +6,9 @@ import dev.tideline.columns.SqlState;
 
 /** One operator's part of a memory budget. */
 public final class Reservation {
+    /** The heap has room to spare for a table this small to double. */
+    private static final long SMALL_BYTES = 32 << 20;
+
     private final MemoryBudget budget;
     private long reservedBytes;
 
@@ -26,5 +29,10 @@ public final class Reservation {
             budget.reserve(bytes - reservedBytes);
             reservedBytes = bytes;
         }
+    }
+
+    /** For a table that doubles first and is measured afterwards: a large one holds the room for its next step too. */
+    public void resizeTable(long bytes) {
+        resize(bytes + Math.max(0, bytes - SMALL_BYTES));
     }
 }

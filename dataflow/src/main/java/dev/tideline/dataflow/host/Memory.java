@@ -1,0 +1,25 @@
+package dev.tideline.dataflow.host;
+
+/**
+ * The sizes, in bytes, at which a query stops doing something in one piece or in memory. Like
+ * {@link Sizes}, none can change an answer.
+ *
+ * @param mostDraftBytes a larger piece is finished, so that a partial grouping starts afresh
+ * @param mostShelvedBytes a query's further pieces are held on disk
+ * @param mostReducerBytes more input is split among more reducers
+ * @param mostGatewayBytes a larger grouping, join or broadcast leaves the gateway, and a larger sort goes to disk
+ */
+public record Memory(long mostDraftBytes, long mostShelvedBytes, long mostReducerBytes, long mostGatewayBytes) {
+    private static final long MEGABYTE = 1 << 20;
+
+    public static final Memory USUAL = of(384 * MEGABYTE, 1);
+
+    /** For a node with this budget for queries. All of a query's parts together leave room for others. */
+    public static Memory of(long budgetBytes, int cores) {
+        return new Memory(
+                Math.min(budgetBytes / 5 / cores, 128 * MEGABYTE),
+                budgetBytes / 6,
+                Math.min(budgetBytes / 14 / cores, 32 * MEGABYTE),
+                Math.min(budgetBytes / 10, 64 * MEGABYTE));
+    }
+}

@@ -1,0 +1,13 @@
+package dev.tideline.dataflow.host;
+
+import java.io.IOException;
+
+/** A file that lasts no longer than its query. Nothing in it is synced, or trusted. For one thread at a time. */
+public interface SpillFile {
+    /** Returns where the bytes begin. */
+    long append(byte[] bytes) throws IOException;
+
+    byte[] read(long position, int length) throws IOException;
+
+    void delete() throws IOException;
+}

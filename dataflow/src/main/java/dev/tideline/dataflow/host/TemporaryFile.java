@@ -1,0 +1,62 @@
+package dev.tideline.dataflow.host;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** A real spill file. On Unix it loses its name as soon as it is open, so not even a crash leaves it behind. */
+final class TemporaryFile implements SpillFile {
+    /** The disk also holds saved data and the catalog's log, which matter more than any query. */
+    private static final long LEAST_FREE_BYTES = 1L << 30;
+
+    private static final long CHECK_SPACE_EVERY = 32 << 20;
+
+    private final Path folder;
+    private final FileChannel channel;
+    private long size;
+    private long checkSpaceAt;
+
+    TemporaryFile(Path folder) throws IOException {
+        this.folder = Files.createDirectories(folder);
+        this.channel = FileChannel.open(
+                Files.createTempFile(folder, "query", ".spill"),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+    }
+
+    @Override
+    public long append(byte[] bytes) throws IOException {
+        if (size >= checkSpaceAt) {
+            if (folder.toFile().getUsableSpace() < LEAST_FREE_BYTES) {
+                throw new IOException("the disk is nearly full");
+            }
+            checkSpaceAt = size + CHECK_SPACE_EVERY;
+        }
+        long position = size;
+        for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
+            size += channel.write(buffer, size);
+        }
+        return position;
+    }
+
+    @Override
+    public byte[] read(long position, int length) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(length);
+        while (buffer.hasRemaining()) {
+            if (channel.read(buffer, position + buffer.position()) < 0) {
+                throw new EOFException("the file is cut short");
+            }
+        }
+        return buffer.array();
+    }
+
+    @Override
+    public void delete() throws IOException {
+        channel.close();
+    }
+}

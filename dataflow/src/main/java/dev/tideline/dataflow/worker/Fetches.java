@@ -1,0 +1,103 @@
+package dev.tideline.dataflow.worker;
+
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.dataflow.protocol.JobId;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Piece;
+import dev.tideline.dataflow.protocol.Post;
+import dev.tideline.dataflow.protocol.Work;
+import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Fetches the inputs of one job's reduce units, only a few at a time, and keeps them charged to the budget
+ * until their task is over. Lives on the control thread.
+ */
+final class Fetches {
+    private record Wanted(int unit, Work.Buckets buckets, boolean apart) {}
+
+    private final Post post;
+    private final JobId job;
+    private final MemoryBudget budget;
+    private final Consumer<Task> whenReady;
+    private final ArrayDeque<Wanted> waiting = new ArrayDeque<>();
+    private final Map<Long, Fetcher> fetching = new LinkedHashMap<>();
+    private final Map<Task, MemoryBudget> ready = new IdentityHashMap<>();
+    private Map<Integer, List<Piece.Location>> pieces = Map.of();
+
+    Fetches(Post post, JobId job, MemoryBudget budget, Consumer<Task> whenReady) {
+        this.post = post;
+        this.job = job;
+        this.budget = budget;
+        this.whenReady = whenReady;
+    }
+
+    void relocate(Map<Integer, List<Piece.Location>> located) {
+        pieces = located;
+        List.copyOf(fetching.values()).forEach(fetcher -> fetcher.need(located));
+    }
+
+    void add(int unit, Work.Buckets buckets, boolean apart) {
+        waiting.add(new Wanted(unit, buckets, apart));
+        startMore();
+    }
+
+    /** Throws if the budget has no room for what came. */
+    void receive(Message.Fetched fetched) {
+        Fetcher fetcher = fetching.get(fetched.request());
+        if (fetcher != null) {
+            fetcher.receive(fetched);
+        }
+    }
+
+    /** A task has run, or never will. Any thread may call. */
+    void release(Task task) {
+        if (task.work() instanceof Work.Buckets) {
+            post.host().control(() -> {
+                ready.remove(task).close();
+                startMore();
+            });
+        }
+    }
+
+    boolean isIdle() {
+        return waiting.isEmpty() && fetching.isEmpty();
+    }
+
+    void stop() {
+        waiting.clear();
+        fetching.values().forEach(Fetcher::stop);
+        fetching.clear();
+    }
+
+    /** One more than there are cores, so that the next unit's input travels while this one's is in use. */
+    private void startMore() {
+        while (!waiting.isEmpty()
+                && fetching.size() + ready.size() <= post.host().cores()) {
+            start(waiting.poll());
+        }
+    }
+
+    private void start(Wanted wanted) {
+        long request = post.host().random();
+        MemoryBudget arrived = budget.child();
+        Fetcher fetcher = new Fetcher(post, job, request, wanted.buckets(), arrived, inputs -> {
+            fetching.remove(request);
+            if (inputs.isPresent()) {
+                Task task = new Task(wanted.unit(), wanted.buckets(), wanted.apart(), inputs.get());
+                ready.put(task, arrived);
+                whenReady.accept(task);
+            } else {
+                arrived.close();
+                post.reply(new Message.Returned(job, new int[] {wanted.unit()}, Message.Returned.Reason.FAILED));
+                startMore();
+            }
+        });
+        fetching.put(request, fetcher);
+        fetcher.need(pieces);
+    }
+}

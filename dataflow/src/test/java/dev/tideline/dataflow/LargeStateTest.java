@@ -1,0 +1,196 @@
+package dev.tideline.dataflow;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
+import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Memory;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.simulation.Client;
+import dev.tideline.dataflow.simulation.Dataset;
+import dev.tideline.dataflow.simulation.SimulatedCluster;
+import dev.tideline.dataflow.simulation.SimulatedDisk;
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.rewrite.Rewriter;
+import dev.tideline.sql.Planner;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Six nodes with 2 MB each, and queries whose state is several times all of that. */
+class LargeStateTest {
+    private static final int NODES = 6;
+    private static final long BUDGET = 2 << 20;
+    private static final long ROWS = 1_000_000;
+    private static final int LATE = 7;
+    private static final Sizes SIZES =
+            new Sizes(4000, 8000, 1000, 100, 100, 1000, 1000, 16 << 10, Memory.of(BUDGET, 2));
+    private static final Dataset DATA = new Dataset();
+
+    static {
+        // Column y takes the same values as x in another order, and half of all rows have a hot of zero.
+        List<Column> columns = Stream.of("x", "y", "hot")
+                .map(name -> new Column(name, Type.BIGINT, false))
+                .toList();
+        Table table = new Table(1, "t", columns, List.of(), 1000);
+        for (int partition = 0; partition < table.partitions(); partition++) {
+            DATA.addSegment(
+                    table,
+                    partition,
+                    LongStream.range(partition * ROWS / 1000, (partition + 1) * ROWS / 1000)
+                            .mapToObj(x -> List.of(x, x * 7919 % ROWS, x % 2 == 0 ? 0 : x))
+                            .toList());
+        }
+    }
+
+    private SimulatedCluster cluster;
+
+    @Test
+    void aGroupingSpills() {
+        assertThat(
+                        answer(
+                                "SELECT count(*), sum(n), max(s) FROM (SELECT count(*) AS n, sum(x) AS s, min(x) + max(x) + max(hot) AS m FROM t GROUP BY y) g WHERE m >= 0"))
+                .containsExactly(List.of(ROWS, ROWS, ROWS - 1));
+        assertThat(spilledBytes()).isGreaterThan(NODES * BUDGET);
+    }
+
+    @Test
+    void aDistinctOutgrowsTheGatewayAndRepeatsNoRow() {
+        assertThat(column(answer("SELECT DISTINCT y / 2 FROM t")).sorted().toArray())
+                .isEqualTo(LongStream.range(0, ROWS / 2).toArray());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT DISTINCT y FROM t",
+                "SELECT y FROM t GROUP BY y HAVING count(*) > 0 AND sum(x) >= 0",
+                "SELECT x FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE b.x = a.x AND b.y >= a.y)"
+            })
+    void largeStepsStillStream(String sql) {
+        Client client =
+                start(sql, segment -> segment.partition() == LATE ? List.of(NODES - 1) : replicas(segment, NODES - 1));
+        cluster.node(NODES - 1).pause(25 * SECOND);
+        cluster.runUntil(client::isOver, 24 * SECOND);
+        assertThat(client.error()).isNull();
+        assertThat(client.rows().size()).isEqualTo(ROWS - ROWS / 1000);
+        assertThat(column(finish(client)).sorted().toArray())
+                .isEqualTo(LongStream.range(0, ROWS).toArray());
+    }
+
+    @Test
+    void oneKeyMayHoldHalfTheRows() {
+        assertThat(answer("SELECT count(*), sum(b.x) FROM t a JOIN t b ON a.hot = b.y ")
+                        .getFirst()
+                        .getFirst())
+                .isEqualTo(ROWS);
+        assertThat(answer("SELECT count(*), count(b.x) FROM t a LEFT JOIN t b ON a.hot = b.y"))
+                .containsExactly(List.of(ROWS, ROWS));
+    }
+
+    @Test
+    void aSideThatWasThoughtSmallIsShuffledAfterAll() {
+        // Each condition is thought to keep a tenth of the rows, and keeps them all.
+        String always = "nullif(b.%1$s, b.%1$s) IS NULL";
+        String condition =
+                Stream.of("x", "y", "hot", "x + 1").map(always::formatted).collect(Collectors.joining(" AND "));
+        assertThat(answer("SELECT count(*), max(b.x) FROM t a JOIN t b ON a.x = b.y WHERE " + condition))
+                .containsExactly(List.of(ROWS, ROWS - 1));
+    }
+
+    @Test
+    void aSortSpills() {
+        List<List<Object>> rows = answer("SELECT x, hot FROM t ORDER BY hot DESC, x OFFSET 10");
+        long[] expected = LongStream.concat(
+                        LongStream.iterate(ROWS - 1, x -> x > 0, x -> x - 2),
+                        LongStream.iterate(0, x -> x < ROWS, x -> x + 2))
+                .skip(10)
+                .toArray();
+        assertThat(column(rows).toArray()).isEqualTo(expected);
+        assertThat(cluster.node(0).spills().writtenBytes()).isGreaterThan(BUDGET);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT y FROM t ORDER BY y", "SELECT y FROM t GROUP BY y HAVING count(*) = 1"})
+    void whatWasSpilledAndDamagedIsMadeAgain(String sql) {
+        Client client = start(sql, segment -> replicas(segment, NODES));
+        SimulatedDisk disk = cluster.node(0).spills();
+        cluster.runUntil(() -> disk.writtenBytes() > BUDGET / 4, 60 * SECOND);
+        disk.damage();
+        assertThat(column(finish(client)).sorted().toArray())
+                .isEqualTo(LongStream.range(0, ROWS).toArray());
+        assertThat(disk.damagedReads()).isPositive();
+    }
+
+    @Test
+    void withFullDisksItFailsAndFreesEverything() {
+        Client client = start("SELECT count(*) FROM t a JOIN t b ON a.x = b.y", segment -> replicas(segment, NODES));
+        cluster.nodes().forEach(node -> node.spills().fill());
+        cluster.runUntil(() -> false, 5 * SECOND);
+        assertThat(client.error().state()).isEqualTo(SqlState.RESOURCE_LIMIT);
+        assertThat(cluster.nodes()).allMatch(node -> node.reservedBytes() == 0);
+    }
+
+    private List<List<Object>> answer(String sql) {
+        return finish(start(sql, segment -> replicas(segment, NODES)));
+    }
+
+    private Client start(String sql, Function<Segment, List<Integer>> replicas) {
+        Snapshot snapshot = DATA.place(replicas);
+        cluster = new SimulatedCluster(1, NODES, DATA, snapshot, SIZES, SimulatedCluster.Network.RELIABLE, BUDGET);
+        Plan plan = new Planner(Evaluator::fold)
+                .plan(
+                        (Statement.Query) Statements.parse(sql),
+                        new Planner.Context(DATA::table, List.of(), Instant.EPOCH));
+        return new Client(
+                cluster,
+                0,
+                Certifier.certify(Rewriter.rewrite(plan, snapshot), snapshot, false),
+                new QueryOptions(false, true, 0.01, Duration.ofSeconds(30)),
+                MILLISECOND);
+    }
+
+    private List<List<Object>> finish(Client client) {
+        assertThat(cluster.runUntil(client::isOver, 120 * SECOND)).isTrue();
+        assertThat(client.error()).isNull();
+        cluster.runUntil(() -> false, SECOND);
+        assertThat(cluster.nodes())
+                .allMatch(node -> node.reservedBytes() == 0 && node.spills().isEmpty());
+        return client.rows();
+    }
+
+    private long spilledBytes() {
+        return cluster.nodes().stream()
+                .mapToLong(node -> node.spills().writtenBytes())
+                .sum();
+    }
+
+    private static List<Integer> replicas(Segment segment, int nodes) {
+        return IntStream.range(0, 3)
+                .mapToObj(copy -> (segment.partition() + copy) % nodes)
+                .toList();
+    }
+
+    private static LongStream column(List<List<Object>> rows) {
+        return rows.stream().mapToLong(row -> (Long) row.getFirst());
+    }
+}
