@@ -106,7 +106,7 @@ final class Canvass {
     }
 
     private void nag(Map<Integer, Report> heard) {
-        if (passed(naggedNanos, NAG_EVERY)) {
+        if (run.fence.floor() == null && passed(naggedNanos, NAG_EVERY)) {
             naggedNanos = System.nanoTime();
             LOG.warn(
                     "Voter {} will not vote until three other voters answer and three disks look whole, or, for a"
