@@ -84,6 +84,9 @@ public sealed interface Message {
     record Relayed(JobId job, List<Piece> pieces, Counts counts, boolean paused, boolean done)
             implements ToCoordinator {}
 
+    /** A relay can reach no copy of any unit that it has left, which may be its own fault. */
+    record Stranded(JobId job) implements ToCoordinator {}
+
     /** The query is over: forget it. */
     record Close(QueryId query) implements Message {}
 

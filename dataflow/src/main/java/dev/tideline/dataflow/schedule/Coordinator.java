@@ -27,6 +27,9 @@ public interface Coordinator {
         /** Some unit has advanced, though nothing may have been delivered. */
         default void progressed() {}
 
+        /** No copy of any unit that is left can be reached from here, though the deadline has not passed. */
+        default void stranded() {}
+
         /** Nodes to use only as a last resort. */
         default Set<Integer> shunned() {
             return Set.of();

@@ -45,6 +45,10 @@ public final class Ledger {
         return counted.get(unit);
     }
 
+    public int missing() {
+        return missing;
+    }
+
     public boolean isComplete() {
         return missing == 0;
     }

@@ -28,6 +28,7 @@ public final class RelayTree implements Coordinator {
     /** A job this small touches too few nodes to repay the extra hop. */
     private static final int MOST_DIRECT_UNITS = 32;
 
+    private static final int MOST_RELAYS_TRIED = 3;
     private static final long SLACK = 10 * MILLISECOND;
 
     private static final class Branch {
@@ -38,6 +39,7 @@ public final class RelayTree implements Coordinator {
         final long startedAt;
         long heardAt;
         boolean replaced;
+        boolean stranded;
 
         Branch(int cell, int relay, int attempt, int[] units, long now) {
             this.cell = cell;
@@ -102,8 +104,9 @@ public final class RelayTree implements Coordinator {
     public void receive(int from, Message.ToCoordinator message) {
         switch (message) {
             case Message.Relayed relayed -> receive(branches.get(message.job()), relayed);
+            case Message.Stranded _ -> stranded(branches.get(message.job()));
             case Message.Failed failed
-            when failed.state() == SqlState.UNREACHABLE && branches.get(failed.job()).replaced ->
+            when failed.state() == SqlState.UNREACHABLE && hasHopefulRival(branches.get(failed.job())) ->
                 // It may be the relay that is cut off, and its rival has yet to say.
                 remove(failed.job());
             case Message.Failed failed -> {
@@ -136,6 +139,7 @@ public final class RelayTree implements Coordinator {
         branch.heardAt = clock.now();
         client.attempted(relayed.counts());
         if (relayed.counts().tasks() > 0) {
+            branch.stranded = false;
             client.progressed();
         }
         for (Piece local : relayed.pieces()) {
@@ -152,6 +156,20 @@ public final class RelayTree implements Coordinator {
         } else if (relayed.paused() && !client.congested()) {
             switchboard.post().send(branch.relay, new Message.Proceed(relayed.job(), rollCall));
         }
+    }
+
+    /** A partition is unreachable only if the gateway cannot reach it either. */
+    private void stranded(Branch branch) {
+        branch.stranded = true;
+        if (!branch.replaced && branch.relay != switchboard.host().self()) {
+            replace(branch);
+        }
+    }
+
+    private boolean hasHopefulRival(Branch branch) {
+        return branch.replaced
+                && branches.values().stream()
+                        .noneMatch(rival -> rival.cell == branch.cell && rival.stranded && !rival.replaced);
     }
 
     private void finish(JobId id, Branch branch) {
@@ -196,7 +214,7 @@ public final class RelayTree implements Coordinator {
         if (missing.length > 0) {
             boolean hedge = job.policy().hedging() && branches.containsValue(branch);
             client.attempted(new Counts(0, hedge ? 0 : 1, hedge ? 1 : 0, 0));
-            delegate(branch.cell, branch.attempt + 1, missing);
+            delegate(branch.cell, Math.max(branch.attempt + 1, branch.stranded ? MOST_RELAYS_TRIED : 0), missing);
         }
     }
 
@@ -212,7 +230,7 @@ public final class RelayTree implements Coordinator {
     private int chooseRelay(int cell, int attempt) {
         Suspicion suspicion = switchboard.suspicion();
         int self = switchboard.host().self();
-        for (int offset = 0; attempt < 3 && offset < Cells.NODES_PER_CELL; offset++) {
+        for (int offset = 0; attempt < MOST_RELAYS_TRIED && offset < Cells.NODES_PER_CELL; offset++) {
             int node = cell * Cells.NODES_PER_CELL + (self + 1 + 5 * attempt + offset) % Cells.NODES_PER_CELL;
             if (!suspicion.isDown(node)
                     && !suspicion.isSlow(node)

@@ -108,7 +108,7 @@ public final class Scheduler implements Coordinator {
                 }
             }
             case Message.Failed failed -> fail(new SqlException(failed.state(), failed.message()));
-            case Message.Relayed _ -> throw new IllegalStateException("This job has no relays");
+            case Message.Relayed _, Message.Stranded _ -> throw new IllegalStateException("This job has no relays");
         }
         cover(assignee);
     }
@@ -372,7 +372,9 @@ public final class Scheduler implements Coordinator {
         }
         if (pastDeadline) {
             fail(reachability.error(unreachable));
-        }
+        } else if (unreachable.size() == ledger.missing()) {
+ client.stranded();
+}
     }
 
     private void deal(int unit) {

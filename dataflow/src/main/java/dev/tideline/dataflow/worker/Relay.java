@@ -90,6 +90,13 @@ final class Relay implements Coordinator.Client {
     }
 
     @Override
+    public void stranded() {
+        if (gathered.isEmpty() && !merging) {
+            post.reply(new Message.Stranded(id));
+        }
+    }
+
+    @Override
     public void attempted(Counts more) {
         counts = counts.plus(more);
     }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.simulation;
 
+import java.util.BitSet;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.columns.MemoryBudget;
@@ -21,6 +22,7 @@ public final class SimulatedNode {
     private final int cores;
     private final Map<Integer, Long> lastArrivalAt = new HashMap<>();
     private final SimulatedDisk spills = new SimulatedDisk();
+    private final BitSet cutLinks = new BitSet();
     private Process process;
     private long pausedUntil;
     private long muteUntil;
@@ -75,6 +77,11 @@ public final class SimulatedNode {
         deafUntil = cluster.now() + nanos;
     }
 
+    /** For good, and both ways. */
+    public void cutLinkTo(int other) {
+        cutLinks.set(other);
+    }
+
     public void slowDown(int factor) {
         slowness = factor;
     }
@@ -97,6 +104,9 @@ public final class SimulatedNode {
     }
 
     void arrive(SimulatedNode from, byte[] message) {
+        if (cutLinks.get(from.number) || from.cutLinks.get(number)) {
+            return;
+        }
         Process receiver = process;
         Process sender = from.process;
         if (receiver != null) {
