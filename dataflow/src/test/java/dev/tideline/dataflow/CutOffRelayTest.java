@@ -27,7 +27,7 @@ class CutOffRelayTest {
         cutOffEachNode("SELECT count(*), sum(v), min(v) FROM facts", hedging, 5 * SECOND);
     }
 
-    /** Only the gateway can fetch what that node holds, and it is every reducer's last resort. */
+    /** The node answers the gateway promptly, yet no other reducer can fetch what it holds. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aShuffleEndsExactly(boolean hedging) {

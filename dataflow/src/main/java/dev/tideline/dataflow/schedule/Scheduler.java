@@ -373,8 +373,8 @@ public final class Scheduler implements Coordinator {
         if (pastDeadline) {
             fail(reachability.error(unreachable));
         } else if (unreachable.size() == ledger.missing()) {
- client.stranded();
-}
+            client.stranded();
+        }
     }
 
     private void deal(int unit) {

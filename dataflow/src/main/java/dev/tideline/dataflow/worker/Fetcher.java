@@ -29,6 +29,7 @@ import java.util.function.Consumer;
 final class Fetcher {
     private static final long FIRST_PATIENCE = 8 * MILLISECOND;
     private static final long GIVE_UP = 3 * SECOND;
+    private static final int FEW_HOLDERS = 2;
     private static final long ASK_AGAIN = 250 * MILLISECOND;
 
     private final Post post;
@@ -118,7 +119,14 @@ final class Fetcher {
         }
         waited += delay;
         if (waited - lastArrivalAt > GIVE_UP) {
-            // Perhaps only this node cannot reach a holder.
+            // Perhaps only this node cannot reach the holders. If they are few, perhaps only the gateway can.
+            if (outstanding.values().stream()
+                            .map(piece -> piece.node())
+                            .distinct()
+                            .count()
+                    <= FEW_HOLDERS) {
+                post.reply(new Message.Stalled(job, List.copyOf(outstanding.keySet()), true));
+            }
             over = true;
             whenOver.accept(Optional.empty());
             return;

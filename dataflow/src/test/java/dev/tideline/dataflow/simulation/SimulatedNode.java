@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.simulation;
 
-import java.util.BitSet;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.columns.MemoryBudget;
@@ -12,6 +11,7 @@ import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.host.SpillFile;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 
