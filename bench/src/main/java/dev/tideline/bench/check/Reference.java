@@ -1,5 +1,6 @@
 package dev.tideline.bench.check;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.bench.workload.GeneratedTable;
 import dev.tideline.bench.workload.Workload;
 import dev.tideline.columns.Batch;
@@ -11,6 +12,7 @@ import dev.tideline.columns.ValueText;
 import dev.tideline.columns.Vector;
 import dev.tideline.sql.Statement.CreateTable;
 import dev.tideline.sql.Statements;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.file.Path;
@@ -33,6 +35,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 
@@ -47,6 +50,7 @@ public final class Reference implements AutoCloseable {
             CREATE OR REPLACE MACRO exact_SUM(x) AS multiples(x) || ' 1';
             CREATE OR REPLACE MACRO exact_AVG(x) AS multiples(x) || ' ' || count(x)""";
 
+    private static final int QUERIES_AT_ONCE = 6;
     private static final BigDecimal TWO_TO_THE_64 = BigDecimal.TWO.pow(64);
 
     private final DuckDBConnection database;
@@ -56,6 +60,10 @@ public final class Reference implements AutoCloseable {
 
     public Reference(Workload workload, Path file) throws SQLException {
         database = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:" + file);
+        // By default it would take most of the machine's memory, which the nodes need.
+        long memory =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        execute("SET memory_limit = '%dMB'".formatted(memory / 4_000_000));
         execute(EXACT_MACROS);
         add(workload);
     }
@@ -96,6 +104,13 @@ public final class Reference implements AutoCloseable {
             rows(sql, digest::add);
             return digest;
         });
+    }
+
+    /** Works out these answers a few at a time. Each query uses all the cores, and some use gigabytes. */
+    public void workOut(Stream<String> queries) {
+        try (var threads = Executors.newFixedThreadPool(QUERIES_AT_ONCE)) {
+            queries.distinct().forEach(sql -> threads.execute(() -> answer(sql)));
+        }
     }
 
     /** Gives each row of the exact answer, in PostgreSQL's text forms. */

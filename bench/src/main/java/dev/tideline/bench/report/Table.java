@@ -21,7 +21,7 @@ public final class Table {
     }
 
     static String figure(double number) {
-        return Double.isNaN(number) ? "" : (number < 100 ? "%.1f" : "%,.0f").formatted(number);
+        return Double.isNaN(number) ? "" : (number < 10 ? "%.2f" : number < 100 ? "%.1f" : "%,.0f").formatted(number);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tideline.bench.run;
 
 import dev.tideline.bench.workload.Template;
 import dev.tideline.cli.StreamingClient;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -20,7 +21,11 @@ public record Clients(int count, List<String> gateways) {
                 try (StreamingClient client = new StreamingClient(url)) {
                     client.run(settings);
                     for (var query = waiting.poll(); query != null; query = waiting.poll()) {
-                        timings.add(Timing.of(query, client::run));
+                        try {
+                            timings.add(Timing.of(query, client::run));
+                        } catch (SQLException failure) {
+                            throw new SQLException(query.template().name() + ": " + failure.getMessage(), failure);
+                        }
                     }
                 }
                 return timings;

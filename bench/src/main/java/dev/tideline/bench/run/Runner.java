@@ -119,7 +119,8 @@ public final class Runner {
     /** Keeps the timings, and compares each answer with the reference's. */
     public void check(String name, Timings timings) {
         keep(name, timings);
-        List<Timing> mistakes = timings.all().parallelStream()
+        reference.workOut(timings.all().stream().map(timing -> timing.query().sql()));
+        List<Timing> mistakes = timings.all().stream()
                 .filter(timing ->
                         !timing.digest().matches(reference.answer(timing.query().sql())))
                 .toList();

@@ -117,6 +117,21 @@ public final class Venue {
                         .toList();
     }
 
+    /** Shows the last words of any node that has died, and starts it again. */
+    public void revive() throws IOException {
+        if (cluster == null) {
+            return;
+        }
+        for (int node : cluster.nodes()) {
+            if (cluster.process(node).isEmpty()) {
+                System.out.println("Node " + node + " is not running. Its log ends:");
+                List<String> log = Files.readAllLines(cluster.log(node));
+                log.subList(Math.max(0, log.size() - 10), log.size()).forEach(System.out::println);
+            }
+        }
+        cluster.start();
+    }
+
     /** Stops the nodes, unless they were running before we came. */
     public void vacate() {
         if (ours && cluster != null) {

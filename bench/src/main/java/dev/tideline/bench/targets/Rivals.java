@@ -29,10 +29,17 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The systems to beat, on the nodes' cores and with the same data and parameters. */
-record Rivals(Study study) {
+final class Rivals {
+    private final Study study;
+    /** A peer that was still getting faster was measured unfairly, and the reader should be able to tell. */
+    private final StringBuilder warmth = new StringBuilder();
+
+    Rivals(Study study) {
+        this.study = study;
+    }
+
     void duckDb() throws Exception {
         Timings ours = study.healthy();
         Timings theirs = onDuckDb(
@@ -68,8 +75,8 @@ record Rivals(Study study) {
                 Connection connection = reference.connect()) {
             reference.execute("SET threads = " + study.venue().cores());
             Peer duckDb = Peer.over(connection);
-            run("warm-up: DuckDB", duckDb, study.rounds(workload, 1), Duration.ofDays(1));
-            return run(name, duckDb, queries, Duration.ofDays(1));
+            run("warm-up: DuckDB", duckDb, queries, workload.templates().size(), Duration.ZERO);
+            return run(name, duckDb, queries, queries.size(), Duration.ZERO);
         } finally {
             reference.execute("RESET threads");
         }
@@ -99,25 +106,28 @@ record Rivals(Study study) {
             throws Exception {
         Duration limit = study.effort().peerTime();
         List<Template.Instance> queries = study.rounds(workload, 1000);
+        int round = workload.templates().size();
         SequencedMap<String, Peer> modes = cluster.modes();
-        run("warm-up: " + modes.firstEntry().getKey(), modes.firstEntry().getValue(), queries, limit.multipliedBy(3));
-        for (var mode : modes.entrySet()) {
-            // Every query must have a median, however long that takes.
-            Timings once = run(mode.getKey(), mode.getValue(), study.rounds(workload, 1), Duration.ofDays(1));
-            Duration left = limit.minusMillis(
-                    (long) once.all().stream().mapToDouble(Timing::toFinal).sum());
-            Timings more = run(mode.getKey(), mode.getValue(), queries.subList(once.count(), queries.size()), left);
-            healthy.put(
-                    mode.getKey(),
-                    new Timings(Stream.concat(once.all().stream(), more.all().stream())
-                            .toList()));
+        String usual = modes.firstEntry().getKey();
+        List<Timing> warmUp = run("warm-up: " + usual, modes.get(usual), queries, 3 * round, limit.multipliedBy(3))
+                .all();
+        // The usual mode goes last, when the processes are warmest.
+        for (var mode : modes.reversed().entrySet()) {
+            healthy.put(mode.getKey(), run(mode.getKey(), mode.getValue(), queries, round, limit));
         }
+        warmth.append(
+                " %s warmed up on %d queries; the geometric mean was %.0f ms in the last round of those, and %.0f ms when measured."
+                        .formatted(
+                                usual,
+                                warmUp.size(),
+                                new Timings(warmUp.subList(warmUp.size() - round, warmUp.size())).typical(),
+                                healthy.get(usual).typical()));
         List<ProcessHandle> worker =
                 cluster.worker(study.random().nextInt(study.venue().cores()));
         List<Template.Instance> mix = study.eachKind(workload, study.effort().perKind());
         try (var _ = new Slowdown(() -> worker)) {
             for (var mode : modes.entrySet()) {
-                slow.put(mode.getKey(), run(mode.getKey() + ": slow", mode.getValue(), mix, limit));
+                slow.put(mode.getKey(), run(mode.getKey() + ": slow", mode.getValue(), mix, 1, limit));
             }
         }
     }
@@ -132,9 +142,9 @@ record Rivals(Study study) {
         scorecard.note(
                 "Trino and Spark",
                 ("Milliseconds to final, without the recursive queries, which neither can run. They have a worker on each of the nodes'"
-                                + " cores, and their coordinator has the client's cores besides. Each run began no query after %d s."
-                                + " Their row counts are checked, but not their values, since their double sums vary.")
-                        .formatted(study.effort().peerTime().toSeconds()),
+                                + " cores, and their coordinator has the client's cores besides. Each run had %d s, or if healthy the time to see every query once."
+                                + " Their row counts are checked, but not their values, since their double sums vary.%s")
+                        .formatted(study.effort().peerTime().toSeconds(), warmth),
                 table);
         Timings trino = healthy.get("Trino");
         scorecard.target(
@@ -166,11 +176,12 @@ record Rivals(Study study) {
         scorecard.plot("clusters-slow", Plots.tails("Queries that are not yet final, with one worker slow", slow));
     }
 
-    /** Begins no query after the time limit. */
-    private Timings run(String name, Peer peer, List<Template.Instance> queries, Duration limit) throws Exception {
+    /** Runs at least so many queries, and begins no more after the time limit. */
+    private Timings run(String name, Peer peer, List<Template.Instance> queries, int fewest, Duration limit)
+            throws Exception {
         List<Timing> timings = new ArrayList<>();
         long deadline = System.nanoTime() + limit.toNanos();
-        for (int next = 0; next < queries.size() && System.nanoTime() - deadline < 0; next++) {
+        for (int next = 0; next < fewest || next < queries.size() && System.nanoTime() - deadline < 0; next++) {
             long start = System.nanoTime();
             long rows = peer.countRows(queries.get(next).sql());
             double millis = Runner.secondsSince(start) * 1e3;

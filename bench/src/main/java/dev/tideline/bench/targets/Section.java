@@ -44,6 +44,9 @@ public enum Section {
                 section.measurement.take(study);
             } catch (Exception failure) {
                 study.scorecard().failed(section.toString(), failure);
+                if (section != CLUSTERS) {
+                    study.venue().revive();
+                }
             }
         }
         Venue venue = study.venue();
