@@ -83,13 +83,13 @@ public final class Lookup implements Sink {
         this.out = out;
         this.onNews = onNews;
         var sites = route.edges().scanUnits();
-        long mostRows = query.sizes().mostBroadcastRows();
+        long mostBytes = query.sizes().mostBytesUnasked();
         this.newsAt = query.host().nanos();
         this.unitsAtSite = new int[sites.size()];
         this.waiting = route.partitionKey().isPresent()
                 ? new Waiting.ByPartition(
-                        sites, route.partitionKey().get(), route.partitions(), mostRows, query.budget())
-                : new Waiting.Everywhere(sites, mostRows, query.budget());
+                        sites, route.partitionKey().get(), route.partitions(), mostBytes, query.budget())
+                : new Waiting.Everywhere(sites, mostBytes, query.budget());
     }
 
     /** Nothing is final until every partition has answered, even one that no found row leads to. */

@@ -36,17 +36,17 @@ sealed interface Waiting {
         private final List<Unit> sites;
         private final List<Integer> key;
         private final int partitions;
-        private final long mostRows;
+        private final long mostBytes;
         private final Map<Integer, List<Integer>> sitesOfPartition = new HashMap<>();
         private final List<Line> lines = new ArrayList<>();
         private final BitSet wanted = new BitSet();
         private final Line unsorted;
 
-        ByPartition(List<Unit> sites, List<Integer> key, int partitions, long mostRows, MemoryBudget budget) {
+        ByPartition(List<Unit> sites, List<Integer> key, int partitions, long mostBytes, MemoryBudget budget) {
             this.sites = sites;
             this.key = key;
             this.partitions = partitions;
-            this.mostRows = mostRows;
+            this.mostBytes = mostBytes;
             this.unsorted = new Line(budget);
             for (Unit site : sites) {
                 sitesOfPartition
@@ -69,7 +69,7 @@ sealed interface Waiting {
         @Override
         public int ready(BitSet busy) {
             while (!unsorted.isEmpty()) {
-                sort(unsorted.take(mostRows));
+                sort(unsorted.take(mostBytes));
             }
             return idle(busy).cardinality();
         }
@@ -79,7 +79,7 @@ sealed interface Waiting {
             int[] chosen = idle(busy).stream().toArray();
             List<Unit> units = new ArrayList<>(chosen.length);
             for (int site : chosen) {
-                Batch rows = lines.get(site).take(mostRows);
+                Batch rows = lines.get(site).take(mostBytes);
                 waveBudget.reserve(Batches.bytes(rows));
                 wanted.set(site, !lines.get(site).isEmpty());
                 Work.Scan scan = (Work.Scan) sites.get(site).work();
@@ -128,12 +128,12 @@ sealed interface Waiting {
     /** Any site may hold a row's edges, so every wave goes to all of them. */
     final class Everywhere implements Waiting {
         private final List<Unit> sites;
-        private final long mostRows;
+        private final long mostBytes;
         private final Line line;
 
-        Everywhere(List<Unit> sites, long mostRows, MemoryBudget budget) {
+        Everywhere(List<Unit> sites, long mostBytes, MemoryBudget budget) {
             this.sites = sites;
-            this.mostRows = mostRows;
+            this.mostBytes = mostBytes;
             this.line = new Line(budget);
         }
 
@@ -154,7 +154,7 @@ sealed interface Waiting {
 
         @Override
         public Load take(BitSet busy, MemoryBudget waveBudget) {
-            Batch rows = line.take(mostRows);
+            Batch rows = line.take(mostBytes);
             waveBudget.reserve(Batches.bytes(rows));
             return new Load(IntStream.range(0, sites.size()).toArray(), sites, Map.of(Job.PARTNERS, List.of(rows)));
         }
@@ -179,15 +179,13 @@ sealed interface Waiting {
         }
 
         /** The first batch, with as many more as fit. */
-        Batch take(long mostRows) {
+        Batch take(long mostBytes) {
             List<Batch> taken = new ArrayList<>();
-            long rows = 0;
             long bytes = 0;
             do {
                 taken.add(batches.remove());
-                rows += taken.getLast().size();
                 bytes += Batches.bytes(taken.getLast());
-            } while (!batches.isEmpty() && rows + batches.peek().size() <= mostRows);
+            } while (!batches.isEmpty() && bytes + Batches.bytes(batches.peek()) <= mostBytes);
             budget.reserve(-bytes);
             return Batches.concatenate(taken);
         }
