@@ -116,7 +116,7 @@ class SpreadRecursionTest {
 
     @Test
     void aDeepRecursionGathersItsEdgesIfTheyFit() {
-        long fitting = Graph.CHAIN_HOPS / 8 + 1;
+        long fitting = Graph.CHAIN_HOPS / 32 + 1;
         assertThat(tasks(CHAIN, fitting)).isLessThan(tasks(CHAIN, fitting - 2) - Graph.CHAIN_HOPS / 3);
     }
 

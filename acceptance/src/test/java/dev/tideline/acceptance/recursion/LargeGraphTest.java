@@ -1,5 +1,8 @@
 package dev.tideline.acceptance.recursion;
 
+import java.util.Set;
+import java.util.stream.Collectors;
+import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.TestCluster;
@@ -26,6 +29,28 @@ class LargeGraphTest {
                     Map.of(5000, () -> cluster.kill(1), 20_000, () -> cluster.pause(2)));
             assertCloses(
                     cluster, Links.reach(links.chainVertex(0), "kind = " + Links.CHAIN_KIND), links.chain(), Map.of());
+        }
+    }
+
+    @Test
+    void provenRowsArriveBeforeALostPartitionFailsTheQuery() throws SQLException {
+        Links links = new Links(500_000);
+        try (TestCluster cluster = load(links, 8, "768m");
+                StreamingClient client = new StreamingClient(cluster.url(0))) {
+            Set<Integer> lost = cluster
+                    .query(0, "SELECT partition_id FROM system.replicas GROUP BY partition_id HAVING min(node) >= 5")
+                    .stream()
+                    .map(Integer::valueOf)
+                    .collect(Collectors.toSet());
+            cluster.pause(5, 6, 7);
+            BitSet found = new BitSet();
+            client.run("SET tideline.partition_deadline = '3s'");
+            assertFails(
+                    "58000", () -> client.run(Links.reach(0, "true"), values -> found.set(Integer.parseInt(values[0]))));
+
+            assertThat(found.cardinality()).isGreaterThan(400_000);
+            found.xor(links.reachable(lost));
+            assertThat(found.stream().limit(10)).as("missing or false").isEmpty();
         }
     }
 

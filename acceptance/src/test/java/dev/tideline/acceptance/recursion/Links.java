@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.recursion;
 
+import java.util.Set;
 import dev.tideline.cli.Loader;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
@@ -13,11 +14,12 @@ import java.util.stream.IntStream;
 
 /** A random graph with ten edges from each vertex, stored in no useful order, and a separate chain. */
 record Links(int vertices) {
+    static final int PARTITIONS = 800;
     static final int DEGREE = 10;
     static final int CHAIN_HOPS = 100_000;
     static final String CREATE = """
             CREATE TABLE links (src INTEGER NOT NULL, dst INTEGER NOT NULL, kind INTEGER NOT NULL)
-            PARTITION BY HASH (src) PARTITIONS 800""";
+            PARTITION BY HASH (src) PARTITIONS %d""".formatted(PARTITIONS);
 
     /** Only the chain's edges are of this kind. */
     static final int CHAIN_KIND = 5;
@@ -60,12 +62,19 @@ record Links(int vertices) {
         return chain;
     }
 
-    /** A plain breadth-first search from vertex 0. */
     BitSet reachable() {
+        return reachable(Set.of());
+    }
+
+    /** A plain breadth-first search from vertex 0, without the edges of some partitions. */
+    BitSet reachable(Set<Integer> lost) {
         BitSet seen = new BitSet();
         int[] queue = new int[vertices];
         seen.set(0);
         for (int next = 0, end = 1; next < end; next++) {
+            if (lost.contains(partition(queue[next]))) {
+                continue;
+            }
             for (int edge = 0; edge < DEGREE; edge++) {
                 int target = target(queue[next], edge);
                 if (!seen.get(target)) {
@@ -75,6 +84,10 @@ record Links(int vertices) {
             }
         }
         return seen;
+    }
+
+    private static int partition(long source) {
+        return RowHash.partition(RowHash.of(List.of(new LongVector(new long[] {source}, null, 1)), 1)[0], PARTITIONS);
     }
 
     private int target(int source, long edge) {

@@ -6,14 +6,14 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.operators.join.JoinTable;
+import dev.tideline.operators.join.StreamingJoin;
 import dev.tideline.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Every hop of a {@link Lookup} costs a round trip, and the query's filter may leave few of a large
- * table's edges. So once a recursion has proved deep, this tries to gather them, while the waves go on.
+ * Every hop of a {@link Lookup} costs a round trip and a scan, and the edges that pass the query's filter
+ * may well fit on the gateway. So once a recursion has proved deep, this tries to gather them, while the waves go on.
  * If they all arrive, later rows are joined on the gateway. If not, only the attempt is lost.
  */
 public final class Shortcut {
@@ -26,11 +26,11 @@ public final class Shortcut {
     private final Plan.Join join;
     private final Sink joined;
     private final MemoryBudget budget;
-    private final List<Batch> gathered = new ArrayList<>();
     private long waves;
     private long rows;
     private int counted;
     private Wave gathering;
+    private StreamingJoin table;
     private Sink probe;
 
     /** @param joined is never finished from here */
@@ -44,6 +44,7 @@ public final class Shortcut {
 
     void waveLaunched() {
         if (++waves == AFTER_WAVES) {
+            table = new StreamingJoin(join, budget, joined);
             gathering = Wave.over(query, edges, this::arrived, _ -> close());
             gathering.start();
         }
@@ -63,7 +64,7 @@ public final class Shortcut {
         }
         gathering = null;
         probe = null;
-        gathered.clear();
+        table = null;
         budget.close();
     }
 
@@ -72,24 +73,32 @@ public final class Shortcut {
             return;
         }
         counted += units.length;
-        try {
-            for (Batch batch : batches) {
-                budget.reserve(Batches.bytes(batch));
-                gathered.add(batch);
-                rows += batch.size();
-            }
-            if (rows > query.sizes().mostGatheredEdges()) {
-                close();
-            } else if (counted == edges.scanUnits().size()) {
-                probe = new JoinTable(join, gathered, budget).probe(joined);
-                gathered.forEach(batch -> budget.reserve(-Batches.bytes(batch)));
-                gathered.clear();
-            }
+        rows += batches.stream().mapToLong(Batch::size).sum();
+        if (isHopeless() || !keep(batches)) {
+            close();
+        } else if (counted == edges.scanUnits().size()) {
+            table.right().finish();
+            probe = table.left();
+        }
+    }
+
+    private boolean isHopeless() {
+        long most = query.sizes().mostShortcutEdges();
+        double expected = (double) rows * edges.scanUnits().size() / counted;
+        return rows > most || rows > most / 8 && expected > 4.0 * most;
+    }
+
+    /** False unless the edges fit with room to spare, which the rows still to be found will need. */
+    private boolean keep(List<Batch> batches) {
+        try (MemoryBudget spare = query.budget().child()) {
+            batches.forEach(table.right()::accept);
+            spare.reserve(budget.usedBytes() / 2);
+            return true;
         } catch (SqlException error) {
             if (error.state() != SqlState.RESOURCE_LIMIT) {
                 throw error;
             }
-            close();
+            return false;
         }
     }
 }

@@ -30,6 +30,11 @@ public record Sizes(
         return 8 * mostBroadcastRows;
     }
 
+    /** What a recursion that has proved deep will try to gather after all. */
+    public long mostShortcutEdges() {
+        return 32 * mostBroadcastRows;
+    }
+
     public Sizes(
             long leastPortionRows,
             long mostPortionRows,

@@ -30,13 +30,18 @@ final class Fragment {
     private boolean hasGrouping;
 
     Fragment(Job job, MemoryBudget budget) {
+        this(job, true, budget);
+    }
+
+    private Fragment(Job job, boolean forManyUnits, MemoryBudget budget) {
         this.job = job;
         for (Plan step = job.fragment();
                 !step.inputs().isEmpty();
                 step = step.inputs().getFirst()) {
             hasGrouping |= step instanceof Plan.Grouped;
             if (step instanceof Plan.Join join && job.broadcasts().containsKey(sideOf(join))) {
-                JoinTable table = new JoinTable(join, job.broadcasts().get(sideOf(join)), budget);
+                List<Batch> rows = job.broadcasts().get(sideOf(join));
+JoinTable table = forManyUnits ? new JoinTable(join, rows, budget) : JoinTable.compact(join, rows, budget);
                 broadcastTables.put(sideOf(join), table);
                 addKeyFilters(join, table);
             }
@@ -47,7 +52,7 @@ final class Fragment {
     Fragment with(List<Batch> partners, MemoryBudget budget) {
         return new Fragment(
                 new Job(job.source(), job.fragment(), Map.of(Job.PARTNERS, partners), job.output(), job.policy()),
-                budget);
+ false, budget);
     }
 
     Job job() {
