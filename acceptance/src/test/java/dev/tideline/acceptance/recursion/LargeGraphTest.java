@@ -1,7 +1,5 @@
 package dev.tideline.acceptance.recursion;
 
-import java.util.Set;
-import java.util.stream.Collectors;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +9,9 @@ import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -46,7 +46,8 @@ class LargeGraphTest {
             BitSet found = new BitSet();
             client.run("SET tideline.partition_deadline = '3s'");
             assertFails(
-                    "58000", () -> client.run(Links.reach(0, "true"), values -> found.set(Integer.parseInt(values[0]))));
+                    "58000",
+                    () -> client.run(Links.reach(0, "true"), values -> found.set(Integer.parseInt(values[0]))));
 
             assertThat(found.cardinality()).isGreaterThan(400_000);
             found.xor(links.reachable(lost));

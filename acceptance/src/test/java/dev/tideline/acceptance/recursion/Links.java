@@ -1,6 +1,5 @@
 package dev.tideline.acceptance.recursion;
 
-import java.util.Set;
 import dev.tideline.cli.Loader;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
@@ -10,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** A random graph with ten edges from each vertex, stored in no useful order, and a separate chain. */

@@ -1,14 +1,12 @@
 package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.operators.join.StreamingJoin;
 import dev.tideline.plan.Plan;
-import java.util.ArrayList;
 import java.util.List;
 
 /**

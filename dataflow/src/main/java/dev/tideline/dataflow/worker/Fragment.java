@@ -41,7 +41,8 @@ final class Fragment {
             hasGrouping |= step instanceof Plan.Grouped;
             if (step instanceof Plan.Join join && job.broadcasts().containsKey(sideOf(join))) {
                 List<Batch> rows = job.broadcasts().get(sideOf(join));
-JoinTable table = forManyUnits ? new JoinTable(join, rows, budget) : JoinTable.compact(join, rows, budget);
+                JoinTable table =
+                        forManyUnits ? new JoinTable(join, rows, budget) : JoinTable.compact(join, rows, budget);
                 broadcastTables.put(sideOf(join), table);
                 addKeyFilters(join, table);
             }
@@ -52,7 +53,8 @@ JoinTable table = forManyUnits ? new JoinTable(join, rows, budget) : JoinTable.c
     Fragment with(List<Batch> partners, MemoryBudget budget) {
         return new Fragment(
                 new Job(job.source(), job.fragment(), Map.of(Job.PARTNERS, partners), job.output(), job.policy()),
- false, budget);
+                false,
+                budget);
     }
 
     Job job() {
