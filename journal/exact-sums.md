@@ -53,7 +53,7 @@ loops by hand, with 12 groups:
 The compared carry depends on the JIT choosing a conditional move, which it does from the profile of the first data that it sees;
 the spike saw it run 1.7 times slower at a million groups. The last two pay only with few groups, and need a second state
 with a proof that holds for a bounded number of rows. They are the next step if double sums come to matter: they would save
-about 2 ns a row, or 12 ms of a full scan of 100 million rows on 16 cores.
+about 2 ns a row, or 12 ms of a full scan of 100 million rows on 16 cores. They did come to matter: see [brief-sums.md](brief-sums.md).
 
 ## Variance
 

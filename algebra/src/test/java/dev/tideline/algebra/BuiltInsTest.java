@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.LongVector;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -106,6 +108,58 @@ class BuiltInsTest {
             List<Row> rows = Collections.nCopies(10_000, new Row(0, List.of(value)));
             assertThat(results(accumulate(call, rows)).getFirst()).isEqualTo(value);
         }
+    }
+
+    /** Batches large enough for brief states, with values at their limits, and now and then one that escapes them. */
+    @Property(tries = 60, shrinking = ShrinkingMode.OFF)
+    void shortcutsLoseNothing(@ForAll Random random) {
+        double top = Math.nextDown(0x1p26);
+        assertSumsInBatches(
+                new Call(BuiltIn.SUM, List.of(Type.BIGINT)), List.of(-1L << 38, (1L << 38) - 1, 0L, -1L), random);
+        for (BuiltIn function : List.of(BuiltIn.SUM, BuiltIn.AVG)) {
+            List<Object> modest = List.of(top, -top, -0x1p-24, Math.nextDown(0x1p-23), 0.0, -0.0, 0.1);
+            assertSumsInBatches(new Call(function, List.of(Type.DOUBLE)), modest, random);
+        }
+    }
+
+    @Example
+    void aBriefSumIsEmptiedBeforeItWraps() {
+        long[] values = new long[Batch.USUAL_ROWS];
+        Arrays.fill(values, (1L << 38) - 1);
+        int batches = 10_000;
+        Accumulator sum = Aggregates.bind(BuiltIn.SUM, List.of(Type.BIGINT)).newAccumulator();
+        sum.ensureGroups(2);
+        int[] groups = new int[values.length];
+        Arrays.setAll(groups, row -> row % 2);
+        for (int batch = 0; batch < batches; batch++) {
+            sum.add(groups, values.length, List.of(new LongVector(values, null, values.length)));
+        }
+        assertThat(sum.finish(new int[1], 1).get(0)).isEqualTo(values[0] * (values.length / 2) * batches);
+    }
+
+    private static void assertSumsInBatches(Call call, List<Object> modest, Random random) {
+        Samples samples = new Samples(random);
+        Accumulator accumulator = call.aggregate().newAccumulator();
+        List<Row> all = new ArrayList<>();
+        int kinds = 1 + random.nextInt(modest.size());
+        for (int groups : new int[] {1, 1, 2, GROUPS}) {
+            List<Row> rows = new ArrayList<>();
+            for (int left = 64 + random.nextInt(4033); left > 0; left--) {
+                Object value = random.nextInt(3000) == 0
+                        ? samples.value(call.types().getFirst())
+                        : modest.get(random.nextInt(kinds));
+                rows.add(new Row(random.nextInt(groups), Collections.singletonList(value)));
+            }
+            Batch batch =
+                    Batch.ofRows(call.types(), rows.stream().map(Row::values).toList());
+            accumulator.ensureGroups(groups);
+            accumulator.add(rows.stream().mapToInt(Row::group).toArray(), rows.size(), batch.columns());
+            all.addAll(rows);
+            if (random.nextInt(8) == 0) {
+                accumulator.export(new int[1], 1);
+            }
+        }
+        assertThat(results(accumulator)).as("%s", call).isEqualTo(expected(call, all));
     }
 
     @Example

@@ -30,13 +30,17 @@ public final class Sums {
     private static final Term FIRST = new Term.Input(0, false);
     private static final Term SECOND = new Term.Input(1, false);
     private static final Term BITS = new Term.Input(0, true);
+    private static final Term SHIFT =
+            BITS.shiftRightUnsigned(52).and(0x7ff).minus(Term.of(WINDOW_UNIT_EXPONENT + EXPONENT_BIAS));
+    private static final Term SIGNED_SIGNIFICAND =
+            BITS.and((1L << 52) - 1).or(Term.of(1L << 52)).xor(BITS.sign()).minus(BITS.sign());
 
     public static final Fold COUNT =
             new Fold("count", List.of(0L), List.of(new Term.Left(0).plus(new Term.Right(0))), List.of(ONE));
 
-    public static final Fold LONGS = sum("sum(long)", List.of(FIRST), ZERO);
+    public static final Fold LONGS = sum("sum(long)", List.of(FIRST), ZERO).with(BriefSums.longs());
     public static final Fold WIDES = sum("sum(wide)", List.of(SECOND, FIRST), ZERO);
-    public static final Fold DOUBLES = window();
+    public static final Fold DOUBLES = window().with(BriefSums.doubles(BITS, SIGNED_SIGNIFICAND, SHIFT, false));
     public static final Fold SQUARES =
             sum("sum(long squared)", List.of(FIRST.times(FIRST), FIRST.timesHigh(FIRST)), ZERO);
 
@@ -45,7 +49,8 @@ public final class Sums {
 
     public static final Fold COUNTED_LONGS = counted("avg(long)", LONGS);
     public static final Fold COUNTED_WIDES = counted("avg(wide)", WIDES);
-    public static final Fold COUNTED_DOUBLES = counted("avg(double)", DOUBLES);
+    public static final Fold COUNTED_DOUBLES =
+            counted("avg(double)", DOUBLES).with(BriefSums.doubles(BITS, SIGNED_SIGNIFICAND, SHIFT, true));
 
     private Sums() {}
 
@@ -78,11 +83,8 @@ public final class Sums {
 
     /** Zero adds nothing. Any other double outside the window, NaN and the infinities too, escapes. */
     private static Fold window() {
-        Term shift = BITS.shiftRightUnsigned(52).and(0x7ff).minus(Term.of(WINDOW_UNIT_EXPONENT + EXPONENT_BIAS));
-        Term significand = BITS.and((1L << 52) - 1).or(Term.of(1L << 52));
-        Term signed = significand.xor(BITS.sign()).minus(BITS.sign());
-        Term inside = shift.ifBelow(Term.of(64), signed, ZERO);
-        return sum("sum(double)", shifted(inside, shift), shift.ifBelow(Term.of(64), ZERO, BITS.shiftLeft(ONE)));
+        Term inside = SHIFT.ifBelow(Term.of(64), SIGNED_SIGNIFICAND, ZERO);
+        return sum("sum(double)", shifted(inside, SHIFT), SHIFT.ifBelow(Term.of(64), ZERO, BITS.shiftLeft(ONE)));
     }
 
     private static List<Term> shifted(Term value, Term bits) {

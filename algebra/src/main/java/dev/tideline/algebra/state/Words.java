@@ -2,6 +2,8 @@ package dev.tideline.algebra.state;
 
 import dev.tideline.algebra.term.Fold;
 import dev.tideline.algebra.term.Kernel;
+import dev.tideline.algebra.term.Shortcut;
+import dev.tideline.columns.Batch;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.SqlException;
@@ -14,25 +16,46 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
-/** The states of one fold for many groups, side by side in one array. Only its kernels change them. */
+/**
+ * The states of one fold for many groups, side by side in one array. Only its kernels change them.
+ *
+ * <p>If the fold has a shortcut, rows go to brief states until a batch does not suit them or a state is read.
+ */
 final class Words {
-    private record Kernels(Kernel rows, Kernel states) {}
-
-    private static final Map<String, Kernels> KERNELS = new ConcurrentHashMap<>();
+    private static final Map<String, Kernel> KERNELS = new ConcurrentHashMap<>();
     private static final int MOST_WORDS = Integer.MAX_VALUE - 8;
     private static final int NEIGHBOUR_SAMPLES = 32;
 
+    /** Emptying brief states visits every group, so it must be paid for by this many rows for each. */
+    private static final int BRIEF_ROWS_PER_GROUP = 16;
+
+    /** A first batch smaller than this is probably all there is, and not worth a second set of states. */
+    private static final int LEAST_BRIEF_ROWS = 64;
+
     private final Fold fold;
     private final int width;
-    private final Kernels kernels;
+    private final Kernel ofRows;
+    private Kernel ofStates;
     private long[] words = {};
+    private int groupCount;
+
+    /** Null if there is none, or once it has been left. Until then, the full states may lack room for some groups. */
+    private Shortcut shortcut;
+
+    private Words brief;
+    private int briefRows;
 
     Words(Fold fold) {
+        this(fold, kernel(fold));
+    }
+
+    private Words(Fold fold, Kernel ofRows) {
         this.fold = fold;
         this.width = fold.words();
-        this.kernels = KERNELS.computeIfAbsent(
-                fold.name(), _ -> new Kernels(Kernel.compile(fold), Kernel.compile(fold.ofStates())));
+        this.ofRows = ofRows;
+        this.shortcut = fold.shortcut().orElse(null);
     }
 
     int width() {
@@ -40,10 +63,18 @@ final class Words {
     }
 
     long get(int group, int word) {
+        leaveShortcut();
         return words[group * width + word];
     }
 
     void ensureGroups(int groups) {
+        groupCount = Math.max(groupCount, groups);
+        if (shortcut == null) {
+            makeRoom(groups);
+        }
+    }
+
+    private void makeRoom(int groups) {
         int old = words.length;
         if ((long) groups * width <= old) {
             return;
@@ -65,9 +96,69 @@ final class Words {
     boolean add(int[] groups, int count, List<Vector> arguments) {
         Object[] inputs = arrays(arguments);
         boolean[] skipped = anyNull(arguments, count);
-        return looksClustered(groups, count)
-                ? kernels.rows.runClustered(words, groups, count, inputs, skipped)
-                : kernels.rows.run(words, groups, count, inputs, skipped);
+        boolean clustered = looksClustered(groups, count);
+        if (!shortcutSuits(count, clustered)) {
+            leaveShortcut();
+            return run(ofRows, clustered, groups, count, inputs, skipped);
+        }
+        if (briefRows + count > shortcut.mostRows()) {
+            emptyBrief();
+        }
+        brief = brief == null ? newBrief() : brief;
+        brief.ensureGroups(groupCount);
+        briefRows += count;
+        if (!brief.run(brief.ofRows, clustered, groups, count, inputs, skipped)) {
+            return false;
+        }
+        Kernel leftovers = kernel(shortcut.leftovers(fold));
+        leaveShortcut();
+        return run(leftovers, clustered, groups, count, inputs, skipped);
+    }
+
+    private boolean shortcutSuits(int count, boolean clustered) {
+        return shortcut != null
+                && (!clustered || shortcut.helpsRuns())
+                && count <= shortcut.mostRows()
+                && groupCount <= shortcut.mostRows() / BRIEF_ROWS_PER_GROUP
+                && (brief != null || count >= LEAST_BRIEF_ROWS);
+    }
+
+    private Words newBrief() {
+        Fold cheaper = shortcut.brief();
+        return new Words(cheaper, KERNELS.computeIfAbsent(cheaper.name(), _ -> Kernel.compileWithoutEscapes(cheaper)));
+    }
+
+    private void leaveShortcut() {
+        if (shortcut != null) {
+            emptyBrief();
+            shortcut = null;
+            brief = null;
+        }
+    }
+
+    private void emptyBrief() {
+        makeRoom(groupCount);
+        if (brief == null) {
+            return;
+        }
+        Kernel emptying = kernel(shortcut.emptying(fold));
+        for (int first = 0; first < brief.groupCount; first += Batch.USUAL_ROWS) {
+            int[] groups = IntStream.range(first, Math.min(first + Batch.USUAL_ROWS, brief.groupCount))
+                    .toArray();
+            emptying.run(words, groups, groups.length, arrays(brief.export(groups, groups.length)), null);
+        }
+        brief = newBrief();
+        briefRows = 0;
+    }
+
+    private boolean run(Kernel kernel, boolean clustered, int[] groups, int count, Object[] inputs, boolean[] skipped) {
+        return clustered
+                ? kernel.runClustered(words, groups, count, inputs, skipped)
+                : kernel.run(words, groups, count, inputs, skipped);
+    }
+
+    private static Kernel kernel(Fold fold) {
+        return KERNELS.computeIfAbsent(fold.name(), _ -> Kernel.compile(fold));
     }
 
     /** Compares a few neighbours. Either answer is safe. */
@@ -80,7 +171,9 @@ final class Words {
     }
 
     void merge(int[] groups, int count, List<Vector> states) {
-        kernels.states.run(words, groups, count, arrays(states.subList(0, width)), null);
+        leaveShortcut();
+        ofStates = ofStates == null ? kernel(fold.ofStates()) : ofStates;
+        ofStates.run(words, groups, count, arrays(states.subList(0, width)), null);
     }
 
     List<Vector> export(int[] groups, int count) {
@@ -92,6 +185,7 @@ final class Words {
     }
 
     long[] column(int[] groups, int count, int word) {
+        leaveShortcut();
         long[] column = new long[count];
         for (int i = 0; i < count; i++) {
             column[i] = words[groups[i] * width + word];
@@ -111,8 +205,9 @@ final class Words {
         return found;
     }
 
+    /** Counts the full states that a shortcut has only put off. */
     long retainedBytes() {
-        return 8L * words.length;
+        return 8 * Math.max(words.length, (long) groupCount * width) + (brief == null ? 0 : brief.retainedBytes());
     }
 
     private static Object[] arrays(List<Vector> vectors) {

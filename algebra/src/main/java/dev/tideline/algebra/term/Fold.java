@@ -5,6 +5,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A state of a few words, with its lift and its merge. This one description is both proved and run.
@@ -12,10 +13,25 @@ import java.util.List;
  * @param merge each word of the merged state, from {@link Term.Left} and {@link Term.Right} words
  * @param lift each word of one row's state, from {@link Term.Input} words
  * @param escapes non-zero for a row whose value the lift leaves for someone else to keep
+ * @param shortcut a cheaper way to the same states, which is proved and hashed with them
  */
-public record Fold(String name, List<Long> identity, List<Term> merge, List<Term> lift, Term escapes) {
+public record Fold(
+        String name,
+        List<Long> identity,
+        List<Term> merge,
+        List<Term> lift,
+        Term escapes,
+        Optional<Shortcut> shortcut) {
+    public Fold(String name, List<Long> identity, List<Term> merge, List<Term> lift, Term escapes) {
+        this(name, identity, merge, lift, escapes, Optional.empty());
+    }
+
     public Fold(String name, List<Long> identity, List<Term> merge, List<Term> lift) {
         this(name, identity, merge, lift, Term.ZERO);
+    }
+
+    public Fold with(Shortcut cheaper) {
+        return new Fold(name, identity, merge, lift, escapes, Optional.of(cheaper));
     }
 
     public int words() {
@@ -34,6 +50,10 @@ public record Fold(String name, List<Long> identity, List<Term> merge, List<Term
             text.append(';');
             terms.forEach(term -> write(term, text));
         }
+        shortcut.ifPresent(cheaper -> {
+            text.append(';').append(cheaper.brief().hash()).append(cheaper.mostRows());
+            cheaper.widen().forEach(term -> write(term, text));
+        });
         try {
             byte[] bytes = text.toString().getBytes(StandardCharsets.UTF_8);
             return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes), 0, 12);

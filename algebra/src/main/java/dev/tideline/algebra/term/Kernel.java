@@ -16,6 +16,11 @@ public interface Kernel {
     boolean runClustered(long[] states, int[] groups, int count, Object[] inputs, boolean[] skipped);
 
     static Kernel compile(Fold fold) {
-        return KernelCompiler.compile(fold);
+        return KernelCompiler.compile(fold, true);
+    }
+
+    /** A kernel that leaves out the rows that escape. */
+    static Kernel compileWithoutEscapes(Fold fold) {
+        return KernelCompiler.compile(fold, false);
     }
 }

@@ -37,6 +37,7 @@ final class KernelCompiler {
     private static final int SKIPPED = 5;
 
     private final Fold fold;
+    private final boolean mergesEscapes;
     private final CodeBuilder code;
     private final Map<Term, Integer> termSlots = new IdentityHashMap<>();
     private final Map<Integer, Integer> inputSlots = new TreeMap<>();
@@ -45,7 +46,8 @@ final class KernelCompiler {
     private final int escaped;
     private final int[] state;
 
-    private KernelCompiler(Fold fold, CodeBuilder code) {
+    private KernelCompiler(Fold fold, boolean mergesEscapes, CodeBuilder code) {
+        this.mergesEscapes = mergesEscapes;
         this.fold = fold;
         this.code = code;
         this.row = code.allocateLocal(TypeKind.INT);
@@ -56,14 +58,16 @@ final class KernelCompiler {
                 .toArray();
     }
 
-    static Kernel compile(Fold fold) {
+    static Kernel compile(Fold fold, boolean mergesEscapes) {
         // The name shows in profiles.
         ClassDesc name = ClassDesc.of(Kernel.class.getName() + "$" + fold.name().replaceAll("\\W+", "_"));
         byte[] bytes = ClassFile.of().build(name, type -> {
             type.withInterfaceSymbols(ClassDesc.of(Kernel.class.getName()));
             type.withMethodBody(INIT_NAME, MTD_void, ACC_PUBLIC, KernelCompiler::constructor);
-            type.withMethodBody("run", RUN, ACC_PUBLIC, code -> new KernelCompiler(fold, code).loop(false));
-            type.withMethodBody("runClustered", RUN, ACC_PUBLIC, code -> new KernelCompiler(fold, code).loop(true));
+            type.withMethodBody(
+                    "run", RUN, ACC_PUBLIC, code -> new KernelCompiler(fold, mergesEscapes, code).loop(false));
+            type.withMethodBody(
+                    "runClustered", RUN, ACC_PUBLIC, code -> new KernelCompiler(fold, mergesEscapes, code).loop(true));
         });
         try {
             Class<?> kernel =
@@ -116,6 +120,11 @@ final class KernelCompiler {
         Label done = code.newLabel();
         code.aload(SKIPPED).ifnull(wanted).aload(SKIPPED).iload(row).baload().ifne(done);
         code.labelBinding(wanted);
+        if (!mergesEscapes) {
+            Label stays = code.newLabel();
+            code.lload(slotOf(fold.escapes())).lconst_0().lcmp().ifeq(stays);
+            code.lconst_1().lstore(escaped).goto_(done).labelBinding(stays);
+        }
         body.run();
         code.labelBinding(done);
     }
@@ -132,7 +141,9 @@ final class KernelCompiler {
         for (int word = 0; word < state.length; word++) {
             code.lload(merged.get(word)).lstore(state[word]);
         }
-        code.lload(slotOf(fold.escapes())).lload(escaped).lor().lstore(escaped);
+        if (mergesEscapes) {
+            code.lload(slotOf(fold.escapes())).lload(escaped).lor().lstore(escaped);
+        }
     }
 
     private void storeState() {

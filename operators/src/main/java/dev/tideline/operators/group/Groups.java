@@ -25,7 +25,8 @@ final class Groups {
 
     Groups(Plan.Grouped plan, List<Type> keyTypes, List<Aggregate> aggregates) {
         this.plan = plan;
-        table = KeyTable.of(keyTypes);
+        boolean onlyKeys = plan instanceof Plan.Aggregate && aggregates.isEmpty();
+        table = onlyKeys ? KeyTable.forCollecting(keyTypes) : KeyTable.of(keyTypes);
         accumulators = new Accumulator[aggregates.size()];
         stateWidths = new int[aggregates.size()];
         for (int call = 0; call < accumulators.length; call++) {
@@ -53,7 +54,7 @@ final class Groups {
         return table.size();
     }
 
-    /** Returns each row's group, in an array that lasts until the next call. */
+    /** Returns each row's group, in an array that lasts until the next call. A DISTINCT's array means nothing. */
     int[] addRows(Batch rows) {
         int[] groups = number(rows.columns(plan.keys()), rows.size());
         for (int call = 0; call < accumulators.length; call++) {

@@ -15,22 +15,27 @@ public sealed interface KeyTable permits NoKeys, TextKeys, WordKeys {
 
     /** A table that is cheap to start, for a few rows or for many. */
     static KeyTable of(List<Type> types) {
-        return of(types, 0);
+        return of(types, 0, true);
     }
 
     /** A table that may spend a few megabytes on a sparse array, since many more rows will probe it than fill it. */
     static KeyTable forManyLookups(List<Type> types) {
-        return of(types, 1 << 20);
+        return of(types, 1 << 20, true);
     }
 
-    private static KeyTable of(List<Type> types, int freeDirect) {
+    /** A table that only collects keys, and so may need just a bit for each. It has no finder, and tells no row its group. */
+    static KeyTable forCollecting(List<Type> types) {
+        return of(types, 0, false);
+    }
+
+    private static KeyTable of(List<Type> types, int freeDirect, boolean tellsGroups) {
         if (types.isEmpty()) {
             return new NoKeys();
         }
         if (types.size() == 1 && types.getFirst().layout() == Type.Layout.TEXT) {
             return new TextKeys();
         }
-        return new WordKeys(types, freeDirect);
+        return new WordKeys(types, freeDirect, tellsGroups);
     }
 
     int size();

@@ -22,8 +22,9 @@ final class WordKeys implements KeyTable {
     private final int wordCount;
     private final WordTable table;
     private final Encoder inserter;
+    private final Runs runs = new Runs();
 
-    WordKeys(List<Type> types, int freeDirect) {
+    WordKeys(List<Type> types, int freeDirect, boolean tellsGroups) {
         layouts = new Type.Layout[types.size()];
         firstWords = new int[types.size()];
         texts = new TextKeys[types.size()];
@@ -39,7 +40,7 @@ final class WordKeys implements KeyTable {
             }
         }
         wordCount = words;
-        table = new WordTable(words, freeDirect);
+        table = new WordTable(words, freeDirect, tellsGroups);
         inserter = new Encoder(textInserters);
     }
 
@@ -50,7 +51,14 @@ final class WordKeys implements KeyTable {
 
     @Override
     public void insert(List<Vector> keys, int count, int[] groups) {
-        table.insert(inserter.encode(keys, count, groups), count, groups);
+        LongVector[] words = inserter.encode(keys, count, groups);
+        if (wordCount == 1 && runs.find(words[0], count)) {
+            LongVector firsts = runs.keys();
+            table.insert(new LongVector[] {firsts}, firsts.size(), groups);
+            runs.spread(groups, count);
+        } else {
+            table.insert(words, count, groups);
+        }
     }
 
     @Override

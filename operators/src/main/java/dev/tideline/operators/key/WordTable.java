@@ -5,10 +5,11 @@ import java.util.Arrays;
 
 /**
  * Numbers rows of longs. It watches the ranges of the keys that it has seen, and uses the cheapest of
- * three indexes that they allow:
+ * four indexes that they allow:
  *
  * <ul>
  *   <li>few possible keys: the packed key is a position in an array;
+ *   <li>somewhat more, if no row needs to know its group: it is a position in a bitmap;
  *   <li>keys that pack into 32 bits: the scrambled key is its own tag, so nothing more is compared;
  *   <li>any others: the tag is a hash, and candidates are compared with the stored keys.
  * </ul>
@@ -26,20 +27,23 @@ final class WordTable {
 
     private final Word[] words;
     private final int freeDirect;
+    private final boolean tellsGroups;
     private final Scratch scratch = new Scratch();
     private int size;
 
     /** Null if keys are hashed. */
     private Packing packing;
 
-    /** Each packed key's group plus one. Once there are keys, either this or the index is in use. */
+    /** Each packed key's group plus one. Once there are keys, this, the bitmap or the index is in use. */
     private int[] direct;
 
+    private KeyBitmap bitmap;
     private TagIndex index;
     private int sizeWhenChosen;
 
     /** @param freeDirect how long an array may be, however few keys it holds */
-    WordTable(int wordCount, int freeDirect) {
+    WordTable(int wordCount, int freeDirect, boolean tellsGroups) {
+        this.tellsGroups = tellsGroups;
         this.freeDirect = freeDirect;
         words = new Word[wordCount];
         for (int word = 0; word < wordCount; word++) {
@@ -71,6 +75,8 @@ final class WordTable {
         }
         if (direct != null) {
             insertDirect(keys, count, groups);
+        } else if (bitmap != null) {
+            appendListed(keys, bitmap.add(scratch.tags, count, scratch.rows));
         } else if (packing != null) {
             appendListed(keys, index.insertExact(count, groups, scratch));
         } else {
@@ -112,6 +118,7 @@ final class WordTable {
 
     long retainedBytes() {
         long bytes = (direct == null ? 0 : 4L * direct.length) + (index == null ? 0 : index.retainedBytes());
+        bytes += bitmap == null ? 0 : bitmap.retainedBytes();
         for (Word word : words) {
             bytes += word.retainedBytes();
         }
@@ -128,7 +135,7 @@ final class WordTable {
             return true;
         }
         boolean allFit = packing.pack(keys, count, tags);
-        if (direct == null) {
+        if (index != null) {
             Tags.scramble(tags, count);
         }
         return allFit;
@@ -264,9 +271,12 @@ final class WordTable {
         sizeWhenChosen = size;
         Packing exact = new Packing(ranges);
         Packing tight = exact.withSlack(2);
-        if (tight.codes() <= Math.clamp(DIRECT_SPARSENESS * ((long) size + count), freeDirect, MAX_DIRECT)) {
+        long affordable = DIRECT_SPARSENESS * ((long) size + count);
+        boolean fitsArray = tight.codes() <= Math.clamp(affordable, freeDirect, MAX_DIRECT);
+        if (fitsArray || !tellsGroups && tight.codes() <= Math.min(Integer.SIZE * affordable, Integer.MAX_VALUE)) {
             packing = tight;
-            direct = new int[(int) tight.codes()];
+            direct = fitsArray ? new int[(int) tight.codes()] : null;
+            bitmap = fitsArray ? null : new KeyBitmap((int) tight.codes());
             index = null;
         } else if (onlyIfDirect) {
             return;
@@ -274,6 +284,7 @@ final class WordTable {
             Packing loose = exact.withSlack(16);
             packing = loose.codes() <= Packing.MAX_CODES ? loose : tight.codes() <= Packing.MAX_CODES ? tight : null;
             direct = null;
+            bitmap = null;
             index = new TagIndex(size);
         }
         reindex(stored);
@@ -282,6 +293,10 @@ final class WordTable {
     private void reindex(LongVector[] stored) {
         int[] tags = new int[size];
         tag(stored, size, tags);
+        if (bitmap != null) {
+            bitmap.add(tags, size, new int[size]);
+            return;
+        }
         for (int group = 0; group < size; group++) {
             if (direct != null) {
                 direct[tags[group]] = group + 1;

@@ -48,6 +48,31 @@ class KeyTableTest {
                 .isEqualTo(keys.subList(keys.size() - count, keys.size()));
     }
 
+    /** Keys come in runs, over ranges that widen and fill up, so that every index takes over from the others. */
+    @Property(tries = 200)
+    void collectsAndNumbersRunsOfKeys(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        KeyTable numbering = KeyTable.of(List.of(Type.BIGINT));
+        KeyTable collecting = KeyTable.forCollecting(List.of(Type.BIGINT));
+        Map<Long, Integer> expected = new LinkedHashMap<>();
+        for (int batch = 0, range = 1 << random.nextInt(20); batch < 10; batch++, range *= random.nextInt(1, 3)) {
+            long[] keys = new long[random.nextInt(1, 2000)];
+            int runLength = random.nextBoolean() ? 1 : 200;
+            for (int row = 0; row < keys.length; row++) {
+                keys[row] = row > 0 && random.nextInt(runLength) > 0 ? keys[row - 1] : random.nextInt(-range, range);
+                expected.putIfAbsent(keys[row], expected.size());
+            }
+            int[] groups = new int[keys.length];
+            collecting.insert(List.of(new LongVector(keys, null, keys.length)), keys.length, groups);
+            numbering.insert(List.of(new LongVector(keys, null, keys.length)), keys.length, groups);
+            assertThat(groups)
+                    .isEqualTo(LongStream.of(keys).mapToInt(expected::get).toArray());
+        }
+        Vector collected = collecting.key(0, Room.sequence(0, collecting.size()), collecting.size());
+        assertThat(IntStream.range(0, collected.size()).mapToObj(collected::get).toList())
+                .isEqualTo(List.copyOf(expected.keySet()));
+    }
+
     /** Among 400,000 keys, about 18 pairs share a 32-bit tag. */
     @Example
     void tellsApartKeysThatShareATag() {

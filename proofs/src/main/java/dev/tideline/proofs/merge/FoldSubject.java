@@ -73,7 +73,7 @@ abstract class FoldSubject extends Subject<BitVecExpr> {
         return z3.mkFPToFP(bits, z3.mkFPSort64());
     }
 
-    private List<BitVecExpr> words(String name, int count) {
+    final List<BitVecExpr> words(String name, int count) {
         return IntStream.range(0, count)
                 .mapToObj(word -> z3.mkBVConst(name + word, 64))
                 .toList();

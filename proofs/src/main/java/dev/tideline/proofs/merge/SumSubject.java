@@ -51,6 +51,7 @@ final class SumSubject extends FoldSubject {
         if (counted) {
             specified.add(all(is(identity().getLast(), 0), is(lift(row).getLast(), 1)));
         }
+        fold.shortcut().ifPresent(shortcut -> specified.addAll(new ShortcutClaims(this, shortcut).all()));
         if (counted || summand == Summand.SQUARE) {
             return Map.of(Law.SPECIFIED, specified); // The total is not the result, so no motion is claimed.
         }

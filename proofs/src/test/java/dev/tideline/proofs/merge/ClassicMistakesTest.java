@@ -12,6 +12,7 @@ import dev.tideline.algebra.Law;
 import dev.tideline.algebra.fold.Sums;
 import dev.tideline.algebra.term.Fold;
 import dev.tideline.algebra.term.Kernel;
+import dev.tideline.algebra.term.Shortcut;
 import dev.tideline.algebra.term.Term;
 import dev.tideline.columns.WideVector;
 import dev.tideline.proofs.merge.SumSubject.Summand;
@@ -136,6 +137,16 @@ class ClassicMistakesTest {
 
         long[] oneRow = words(sum, "a");
         assertThat(run(Sums.LONGS, oneRow, oneRow)).isNotEqualTo(oneRow);
+    }
+
+    @Test
+    void aShortcutWithOneRowTooManyWraps() {
+        Shortcut sound = Sums.LONGS.shortcut().orElseThrow();
+        Fold greedy = Sums.LONGS.with(new Shortcut(sound.brief(), sound.mostRows() + 1, sound.widen(), false));
+        refute(claim(new SumSubject(z3, greedy, Summand.LONG), Law.SPECIFIED));
+
+        assertThat(value(z3.mkBVConst("n", 64))).isEqualTo(sound.mostRows());
+        assertThat(greedy.hash()).isNotEqualTo(Sums.LONGS.hash());
     }
 
     private FoldSubject subject(Term... merge) {
