@@ -63,7 +63,7 @@ public final class Reference implements AutoCloseable {
         // By default it would take most of the machine's memory, which the nodes need.
         long memory =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        execute("SET memory_limit = '%dMB'".formatted(memory / 4_000_000));
+        execute("SET memory_limit = '%dMB'".formatted(Math.min(memory / 4_000_000, 16_000)));
         execute(EXACT_MACROS);
         add(workload);
     }
