@@ -27,6 +27,7 @@ final class RegularExpressions {
         while (match.find()) {
             expand((String) values[2], match, result.append(text, copied, match.start()));
             copied = match.end();
+            RowByRow.checkGrowth(result.length() - copied);
             if (!((String) values[3]).contains("g")) {
                 break;
             }

@@ -43,7 +43,7 @@ final class TextFunctions {
                 yield at < 0 ? 0L : text.codePointCount(0, at) + 1L;
             }
             case STARTS_WITH -> text.startsWith((String) values[1]) ? 1L : 0L;
-            case REPLACE -> values[1].equals("") ? text : text.replace((String) values[1], (String) values[2]);
+            case REPLACE -> values[1].equals("") ? text : replace(text, (String) values[1], (String) values[2]);
             case SPLIT_PART -> part(text, (String) values[1], (long) values[2]);
             case LTRIM -> trimStart(text, (String) values[1]);
             case RTRIM -> trimEnd(text, (String) values[1]);
@@ -54,6 +54,15 @@ final class TextFunctions {
             case MD5 -> md5(text);
             default -> throw new IllegalArgumentException(function + " is no function of text");
         };
+    }
+
+    private static String replace(String text, String from, String to) {
+        long added = 0;
+        for (int at = text.indexOf(from); at >= 0; at = text.indexOf(from, at + from.length())) {
+            added += to.length() - from.length();
+        }
+        RowByRow.checkGrowth(added);
+        return text.replace(from, to);
     }
 
     private static long length(String text) {

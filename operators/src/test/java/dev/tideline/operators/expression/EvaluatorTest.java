@@ -63,6 +63,23 @@ class EvaluatorTest {
     }
 
     @Test
+    void textThatWouldFillTheHeapIsAnError() {
+        Batch batch = Batch.ofRows(
+                List.of(Type.TEXT),
+                IntStream.range(1000, 5096).mapToObj(row -> List.of("x" + row)).toList());
+        assertFails(
+                call(Function.REPEAT, Type.TEXT, TEXT, new Literal(10_000L, Type.BIGINT)),
+                batch,
+                SqlState.RESOURCE_LIMIT);
+
+        Batch one = Batch.ofRows(List.of(Type.TEXT), List.of(List.of("x".repeat(60_000))));
+        assertFails(
+                call(Function.REPLACE, Type.TEXT, TEXT, new Literal("x", Type.TEXT), TEXT),
+                one,
+                SqlState.RESOURCE_LIMIT);
+    }
+
+    @Test
     void valuesUnderNullsOrBeyondTheSizeRaiseNothing() {
         Vector column = new LongVector(
                 new long[] {Long.MIN_VALUE, 0, Long.MAX_VALUE, 3, 0},
