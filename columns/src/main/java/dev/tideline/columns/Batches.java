@@ -117,7 +117,7 @@ public final class Batches {
         if (parts.stream().allMatch(part -> ((TextVector) part).dictionary() == first)) {
             return new TextVector(copy(parts, part -> ((TextVector) part).codes(), codes), first, nulls, size);
         }
-        DictionaryBuilder merged = new DictionaryBuilder();
+        DictionaryBuilder merged = DictionaryBuilder.allowingRepeats();
         int at = 0;
         for (Vector part : parts) {
             merged.addAll((TextVector) part, codes, at);

@@ -4,6 +4,8 @@ import java.util.Arrays;
 
 /** Makes a dictionary without repeats from the strings that text vectors use. */
 public final class DictionaryBuilder {
+    private static final int MOST_HASHED_IN_TRANSIT = 1024;
+
     private byte[] bytes = new byte[64];
     private int[] offsets = new int[9];
     private int size;
@@ -11,9 +13,23 @@ public final class DictionaryBuilder {
     /** Open addressing. A slot holds 32 bits of the entry's hash above its code plus one. */
     private long[] slots = new long[16];
 
+    private final int mostHashed;
     private Dictionary lastSource;
     /** For each entry of the last source, its code here plus one, or zero if it has not been added. */
     private int[] translation;
+
+    public DictionaryBuilder() {
+        this(Integer.MAX_VALUE);
+    }
+
+    private DictionaryBuilder(int mostHashed) {
+        this.mostHashed = mostHashed;
+    }
+
+    /** For rows in transit. Once the strings prove to be many, it just copies them, since few repeats would repay the search. */
+    public static DictionaryBuilder allowingRepeats() {
+        return new DictionaryBuilder(MOST_HASHED_IN_TRANSIT);
+    }
 
     /** Adds the vector's strings, and writes each row's new code to {@code codes} from {@code at}. */
     public void addAll(TextVector vector, int[] codes, int at) {
@@ -42,6 +58,9 @@ public final class DictionaryBuilder {
     public int add(Dictionary source, int sourceCode) {
         int from = source.offsets()[sourceCode];
         int to = source.offsets()[sourceCode + 1];
+        if (size >= mostHashed) {
+            return append(source.bytes(), from, to);
+        }
         int hash = (int) RowHash.ofBytes(source.bytes(), from, to);
         int slot = hash & slots.length - 1;
         for (; slots[slot] != 0; slot = slot + 1 & slots.length - 1) {
@@ -51,12 +70,7 @@ public final class DictionaryBuilder {
                 return code;
             }
         }
-        int end = Math.addExact(offsets[size], to - from);
-        if (end > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(end, bytes.length * 2));
-        }
-        System.arraycopy(source.bytes(), from, bytes, offsets[size], to - from);
-        offsets[++size] = end;
+        append(source.bytes(), from, to);
         slots[slot] = (long) hash << 32 | size;
         if (size * 2 == slots.length) {
             grow();
@@ -73,10 +87,23 @@ public final class DictionaryBuilder {
         return new Dictionary(bytes, offsets, size);
     }
 
+    private int append(byte[] source, int from, int to) {
+        int end = Math.addExact(offsets[size], to - from);
+        if (end > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(end, bytes.length * 2));
+        }
+        if (size + 1 == offsets.length) {
+            offsets = Arrays.copyOf(offsets, 2 * size + 1);
+        }
+        System.arraycopy(source, from, bytes, offsets[size], to - from);
+        offsets[++size] = end;
+        return size - 1;
+    }
+
     private void grow() {
         long[] old = slots;
         slots = new long[old.length * 2];
-        offsets = Arrays.copyOf(offsets, old.length + 1);
+
         for (long entry : old) {
             if (entry != 0) {
                 int slot = (int) (entry >> 32) & slots.length - 1;

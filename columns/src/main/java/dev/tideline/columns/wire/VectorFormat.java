@@ -72,7 +72,7 @@ final class VectorFormat {
     }
 
     private static void writeText(WireWriter out, TextVector text, int size) {
-        DictionaryBuilder builder = new DictionaryBuilder();
+        DictionaryBuilder builder = DictionaryBuilder.allowingRepeats();
         int[] codes = new int[text.size()];
         builder.addAll(text, codes, 0);
         out.writeDictionary(builder.build());

@@ -65,7 +65,9 @@ final class Stalls {
         query.suspicion()
                 .challenge(
                         holder,
-                        hedging ? Math.min(HEDGE_AFTER + query.ageNanos() - firstStallAt, SECOND) : SECOND,
+                        hedging
+                                ? Math.min(HEDGE_AFTER + firstStallAt / 8 + query.ageNanos() - firstStallAt, SECOND)
+                                : SECOND,
                         prompt -> query.decide(() -> {
                             beingAsked.remove(holder);
                             if (prompt) {

@@ -17,6 +17,11 @@ final class Assignee {
 
     long polledAt;
 
+    /** While it is late: the question that it has yet to answer, and when that was asked. */
+    long ping;
+
+    long pingedAt = Long.MAX_VALUE;
+
     /** How much other work it last said was waiting for its cores. */
     int rivals;
 
@@ -57,6 +62,11 @@ final class Assignee {
         assignedWeight -= remainingWeight;
         remainingWeight = 0;
         owed.clear();
+    }
+
+    /** It has not got through even its first portion. */
+    boolean hasBarelyBegun() {
+        return Double.isNaN(nanosPerWeight);
     }
 
     long remainingWeight() {

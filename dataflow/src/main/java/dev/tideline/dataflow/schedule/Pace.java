@@ -1,18 +1,13 @@
 package dev.tideline.dataflow.schedule;
 
-import static dev.tideline.dataflow.host.Durations.MILLISECOND;
-
 import java.util.Arrays;
 import java.util.Collection;
 
-/** When a node counts as slow. It is judged by its peers on the same job, so a busy cluster blames nobody. */
+/** When a node counts as late. It is judged by its peers on the same job, so a busy cluster blames nobody. */
 record Pace(double nanosPerWeight, double rivals, long now) {
     private static final double UNMEASURED_NANOS_PER_WEIGHT = 20;
     private static final double TOLERANCE = 1.5;
     private static final double MOST_PATIENCE = 6;
-
-    /** Covers a round trip, a turn on the processor and a young collection. */
-    private static final long SLACK = 8 * MILLISECOND;
 
     static Pace of(Collection<Assignee> assignees, long now) {
         double[] paces = new double[assignees.size()];
@@ -30,11 +25,15 @@ record Pace(double nanosPerWeight, double rivals, long now) {
     }
 
     /** About as long as redoing a node's share would take. When other queries want the cores, a redo costs them too. */
-    private double patience() {
+    double patience() {
         return now * Math.min(1 + rivals, MOST_PATIENCE) / 8;
     }
 
-    boolean isOverdue(Assignee assignee) {
-        return !assignee.owed.isEmpty() && now > assignee.dueAt(TOLERANCE * nanosPerWeight) + SLACK + patience();
+    long dueAt(Assignee assignee) {
+        return assignee.dueAt(TOLERANCE * nanosPerWeight);
+    }
+
+    boolean isLate(Assignee assignee) {
+        return !assignee.owed.isEmpty() && now > dueAt(assignee);
     }
 }

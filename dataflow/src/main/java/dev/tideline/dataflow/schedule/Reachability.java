@@ -6,7 +6,6 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.protocol.Job;
-import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Unit;
 import dev.tideline.dataflow.protocol.Work;
 import java.util.HashMap;
@@ -52,7 +51,7 @@ final class Reachability {
             return;
         }
         heard.putIfAbsent(node, new Heard(messages, now));
-        switchboard.post().send(node, new Message.Ping(switchboard.host().nanos()));
+        switchboard.suspicion().ping(node);
         if (silence(node, now) > Math.min(SECOND, deadline / 3)) {
             switchboard.suspicion().lost(node);
         }

@@ -42,6 +42,7 @@ public final class Scheduler implements Coordinator {
     private final Ledger ledger;
     private final Backlog backlog;
     private final Reachability reachability;
+    private final Stragglers stragglers;
     private final AwakeClock clock;
     private final TreeMap<Integer, Assignee> assignees = new TreeMap<>();
     private final BitSet uncovered = new BitSet();
@@ -66,6 +67,7 @@ public final class Scheduler implements Coordinator {
         this.ledger = new Ledger(units.size(), job.output().idempotent());
         this.backlog = new Backlog(this.units, weights, switchboard.host());
         this.reachability = new Reachability(switchboard, job);
+        this.stragglers = new Stragglers(switchboard);
         this.clock = new AwakeClock(switchboard.host());
     }
 
@@ -316,16 +318,13 @@ public final class Scheduler implements Coordinator {
             return;
         }
         long now = clock.now();
-        Pace pace = Pace.of(assignees.values(), now);
-        boolean nearlyOver = backlog.isEmpty() || !client.congested() && mostAreIdle();
+        if (job.policy().hedging()) {
+            stragglers.find(assignees.values(), backlog.isEmpty(), now, this::hedge);
+        }
         for (Assignee assignee : assignees.values()) {
             if (suspicion.isDown(assignee.node)) {
                 writeOff(assignee);
                 backlog.takeWholeShare(assignee.node).forEach(this::deal);
-            } else if (job.policy().hedging() && nearlyOver && !assignee.straggling && pace.isOverdue(assignee)) {
-                // While first attempts remain, nobody is free to redo anything, and it may yet recover.
-                assignee.straggling = true;
-                uncovered.or(assignee.owed);
             } else if (assignee.owed.isEmpty()) {
                 feed(assignee, true);
             } else if (now - assignee.polledAt > POLL_INTERVAL) {
@@ -344,12 +343,9 @@ public final class Scheduler implements Coordinator {
         clock.scheduleTick(this::tick);
     }
 
-    private boolean mostAreIdle() {
-        return 2
-                        * assignees.values().stream()
-                                .filter(assignee -> assignee.owed.isEmpty())
-                                .count()
-                > assignees.size();
+    private void hedge(Assignee straggler) {
+        straggler.straggling = true;
+        uncovered.or(straggler.owed);
     }
 
     private void checkDeadline(long now) {

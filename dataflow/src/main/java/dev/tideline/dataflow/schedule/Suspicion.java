@@ -8,7 +8,6 @@ import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Post;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -96,18 +95,29 @@ public final class Suspicion {
         }
     }
 
+    /** Asks a node for a sign of life. Returns what {@link #hasAnswered} knows the question by. */
+    long ping(int node) {
+        long now = host.nanos();
+        post.send(node, new Message.Ping(now));
+        return now;
+    }
+
+    boolean hasAnswered(int node, long ping) {
+        return latestPingAnswered.getOrDefault(node, ping - 1) >= ping;
+    }
+
     /** Asks a node for a sign of life, and says after so long whether it has given one. */
     public void challenge(int node, long patienceNanos, Consumer<Boolean> verdict) {
         long sentAt = host.nanos();
-        BooleanSupplier answered = () -> latestPingAnswered.getOrDefault(node, sentAt - 1) >= sentAt;
-        for (int ping = 0; ping < CHALLENGE_PINGS; ping++) {
-            host.controlAfter(ping * patienceNanos / CHALLENGE_PINGS, () -> {
-                if (!answered.getAsBoolean()) {
-                    post.send(node, new Message.Ping(host.nanos()));
+
+        for (int attempt = 0; attempt < CHALLENGE_PINGS; attempt++) {
+            host.controlAfter(attempt * patienceNanos / CHALLENGE_PINGS, () -> {
+                if (!hasAnswered(node, sentAt)) {
+                    ping(node);
                 }
             });
         }
-        host.controlAfter(patienceNanos, () -> verdict.accept(answered.getAsBoolean()));
+        host.controlAfter(patienceNanos, () -> verdict.accept(hasAnswered(node, sentAt)));
     }
 
     public void answered(int node, Message.Pong pong) {
@@ -144,8 +154,7 @@ public final class Suspicion {
         }
         if (!opinion.awaitingAnswer || now - opinion.probedAt > PROBE_AGAIN) {
             opinion.awaitingAnswer = true;
-            opinion.probedAt = now;
-            post.send(node, new Message.Ping(now));
+            opinion.probedAt = ping(node);
         }
         host.controlAfter(PROBE_INTERVAL, () -> probe(node, opinion));
     }

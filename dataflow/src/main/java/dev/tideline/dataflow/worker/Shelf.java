@@ -44,6 +44,7 @@ final class Shelf {
     private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
     private static final int CROWDED_TIMES_SHARE = 4;
     private static final int BYTES_PER_BLOCK = 32;
+    private static final int MOST_QUICK_ROWS = 100_000;
     private static final int LEAST_BLOCK_ROWS = 64;
 
     private final Post post;
@@ -71,9 +72,9 @@ final class Shelf {
         return new Piece.Held(host.self(), id, piece.rows().size(), bytes, rowsByBucketIfUneven(piece));
     }
 
-    /** Call on the control thread, which must not wait for a disk. */
+    /** Call on the control thread, which must not wait for a disk or a long copy, or this node would look silent. */
     void serve(int reducer, Message.Fetch fetch) {
-        if (fetch.pieces().stream().noneMatch(id -> pieces.get(id) instanceof OnDisk)) {
+        if (isQuick(fetch)) {
             post.send(reducer, answer(fetch));
         } else if (beingRead.add(fetch)) {
             host.computeFirst(() -> {
@@ -89,6 +90,20 @@ final class Shelf {
     void close() {
         pieces.clear();
         spill.close();
+    }
+
+    private boolean isQuick(Message.Fetch fetch) {
+        long rows = 0;
+        for (long id : fetch.pieces()) {
+            switch (pieces.get(id)) {
+                case OnDisk _ -> {
+                    return false;
+                }
+                case InMemory held -> rows += held.rows().size();
+                case null -> {}
+            }
+        }
+        return rows <= MOST_QUICK_ROWS;
     }
 
     private Piled keep(InMemory piece, long bytes) {
