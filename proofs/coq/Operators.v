@@ -101,3 +101,26 @@ Proof.
   intros L R; apply within_antisym; destruct op; try solve [apply binary_grows_left; auto with bags];
     simpl; auto 8 using pairs_grow, unmatched_grow with bags.
 Qed.
+
+(** An outer join so far: its matches, and each side's padded rows if the other side is whole. *)
+Definition matches_first (op : binary) (left_whole right_whole : bool) (l r : bag) : bag :=
+  let given (whole : bool) (rows : bag) := if whole then rows else [] in
+  match op with
+  | LeftJoin matches padding =>
+      pairs matches l r ++ given right_whole (map (fun x => x ++ padding) (unmatched matches l r))
+  | FullJoin matches left_padding right_padding =>
+      pairs matches l r
+      ++ given right_whole (map (fun x => x ++ right_padding) (unmatched matches l r))
+      ++ given left_whole (map (app left_padding) (unmatched (fun y x => matches x y) r l))
+  | _ => apply_binary op l r
+  end.
+
+Lemma matches_first_grows op lw lw' rw rw' l l' r r' :
+  rule (binary_step op) MATCHES_FIRST = ALWAYS -> within l l' -> within r r' ->
+  (lw = true -> lw' = true /\ Permutation l l') -> (rw = true -> rw' = true /\ Permutation r r') ->
+  within (matches_first op lw rw l r) (matches_first op lw' rw' l' r').
+Proof.
+  intros Rule L R Left Right; destruct op; try discriminate; simpl;
+    (destruct lw; [destruct (Left eq_refl) as [-> ?]|]); (destruct rw; [destruct (Right eq_refl) as [-> ?]|]);
+    auto 8 using pairs_grow, unmatched_grow, within_nil with bags.
+Qed.

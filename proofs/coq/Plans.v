@@ -2,10 +2,18 @@
 From Tideline Require Export Ledger Operators Groups Recursion.
 
 (** A seal says, for each key, which pieces its group waits for. *)
-Inductive release := AtOnce | AfterRight | BySeal (awaits : row -> list nat) | AtEnd.
+Inductive release := AtOnce | AfterRight | MatchesFirst | BySeal (awaits : row -> list nat) | AtEnd.
 
 Definition timing_of (when : release) : timing :=
-  match when with AtOnce => AT_ONCE | AfterRight => AFTER_RIGHT | BySeal _ => BY_SEAL | AtEnd => AT_END end.
+  match when with
+  | AtOnce => AT_ONCE | AfterRight => AFTER_RIGHT | MatchesFirst => MATCHES_FIRST | BySeal _ => BY_SEAL | AtEnd => AT_END
+  end.
+
+Definition offered (when : release) (op : binary) (left_whole right_whole : bool) : bag -> bag -> bag :=
+  match when with MatchesFirst => matches_first op left_whole right_whole | _ => apply_binary op end.
+
+Lemma offered_at_last when op l r : offered when op true true l r = apply_binary op l r.
+Proof. now destruct when, op. Qed.
 
 Inductive plan :=
   | Scan (when : release) (pieces : list nat)
@@ -36,7 +44,7 @@ Section Meaning.
 
     Definition gate (when : release) (right_finished all_finished : bool) (rows : bag) : progress := {|
       released :=
-        if all_finished || match when with AtOnce => true | AfterRight => right_finished | _ => false end
+        if all_finished || match when with AtOnce | MatchesFirst => true | AfterRight => right_finished | _ => false end
         then rows else [];
       finished := all_finished;
     |}.
@@ -51,7 +59,7 @@ Section Meaning.
       | Unary when op input => gate when false (finished (run input)) (apply_unary op (released (run input)))
       | Binary when op l r =>
           gate when (finished (run r)) (finished (run l) && finished (run r))
-            (apply_binary op (released (run l)) (released (run r)))
+            (offered when op (finished (run l)) (finished (run r)) (released (run l)) (released (run r)))
       | Group when g input =>
           {| released := groups g (ready when (finished (run input))) (released (run input));
              finished := finished (run input) |}

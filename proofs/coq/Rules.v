@@ -5,10 +5,10 @@ Inductive step :=
   | INNER_JOIN | SEMI_JOIN | ANTI_JOIN | LEFT_JOIN | FULL_JOIN
   | INTERSECT | EXCEPT | SORT | LIMIT | RECURSION.
 
-Inductive timing := AT_ONCE | AFTER_RIGHT | BY_SEAL | AT_END.
+Inductive timing := AT_ONCE | AFTER_RIGHT | MATCHES_FIRST | BY_SEAL | BY_BOUNDS | AT_END.
 
 (** What must be shown before a step may use a timing. *)
-Inductive premise := ALWAYS | IF_THRESHOLD | IF_CONFINED | NEVER.
+Inductive premise := ALWAYS | IF_THRESHOLD | IF_CONFINED | IF_BOUNDED | NEVER.
 
 Definition rule (s : step) (t : timing) : premise :=
   match t, s with
@@ -16,7 +16,9 @@ Definition rule (s : step) (t : timing) : premise :=
   | AT_ONCE, (SCAN | FILTER | PROJECT | UNION | DISTINCT | INNER_JOIN | SEMI_JOIN | INTERSECT | LIMIT | RECURSION) => ALWAYS
   | AT_ONCE, HAVING => IF_THRESHOLD
   | AFTER_RIGHT, (UNION | INNER_JOIN | SEMI_JOIN | ANTI_JOIN | LEFT_JOIN | INTERSECT | EXCEPT) => ALWAYS
+  | MATCHES_FIRST, (LEFT_JOIN | FULL_JOIN) => ALWAYS
   | BY_SEAL, (AGGREGATE | HAVING) => IF_CONFINED
+  | BY_BOUNDS, (AGGREGATE | SORT) => IF_BOUNDED
   | _, _ => NEVER
   end.
 

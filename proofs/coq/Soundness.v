@@ -12,7 +12,7 @@ Section Soundness.
       simpl; intros [_ Typed] Done; rewrite Done; simpl.
     - rewrite (scanned_once _ now pieces Typed), (filter_constant _ true); [easy | now apply forallb_forall].
     - auto using unary_same.
-    - apply andb_prop in Done; apply binary_same; tauto.
+    - apply andb_prop in Done as [Left Right]; rewrite Left, Right, offered_at_last; apply binary_same; tauto.
     - specialize (IH Typed Done); apply within_antisym; apply groups_settled; intros k _;
         (split; [easy | apply same_filter; auto with bags]).
     - apply andb_prop in Done as [[Seed Edges]%andb_prop ->%nothing_queued]; destruct Typed.
@@ -30,11 +30,12 @@ Section Soundness.
     (done = true -> Permutation rows rows') ->
     (when = AtOnce -> within rows rows') ->
     (when = AfterRight -> right_done = true -> within rows rows') ->
+    (when = MatchesFirst -> within rows rows') ->
     advances (gate when right_done done rows) (gate when right_done' done' rows').
   Proof.
-    intros Right Done Complete Once After; split; [simpl|easy].
+    intros Right Done Complete Once After Matches; split; [simpl|easy].
     destruct done; [rewrite Done by easy; simpl; auto with bags|].
-    destruct when; simpl; auto with bags; [rewrite orb_true_r; auto|].
+    destruct when; simpl; rewrite ?orb_true_r; auto with bags.
     destruct right_done; [rewrite Right, orb_true_r|]; auto with bags.
   Qed.
 
@@ -53,7 +54,7 @@ Section Soundness.
     destruct (finished (run now input)) eqn:Done.
     { apply groups_settled; intros k _; rewrite (proj2 Input Done).
       split; [easy | now apply same_filter, finished_stays]. }
-    unfold ready, grouping_step in *; destruct when as [| |awaits|]; try solve [now apply groups_settled].
+    unfold ready, grouping_step in *; destruct when as [| | |awaits|]; try solve [now apply groups_settled].
     - assert (Threshold : threshold g (answer content input)) by now destruct (having g).
       apply groups_grow; intros k _; rewrite orb_true_r.
       assert (Members : within (members g k (released (run now input))) (members g k (released (run later input))))
@@ -102,16 +103,23 @@ Section Soundness.
       + intros _; eapply within_trans; [apply within_same, scanned_once, Typed|].
         eapply within_trans; [|apply within_same, Permutation_sym, scanned_once, Typed].
         apply within_flat_map; auto using within_filter with bags.
+      + now intros ->.
     - specialize (IH Typed now later Order); apply gate_advances; try easy; try apply IH.
       + intros Done; now apply unary_same, finished_stays.
       + intros ->; now apply unary_grows, IH.
+      + intros ->; now destruct op.
     - destruct Typed as [L R]; specialize (IHl L now later Order); specialize (IHr R now later Order).
-      apply gate_advances; rewrite ?andb_true_iff.
+      cbn [run]; apply gate_advances; rewrite ?andb_true_iff.
       + apply IHr.
       + intros []; split; [now apply IHl | now apply IHr].
-      + intros []; apply binary_same; now apply finished_stays.
+      + intros [Left Right].
+        pose proof (finished_stays _ _ _ L IHl Left); pose proof (finished_stays _ _ _ R IHr Right).
+        rewrite (proj2 IHl Left), (proj2 IHr Right), Left, Right, !offered_at_last; now apply binary_same.
       + intros ->; apply binary_grows; [easy | apply IHl | apply IHr].
       + intros -> Done; apply binary_grows_left; [easy | apply IHl | now apply finished_stays].
+      + intros ->; apply matches_first_grows; [easy | apply IHl | apply IHr | |]; intros Done.
+        * split; [now apply IHl | now apply finished_stays].
+        * split; [now apply IHr | now apply finished_stays].
     - apply group_advances; auto; apply advances_to_answer, IH; easy.
     - destruct Typed; apply recursion_advances; auto.
   Qed.

@@ -129,6 +129,11 @@ class LargeStateTest {
         assertThat(cluster.node(0).spills().writtenBytes()).isGreaterThan(BUDGET);
     }
 
+    @Test
+    void aSortInTheOrderOfArrivalGivesItsRowsInOrder() {
+        assertThat(column(answer("SELECT x FROM t ORDER BY x")).toArray()).isEqualTo(LongStream.range(0, ROWS).toArray());
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"SELECT y FROM t ORDER BY y", "SELECT y FROM t GROUP BY y HAVING count(*) = 1"})
     void whatWasSpilledAndDamagedIsMadeAgain(String sql) {

@@ -38,11 +38,10 @@ public final class Pass {
         Plan fragment = pipeline.fragment();
         for (int i = 0; i < from.length; i++) {
             Pipeline.Input input = pipeline.inputs().get(i);
-            take(input.id(), input.side(), from[i], to[i], broadcasts);
-            Optional<Plan> later = from[i] == 0 ? Optional.empty() : pipeline.fragmentAfterEarlierPasses(input);
-            if (later.isPresent()) {
-                fragment = later.get();
-                take(Job.earlier(input.id()), input.side(), 0, from[i], broadcasts);
+            take(input.id(), input.side(), from[i], Math.min(to[i], input.side().entries()), broadcasts);
+ fragment = pipeline.forParts(fragment, input, from[i], to[i]);
+ if (pipeline.needsEarlier(input, from[i], to[i])) {
+take(Job.earlier(input.id()), input.side(), 0, from[i], broadcasts);
             }
         }
         this.query = query;

@@ -34,26 +34,43 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
     }
 
     /**
-     * The fragment for a pass that starts partway through an input. If that is the right side of a semi join,
-     * earlier passes have already given the left rows that match its earlier part, so those are taken out first.
-     * Empty if the pass has no need of that earlier part.
+     * How many parts of an input are there to be covered. The end of a left join's piecemeal right side counts
+     * as one more, without rows: covering it is what pads the left rows that found no match.
      */
-    Optional<Plan> fragmentAfterEarlierPasses(Input input) {
-        if (input.id() == Job.SOURCE && source.equals(new Job.Source.Shuffle(true))) {
-            // A streaming grouping needs the earlier states, to add to and to know which keys have left.
-            return Optional.of(fragment);
-        }
-        Plan changed = Plans.transformUp(fragment, step -> {
-            if (step instanceof Plan.Join(JoinKind kind, Plan left, Plan.Received right, var keys, var residual)
-                    && kind == JoinKind.SEMI
-                    && right.id() == input.id()) {
-                Plan earlier = new Plan.Received(Job.earlier(right.id()), right.columns());
-                return new Plan.Join(
-                        kind, new Plan.Join(JoinKind.ANTI, left, earlier, keys, residual), right, keys, residual);
+    int parts(Input input) {
+        return input.side().entries() + (input.side().isComplete() && input.piecemeal() && kindOfJoinWith(input) == JoinKind.LEFT ? 1 : 0);
+    }
+
+    /** Whether a pass over these parts of an input must also be given all the earlier ones. */
+    boolean needsEarlier(Input input, int from, int to) {
+        // A streaming grouping needs the earlier states, to add to and to know which keys have left.
+        boolean states = input.id() == Job.SOURCE && source.equals(new Job.Source.Shuffle(true));
+        return from > 0 && (states || kindOfJoinWith(input) == JoinKind.SEMI || to > input.side().entries());
+    }
+
+    /** The fragment, changed to give only what these parts of a join's right side add to the earlier ones. */
+    Plan forParts(Plan fragment, Input input, int from, int to) {
+        return !input.piecemeal() ? fragment : Plans.transformUp(fragment, step -> {
+            if (!(step instanceof Plan.Join(JoinKind kind, Plan left, Plan.Received right, var keys, var residual)) || right.id() != input.id()) {
+                return step;
             }
-            return step;
+            if (needsEarlier(input, from, to)) {
+                // Left rows that match an earlier part have been given already, and need no padding.
+                Plan earlier = new Plan.Received(Job.earlier(right.id()), right.columns());
+                return new Plan.Join(kind, new Plan.Join(JoinKind.ANTI, left, earlier, keys, residual), right, keys, residual);
+            }
+            return kind == JoinKind.LEFT && to <= input.side().entries() ? new Plan.Join(JoinKind.INNER, left, right, keys, residual) : step;
         });
-        return changed.equals(fragment) ? Optional.empty() : Optional.of(changed);
+    }
+
+    /** Null if the input is the source. */
+    private JoinKind kindOfJoinWith(Input input) {
+        for (Plan step = fragment; !step.inputs().isEmpty(); step = step.inputs().getFirst()) {
+            if (step instanceof Plan.Join join && ((Plan.Received) join.right()).id() == input.id()) {
+                return join.kind();
+            }
+        }
+        return null;
     }
 
     /** The inputs of a shuffled join that can be cut anywhere, each part meeting the whole of the other input. */

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.layout;
 
+import dev.tideline.columns.table.Segment;
+import java.util.function.Consumer;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.Aggregates;
 import dev.tideline.columns.MemoryBudget;
@@ -15,6 +17,7 @@ import dev.tideline.plan.certify.PartitionKeys;
 import dev.tideline.plan.certify.Release;
 import dev.tideline.plan.certify.Wait;
 import dev.tideline.plan.estimate.Bounds;
+import java.util.function.BiFunction;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -49,8 +52,12 @@ record Groupings(Layout layout) {
         if (early
                 && step.release() instanceof Release.ByRange range
                 && (few || !large && step.waits() != Wait.BARRIER)) {
-            return Placed.onGateway(byRange(grouped, range));
-        }
+            TableRead read = TableRead.chain(grouped.input(), layout.snapshot).lowestFirst(range.ordinal());
+ return Placed.onGateway(sealed(grouped, read, (segments, grouping) -> new RangeSeal(range, segments, grouping)::merged)); }
+ if (early && few && step.release() instanceof Release.ByBounds bounds) {
+ TableRead read = TableRead.chain(grouped.input(), layout.snapshot);
+ return Placed.onGateway(sealed(grouped, read, (segments, grouping) -> new ExtremeSeal(grouped, bounds, segments, grouping)::merged));
+ }
         boolean atOnce = early && step.release() instanceof Release.AtOnce;
         Placed input = layout.place(Layout.input(step), atOnce);
         if (grouped.keys().isEmpty() || !input.isAllSpread()) {
@@ -119,18 +126,19 @@ record Groupings(Layout layout) {
                         .mergeable());
     }
 
-    private Feed byRange(Plan.Grouped grouped, Release.ByRange range) {
-        TableRead read = TableRead.chain(grouped.input(), layout.snapshot).lowestFirst(range.ordinal());
+    /** @param seal from the segment of each unit and the grouping, what to tell of the units that have been merged */
+ private Feed sealed(Plan.Grouped grouped, TableRead read, BiFunction<List<Segment>, Grouping, Consumer<int[]>> seal) {
+        
         return sink -> {
             MemoryBudget kept = layout.query.budget().child();
             Grouping grouping = new Grouping(grouped, false, kept, sink);
-            RangeSeal seal = new RangeSeal(range, read.segmentOfEachMorsel(), grouping);
+            
             layout.exchanges.send(
                     read.byMorsel(),
                     partials(grouped),
                     true,
                     layout.surprises.watch(Sink.of(grouping::addPartials, grouping::finish), kept, List.of(grouped)),
-                    seal::merged);
+                    seal.apply(read.segmentOfEachMorsel(), grouping));
         };
     }
 }

@@ -21,7 +21,7 @@ record Joins(Layout layout) {
 
     Placed place(Certificate step, boolean early) {
         Plan.Join join = (Plan.Join) step.plan();
-        boolean bothStream = early && step.release() instanceof Release.AtOnce;
+        boolean bothStream = early && (step.release() instanceof Release.AtOnce || step.release() instanceof Release.MatchesFirst);
         Placed left = layout.place(step.inputs().getFirst(), early);
         Placed right = layout.place(step.inputs().getLast(), bothStream);
         boolean provedLarge = layout.surprises.isLarge(join.right());
@@ -42,7 +42,9 @@ record Joins(Layout layout) {
         // A semi join's right side is often far smaller than estimated, and then filters the left scan.
         boolean hopeful = bothStream && join.kind() == JoinKind.SEMI;
         if (shuffles && (join.kind() == JoinKind.FULL || rightRows > (hopeful ? SEMI_JOIN_DOUBT : 1) * mostRows)) {
-            return shuffled(join, left, right, early, bothStream);
+            // A full join pads right rows, which no part of its left input can show, so it is made in one pass.
+ boolean inPasses = join.kind() != JoinKind.FULL;
+ return shuffled(join, left, right, inPasses && early, inPasses && bothStream);
         }
         Feed rows = gather(right, bothStream);
         return broadcast(join, left, mayShuffle ? rows.through(sink -> measured(join, sink)) : rows, bothStream);

@@ -84,7 +84,7 @@ public final class Layout {
                         .orElseThrow();
             case Plan.Grouped _ -> new Groupings(this).place(step, early);
             case Plan.Join _ -> new Joins(this).place(step, early);
-            case Plan.Sort sort -> Placed.onGateway(sort(sort, place(input(step), false)));
+            case Plan.Sort sort -> Placed.onGateway(sort(sort, step, early));
             case Plan.Window window ->
                 Placed.onGateway(
                         gather(input(step), false).through(sink -> new Windowing(window, query.budget(), sink)));
@@ -118,23 +118,27 @@ public final class Layout {
         sink.finish();
     }
 
-    private Feed sort(Plan.Sort sort, Placed input) {
+    private Feed sort(Plan.Sort sort, Certificate step, boolean early) {
         Output.Form form = sort.limit() == Plan.Sort.ALL
                 ? Output.Form.Rows.ALL
                 : new Output.Form.Top(new Plan.Sort(Exchanges.source(sort.input()), sort.keys(), sort.limit()));
+        if (early && step.release() instanceof Release.ByBounds release) {
+            TableRead asStored = TableRead.chain(sort.input(), snapshot);
+ TableRead read = sort.keys().getFirst().descending() ? asStored : asStored.lowestFirst(release.ordinals().getFirst());
+            return sink -> {
+                SortedPrefix prefix = new SortedPrefix(this, sort, release, read.segmentOfEachMorsel(), sink);
+                exchanges.send(read.byMorsel(), form, true, prefix, prefix::merged);
+            };
+        }
+        return exchanges.gather(place(input(step), false), form, false).through(sink -> sorter(sort, sort, sink));
+    }
+
+    /** @param part what is left to do of the step */
+    Sink sorter(Plan.Sort step, Plan.Sort part, Sink out) {
         long runBytes = query.sizes().memory().mostGatewayBytes();
-        return exchanges
-                .gather(input, form, false)
-                .through(sink -> sort.limit() < runBytes / BYTES_PER_TOP_ROW
-                        ? new Sorter(sort, query.budget(), sink)
-                        : new ExternalSort(
-                                sort,
-                                runBytes,
-                                query.spill(),
-                                query.budget(),
-                                query::whenThereIsRoom,
-                                () -> surprises.startOverOnce(List.of(sort)),
-                                sink));
+        return part.limit() < Math.max(1, runBytes / BYTES_PER_TOP_ROW)
+            ? new Sorter(part, query.budget(), out)
+            : new ExternalSort(part, runBytes, query.spill(), query.budget(), query::whenThereIsRoom, () -> surprises.startOverOnce(List.of(step)), out);
     }
 
     private Feed limit(Plan.Limit limit, Certificate source, boolean early) {

@@ -9,6 +9,8 @@ import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.Plan;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 
@@ -66,6 +68,20 @@ public final class Grouping {
             for (int i = 0; i < count; i++) {
                 if (!values.isNull(i) && settled.test(values.values()[i])) {
                     chosen[kept++] = chosen[i];
+                }
+            }
+            return kept;
+        });
+    }
+
+    /** Finalizes the groups whose values nothing can change any more, as told from their keys and values so far. */
+    public void release(Function<Batch, IntPredicate> finalRows) {
+        closeGroups((chosen, count) -> {
+            IntPredicate isFinal = finalRows.apply(groups.results(chosen, count));
+            int kept = 0;
+            for (int row = 0; row < count; row++) {
+                if (isFinal.test(row)) {
+                    chosen[kept++] = chosen[row];
                 }
             }
             return kept;

@@ -1,5 +1,6 @@
 package dev.tideline.plan.certify;
 
+import dev.tideline.plan.JoinKind;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.check.Checker;
@@ -42,7 +43,7 @@ public final class Certifier {
         }
         EdgeType type = EdgeTypes.of(plan, snapshot);
         Verdict verdict = Rules.judge(plan, type, snapshot);
-        List<Certificate> awaited = verdict.release() instanceof Release.AfterRight ? inputs.subList(1, 2) : inputs;
+        List<Certificate> awaited = awaitsOnlyRight(plan, verdict.release()) ? inputs.subList(1, 2) : inputs;
         if (verdict.delay() == Wait.BARRIER && awaited.stream().noneMatch(Certifier::readsTable)) {
             verdict = new Verdict(verdict.release(), Wait.STREAMS, "only for constants, and for no partition");
         } else if (verdict.delay() == Wait.BARRIER && awaited.stream().allMatch(Certifier::endsWithBarrier)) {
@@ -58,9 +59,13 @@ public final class Certifier {
     /** Whether every partition beneath has already been waited for by the time the step's rows are out. */
     private static boolean endsWithBarrier(Certificate step) {
         if (step.delay() == Wait.BARRIER) {
-            return !(step.release() instanceof Release.AfterRight)
+            return !awaitsOnlyRight(step.plan(), step.release())
                     || endsWithBarrier(step.inputs().getFirst());
         }
         return !step.inputs().isEmpty() && step.inputs().stream().allMatch(Certifier::endsWithBarrier);
     }
+
+private static boolean awaitsOnlyRight(Plan plan, Release release) {
+ return release instanceof Release.AfterRight || plan instanceof Plan.Join join && join.kind() == JoinKind.LEFT;
+}
 }

@@ -22,7 +22,7 @@ final class EdgeTypes {
             case Plan.Grouped grouped -> keyed(grouped, snapshot);
             case Plan.Recursion recursion when recursion.distinct() -> EdgeType.SET;
             case Plan.Sort _, Plan.Window _ -> EdgeType.OPAQUE;
-            case Plan.Join join when join.kind() == JoinKind.FULL -> EdgeType.OPAQUE;
+            
             default -> EdgeType.BAG;
         };
     }

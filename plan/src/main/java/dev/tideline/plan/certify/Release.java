@@ -14,6 +14,9 @@ public sealed interface Release {
     /** Left rows stream once the right input is complete. */
     record AfterRight() implements Release {}
 
+/** An outer join: matches leave at once, and each padded row once the other input is complete. */
+ record MatchesFirst() implements Release {}
+
     /**
      * A grouping whose keys hold the partition key: a group leaves once its partition is merged.
      * Between it and the scan are only filters, projections and groupings of this same kind.
@@ -31,4 +34,15 @@ public sealed interface Release {
      * @param mapping the key as a never-decreasing function of that column, as reference 0
      */
     record ByRange(int key, int ordinal, Expression mapping) implements Release {}
+
+    /**
+     * A row leaves once no unmerged segment's bounds could beat it: a group whose aggregates are all extremes, or
+     * the next row of a sort. Between the step and the scan are only filters and projections.
+     *
+     * @param ordinals the table column, held in a long, that each aggregate reads, or that the sort begins with
+     */
+    record ByBounds(List<Integer> ordinals) implements Release {
+        /** In place of a column, for BOOL_OR and BOOL_AND: nothing is beyond TRUE and FALSE. */
+        public static final int TRUTH = -1;
+    }
 }

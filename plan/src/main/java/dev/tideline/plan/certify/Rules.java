@@ -23,7 +23,7 @@ final class Rules {
             case Plan.Union _ -> streams("each row is passed on as it is");
             case Plan.Limit _ -> streams("the first rows to come will do");
             case Plan.Recursion _, Plan.Found _ -> streams("what has been derived stays derived");
-            case Plan.Sort _ -> atEnd("any partition may hold the first row");
+            case Plan.Sort sort -> Frontiers.ofSort(sort, snapshot).orElse(atEnd("any partition may hold the first row"));
             case Plan.Window _ -> atEnd("any partition may hold a row of any window");
             case Plan.Join join -> join(join);
             case Plan.Tally tally ->
@@ -41,8 +41,8 @@ final class Rules {
             case SEMI -> streams("one match is enough");
             case ANTI -> afterRight("only the whole right side shows that there is no match");
             case NOT_IN -> afterRight("a match or a NULL anywhere on the right drops the row");
-            case LEFT -> afterRight("only the whole right side shows which rows need padding");
-            case FULL -> atEnd("only both whole sides show which rows need padding");
+            case LEFT -> Verdict.matchesFirst("matches leave at once, but only the whole right side shows which rows need padding");
+            case FULL -> Verdict.matchesFirst("matches leave at once, but each side's padding needs the whole of the other");
         };
     }
 
@@ -54,7 +54,7 @@ final class Rules {
             }
         }
         if (grouped.keys().isEmpty()) {
-            return atEnd("every partition adds to its one row");
+            return Frontiers.ofExtremes(grouped, snapshot).orElse(atEnd("every partition adds to its one row"));
         }
         if (grouped instanceof Plan.Aggregate && grouped.calls().isEmpty()) {
             return streams("a key once seen stays seen");
@@ -64,6 +64,7 @@ final class Rules {
         }
         return Seals.byPartition(grouped)
                 .or(() -> Seals.byRange(grouped, snapshot))
+.or(() -> Frontiers.ofExtremes(grouped, snapshot))
                 .orElse(atEnd(
                         grouped instanceof Plan.Having
                                 ? "no rule proves that its condition stays true"

@@ -10,7 +10,11 @@ record Verdict(Release release, Wait delay, String because) {
         return new Verdict(new Release.AfterRight(), Wait.BARRIER, because);
     }
 
-    static Verdict atEnd(String because) {
+    static Verdict matchesFirst(String because) {
+ return new Verdict(new Release.MatchesFirst(), Wait.BARRIER, because);
+}
+
+ static Verdict atEnd(String because) {
         return new Verdict(new Release.AtEnd(), Wait.BARRIER, because);
     }
 }

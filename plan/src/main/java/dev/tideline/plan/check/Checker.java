@@ -34,7 +34,8 @@ public final class Checker {
             case IF_THRESHOLD ->
                 ThresholdCheck.holds((Plan.Having) plan, certificate.type().motions(), snapshot);
             case IF_CONFINED -> SealCheck.holds(certificate);
-            case NEVER -> false;
+            case IF_BOUNDED -> BoundsCheck.holds(certificate, snapshot);
+ case NEVER -> false;
         };
         if (!allowed) {
             return Optional.of(step + " may not release " + timing + " here");
@@ -78,7 +79,9 @@ public final class Checker {
             case Release.AtOnce _ -> Timing.AT_ONCE;
             case Release.AfterRight _ -> Timing.AFTER_RIGHT;
             case Release.ByPartition _, Release.ByRange _ -> Timing.BY_SEAL;
-            case Release.AtEnd _ -> Timing.AT_END;
+            case Release.MatchesFirst _ -> Timing.MATCHES_FIRST;
+ case Release.ByBounds _ -> Timing.BY_BOUNDS;
+ case Release.AtEnd _ -> Timing.AT_END;
         };
     }
 

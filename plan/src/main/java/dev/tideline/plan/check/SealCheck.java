@@ -46,7 +46,7 @@ final class SealCheck {
             // An inner grouping must itself have let go of a partition's groups by the time that partition is in.
             case Plan.Grouped _ ->
                 seal instanceof Release.ByPartition
-                        && !(step.release() instanceof Release.ByRange)
+                        && (step.release() instanceof Release.AtOnce || step.release() instanceof Release.ByPartition)
                         && confined(step.inputs().getFirst(), below(step.plan(), keys), seal);
             default -> false;
         };
