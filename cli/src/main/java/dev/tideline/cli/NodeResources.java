@@ -49,22 +49,25 @@ record NodeResources(long memoryBytes, int cores) {
                 "-Xmx" + heapBytes / MEGABYTE + "m",
                 "-Xms" + heapBytes / MEGABYTE + "m",
                 "-Xmn" + (heapBytes - cacheBytes()) / 3 / MEGABYTE + "m",
-// A query's state should outlast one collection without being promoted; the cache's should not be copied often.
-"-XX:SurvivorRatio=4",
-"-XX:TargetSurvivorRatio=90",
-"-XX:InitialTenuringThreshold=2",
-"-XX:MaxTenuringThreshold=2",
+                // A query's state should outlast one collection without being promoted; the cache's should not be
+                // copied often.
+                "-XX:SurvivorRatio=4",
+                "-XX:TargetSurvivorRatio=90",
+                "-XX:InitialTenuringThreshold=2",
+                "-XX:MaxTenuringThreshold=2",
                 cores <= 2 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
                 "-XX:ActiveProcessorCount=" + cores,
                 // Without this, each step of the class metadata's growth costs a full collection.
                 "-XX:MetaspaceSize=256m",
-// The compiler works for minutes after a start. It should mostly use the gaps between queries.
-"-XX:ThreadPriorityPolicy=1",
-"-XX:CompilerThreadPriority=5",
+                // The compiler works for minutes after a start. It should mostly use the gaps between queries.
+                "-XX:ThreadPriorityPolicy=1",
+                "-XX:CompilerThreadPriority=5",
                 // Scans and hash tables touch memory all over, and small pages cost them a miss each time.
                 "-XX:+UseTransparentHugePages",
                 // A node that ran out of memory may have lost a thread. The cluster copes better with a dead one.
                 "-XX:+ExitOnOutOfMemoryError",
+                // The cache is to be dropped only as the last step before that.
+                "-XX:SoftRefLRUPolicyMSPerMB=100000000",
                 // The counters' mapped file would let a busy disk stall collections.
                 "-XX:+PerfDisableSharedMem",
                 // Scans use it on processors with 512-bit registers.

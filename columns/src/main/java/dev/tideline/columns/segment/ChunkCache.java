@@ -1,6 +1,7 @@
 package dev.tideline.columns.segment;
 
 import dev.tideline.columns.chunk.Chunk;
+import java.lang.ref.SoftReference;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,7 +46,9 @@ public final class ChunkCache {
     /** The place for one chunk. */
     final class Slot extends Entry {
         private final Shelf shelf;
-        private volatile Chunk chunk;
+
+        /** Soft, so that a node which is about to run out of heap gives up its cache rather than its life. */
+        private volatile SoftReference<Chunk> chunk;
 
         private Slot(Shelf shelf) {
             this.shelf = shelf;
@@ -53,7 +56,8 @@ public final class ChunkCache {
 
         /** Null if it is not cached. */
         Chunk get() {
-            Chunk cached = chunk;
+            SoftReference<Chunk> held = chunk;
+            Chunk cached = held == null ? null : held.get();
             if (cached != null) {
                 lastUsed = clock;
             }
@@ -124,9 +128,12 @@ public final class ChunkCache {
         if (slot.chunk == null) {
             long previousUse = slot.lastUsed;
             slot.lastUsed = ++clock;
-            slot.chunk = chunk;
+            slot.chunk = new SoftReference<>(chunk);
             slot.shelf.dependents++;
             admit(slot, chunk.bytes(), previousUse);
+        } else if (slot.chunk.refersTo(null)) {
+            // The collector took it, and its bytes are still counted.
+            slot.chunk = new SoftReference<>(chunk);
         }
     }
 

@@ -121,6 +121,10 @@ public final class Query {
         return host().sizes();
     }
 
+    public int nodeCount() {
+        return host().nodeCount();
+    }
+
     public MemoryBudget budget() {
         return budget;
     }

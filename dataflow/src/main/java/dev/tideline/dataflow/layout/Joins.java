@@ -19,6 +19,9 @@ import java.util.concurrent.atomic.AtomicLong;
 record Joins(Layout layout) {
     private static final int SEMI_JOIN_DOUBT = 20;
 
+    /** A shuffled row costs about as much as building this many. */
+    private static final int SHUFFLE_COST = 3;
+
     Placed place(Certificate step, boolean early) {
         Plan.Join join = (Plan.Join) step.plan();
         boolean bothStream = early && (step.release() instanceof Release.AtOnce || step.release() instanceof Release.MatchesFirst);
@@ -41,13 +44,24 @@ record Joins(Layout layout) {
         }
         // A semi join's right side is often far smaller than estimated, and then filters the left scan.
         boolean hopeful = bothStream && join.kind() == JoinKind.SEMI;
-        if (shuffles && (join.kind() == JoinKind.FULL || rightRows > (hopeful ? SEMI_JOIN_DOUBT : 1) * mostRows)) {
+        boolean tooLarge = hopeful
+                ? rightRows > SEMI_JOIN_DOUBT * mostRows
+                : rightRows > mostRows || shuffleIsCheaper(join, mostRows);
+        if (shuffles && (join.kind() == JoinKind.FULL || tooLarge)) {
             // A full join pads right rows, which no part of its left input can show, so it is made in one pass.
  boolean inPasses = join.kind() != JoinKind.FULL;
  return shuffled(join, left, right, inPasses && early, inPasses && bothStream);
         }
         Feed rows = gather(right, bothStream);
         return broadcast(join, left, mayShuffle ? rows.through(sink -> measured(join, sink)) : rows, bothStream);
+    }
+
+    /** Every node builds the whole of a broadcast, but handles only its share of a shuffle. */
+    private boolean shuffleIsCheaper(Plan.Join join, long mostBroadcastRows) {
+        double rightRows = layout.estimates.rows(join.right());
+        double shuffledRows = rightRows + layout.estimates.rows(join.left());
+        return rightRows > mostBroadcastRows / 10.0
+                && rightRows * layout.query.nodeCount() > SHUFFLE_COST * shuffledRows;
     }
 
     /** @param movable the inputs, if a shuffle could take the join over */
