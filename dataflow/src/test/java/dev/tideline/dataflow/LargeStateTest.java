@@ -131,7 +131,8 @@ class LargeStateTest {
 
     @Test
     void aSortInTheOrderOfArrivalGivesItsRowsInOrder() {
-        assertThat(column(answer("SELECT x FROM t ORDER BY x")).toArray()).isEqualTo(LongStream.range(0, ROWS).toArray());
+        assertThat(column(answer("SELECT x FROM t ORDER BY x")).toArray())
+                .isEqualTo(LongStream.range(0, ROWS).toArray());
     }
 
     @ParameterizedTest

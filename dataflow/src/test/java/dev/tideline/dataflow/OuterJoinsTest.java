@@ -1,38 +1,41 @@
 package dev.tideline.dataflow;
 
-import dev.tideline.plan.certify.Certifier;
-import java.time.Instant;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
+import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
+import dev.tideline.dataflow.simulation.Dataset;
+import dev.tideline.dataflow.simulation.SimulatedCluster;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Plan;
-import org.junit.jupiter.params.ParameterizedTest;
+import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.rewrite.Rewriter;
-import dev.tideline.dataflow.simulation.SimulatedCluster;
-import java.util.stream.Stream;
-import dev.tideline.columns.Type;
-import dev.tideline.dataflow.simulation.Dataset;
-import dev.tideline.columns.table.Snapshot;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.List;
-import dev.tideline.columns.Column;
-import dev.tideline.dataflow.gateway.QueryOptions;
-import dev.tideline.columns.table.Table;
-import org.junit.jupiter.params.provider.Arguments;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
-import static dev.tideline.dataflow.host.Durations.SECOND;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** An outer join's matches do not wait for the rest of the right side, wherever the join runs. Its padded rows do. */
 class OuterJoinsTest {
     private static final int LATE_NODE = 4;
 
     static Stream<Arguments> layouts() {
         return Stream.of(
-            Arguments.of("LEFT", Sizes.USUAL), Arguments.of("FULL", Sizes.USUAL),
-            Arguments.of("LEFT", new Sizes(20, 1000, 1000, 0, 0, 1000, 20, 1 << 20)),
-            Arguments.of("LEFT", new Sizes(20, 1000, 1000, 0, 0, 0, 20, 1 << 20)));
+                Arguments.of("LEFT", Sizes.USUAL),
+                Arguments.of("FULL", Sizes.USUAL),
+                Arguments.of("LEFT", new Sizes(20, 1000, 1000, 0, 0, 1000, 20, 1 << 20)),
+                Arguments.of("LEFT", new Sizes(20, 1000, 1000, 0, 0, 0, 20, 1 << 20)));
     }
 
     @ParameterizedTest
@@ -47,15 +50,23 @@ class OuterJoinsTest {
         Snapshot snapshot = data.place(segment -> List.of(segment.partition() == 0 ? 1 : LATE_NODE));
         SimulatedCluster cluster = new SimulatedCluster(1, 5, data, snapshot, sizes, SimulatedCluster.Network.RELIABLE);
         cluster.node(LATE_NODE).pause(2 * SECOND);
-        Plan plan = new Planner(Evaluator::fold).plan(
-            (Statement.Query) Statements.parse("SELECT l.x, coalesce(r.x, 0) FROM l " + kind + " JOIN r ON l.x = r.x"),
-            new Planner.Context(data::table, List.of(), Instant.EPOCH));
-        Client client = new Client(cluster, 0, Certifier.certify(Rewriter.rewrite(plan, snapshot), snapshot, false), QueryOptions.DEFAULT, SECOND / 100);
+        Plan plan = new Planner(Evaluator::fold)
+                .plan(
+                        (Statement.Query) Statements.parse(
+                                "SELECT l.x, coalesce(r.x, 0) FROM l " + kind + " JOIN r ON l.x = r.x"),
+                        new Planner.Context(data::table, List.of(), Instant.EPOCH));
+        Client client = new Client(
+                cluster,
+                0,
+                Certifier.certify(Rewriter.rewrite(plan, snapshot), snapshot, false),
+                QueryOptions.DEFAULT,
+                SECOND / 100);
 
         cluster.runUntil(client::isOver, SECOND);
         assertThat(client.rows()).containsExactly(List.of(1L, 1L));
         cluster.runUntil(client::isOver, 10 * SECOND);
         assertThat(client.isFinal()).isTrue();
-        assertThat(client.rows()).containsExactlyInAnyOrder(List.of(1L, 1L), List.of(1L, 1L), List.of(2L, 2L), List.of(3L, 0L));
+        assertThat(client.rows())
+                .containsExactlyInAnyOrder(List.of(1L, 1L), List.of(1L, 1L), List.of(2L, 2L), List.of(3L, 0L));
     }
 }

@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -39,9 +38,9 @@ public final class Pass {
         for (int i = 0; i < from.length; i++) {
             Pipeline.Input input = pipeline.inputs().get(i);
             take(input.id(), input.side(), from[i], Math.min(to[i], input.side().entries()), broadcasts);
- fragment = pipeline.forParts(fragment, input, from[i], to[i]);
- if (pipeline.needsEarlier(input, from[i], to[i])) {
-take(Job.earlier(input.id()), input.side(), 0, from[i], broadcasts);
+            fragment = pipeline.forParts(fragment, input, from[i], to[i]);
+            if (pipeline.needsEarlier(input, from[i], to[i])) {
+                take(Job.earlier(input.id()), input.side(), 0, from[i], broadcasts);
             }
         }
         this.query = query;

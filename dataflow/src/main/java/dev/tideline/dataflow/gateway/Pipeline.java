@@ -7,7 +7,6 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
@@ -38,34 +37,52 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
      * as one more, without rows: covering it is what pads the left rows that found no match.
      */
     int parts(Input input) {
-        return input.side().entries() + (input.side().isComplete() && input.piecemeal() && kindOfJoinWith(input) == JoinKind.LEFT ? 1 : 0);
+        return input.side().entries()
+                + (input.side().isComplete() && input.piecemeal() && kindOfJoinWith(input) == JoinKind.LEFT ? 1 : 0);
     }
 
     /** Whether a pass over these parts of an input must also be given all the earlier ones. */
     boolean needsEarlier(Input input, int from, int to) {
         // A streaming grouping needs the earlier states, to add to and to know which keys have left.
         boolean states = input.id() == Job.SOURCE && source.equals(new Job.Source.Shuffle(true));
-        return from > 0 && (states || kindOfJoinWith(input) == JoinKind.SEMI || to > input.side().entries());
+        return from > 0
+                && (states
+                        || kindOfJoinWith(input) == JoinKind.SEMI
+                        || to > input.side().entries());
     }
 
     /** The fragment, changed to give only what these parts of a join's right side add to the earlier ones. */
     Plan forParts(Plan fragment, Input input, int from, int to) {
-        return !input.piecemeal() ? fragment : Plans.transformUp(fragment, step -> {
-            if (!(step instanceof Plan.Join(JoinKind kind, Plan left, Plan.Received right, var keys, var residual)) || right.id() != input.id()) {
-                return step;
-            }
-            if (needsEarlier(input, from, to)) {
-                // Left rows that match an earlier part have been given already, and need no padding.
-                Plan earlier = new Plan.Received(Job.earlier(right.id()), right.columns());
-                return new Plan.Join(kind, new Plan.Join(JoinKind.ANTI, left, earlier, keys, residual), right, keys, residual);
-            }
-            return kind == JoinKind.LEFT && to <= input.side().entries() ? new Plan.Join(JoinKind.INNER, left, right, keys, residual) : step;
-        });
+        return !input.piecemeal()
+                ? fragment
+                : Plans.transformUp(fragment, step -> {
+                    if (!(step
+                                    instanceof
+                                    Plan.Join(JoinKind kind, Plan left, Plan.Received right, var keys, var residual))
+                            || right.id() != input.id()) {
+                        return step;
+                    }
+                    if (needsEarlier(input, from, to)) {
+                        // Left rows that match an earlier part have been given already, and need no padding.
+                        Plan earlier = new Plan.Received(Job.earlier(right.id()), right.columns());
+                        return new Plan.Join(
+                                kind,
+                                new Plan.Join(JoinKind.ANTI, left, earlier, keys, residual),
+                                right,
+                                keys,
+                                residual);
+                    }
+                    return kind == JoinKind.LEFT && to <= input.side().entries()
+                            ? new Plan.Join(JoinKind.INNER, left, right, keys, residual)
+                            : step;
+                });
     }
 
     /** Null if the input is the source. */
     private JoinKind kindOfJoinWith(Input input) {
-        for (Plan step = fragment; !step.inputs().isEmpty(); step = step.inputs().getFirst()) {
+        for (Plan step = fragment;
+                !step.inputs().isEmpty();
+                step = step.inputs().getFirst()) {
             if (step instanceof Plan.Join join && ((Plan.Received) join.right()).id() == input.id()) {
                 return join.kind();
             }

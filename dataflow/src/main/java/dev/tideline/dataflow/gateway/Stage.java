@@ -90,8 +90,7 @@ public final class Stage {
     /** With old entries A, B and new ones a, b, what is new is a with B, and then A and a with b. */
     private void launch() {
         List<Pipeline.Input> inputs = pipeline.inputs();
-        int[] present =
-                inputs.stream().mapToInt(pipeline::parts).toArray();
+        int[] present = inputs.stream().mapToInt(pipeline::parts).toArray();
         int[] to = covered.clone();
         for (int input = 0; input < inputs.size(); input++) {
             to[input] = inputs.get(input).piecemeal() ? covered[input] : present[input];
@@ -102,12 +101,12 @@ public final class Stage {
                 anyPiecemeal = true;
                 int[] from = new int[inputs.size()];
                 from[input] = covered[input];
- if (from[input] > 0 && present[input] > inputs.get(input).side().entries()) {
- // A left join's last matches and its padding take a pass each.
- to[input] = Math.max(from[input], present[input] - 1);
- launchUnlessEmpty(from.clone(), to.clone());
- from[input] = to[input];
- }
+                if (from[input] > 0 && present[input] > inputs.get(input).side().entries()) {
+                    // A left join's last matches and its padding take a pass each.
+                    to[input] = Math.max(from[input], present[input] - 1);
+                    launchUnlessEmpty(from.clone(), to.clone());
+                    from[input] = to[input];
+                }
                 to[input] = present[input];
                 launchUnlessEmpty(from, to.clone());
             }

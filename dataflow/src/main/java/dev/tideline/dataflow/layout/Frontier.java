@@ -1,25 +1,29 @@
 package dev.tideline.dataflow.layout;
 
-import java.util.List;
-import java.util.ArrayList;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.plan.certify.Release;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
+
 /** The least, or the greatest, value of a column that any unmerged unit could still bring. */
 final class Frontier {
     private final boolean greatest;
     /** Null for a unit in which the column is all NULL. */
     private final List<Long> boundOfUnit = new ArrayList<>();
+
     private final TreeMap<Long, Integer> unmerged = new TreeMap<>();
 
     Frontier(int ordinal, boolean greatest, List<Segment> segmentOfUnit) {
         this.greatest = greatest;
         for (Segment segment : segmentOfUnit) {
-            Long bound = ordinal == Release.ByBounds.TRUTH ? Long.valueOf(greatest ? 1 : 0) : bound(segment.statistics().get(ordinal));
+            Long bound = ordinal == Release.ByBounds.TRUTH
+                    ? Long.valueOf(greatest ? 1 : 0)
+                    : bound(segment.statistics().get(ordinal));
             boundOfUnit.add(bound);
             if (bound != null) {
                 unmerged.merge(bound, 1, Integer::sum);
@@ -43,11 +47,14 @@ final class Frontier {
         OptionalLong bound = bound();
         int least = tiesAllowed ? 0 : 1;
         return row -> !values.isNull(row)
-            && (bound.isEmpty() || (greatest ? 1 : -1) * Long.compare(values.values()[row], bound.getAsLong()) >= least);
+                && (bound.isEmpty()
+                        || (greatest ? 1 : -1) * Long.compare(values.values()[row], bound.getAsLong()) >= least);
     }
 
     private OptionalLong bound() {
-        return unmerged.isEmpty() ? OptionalLong.empty() : OptionalLong.of(greatest ? unmerged.lastKey() : unmerged.firstKey());
+        return unmerged.isEmpty()
+                ? OptionalLong.empty()
+                : OptionalLong.of(greatest ? unmerged.lastKey() : unmerged.firstKey());
     }
 
     private Long bound(ColumnStatistics statistics) {

@@ -1,11 +1,10 @@
 package dev.tideline.dataflow.layout;
 
-import dev.tideline.columns.table.Segment;
-import java.util.function.Consumer;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.Aggregates;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Shuffle;
 import dev.tideline.dataflow.protocol.Output;
@@ -17,10 +16,11 @@ import dev.tideline.plan.certify.PartitionKeys;
 import dev.tideline.plan.certify.Release;
 import dev.tideline.plan.certify.Wait;
 import dev.tideline.plan.estimate.Bounds;
-import java.util.function.BiFunction;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -53,11 +53,16 @@ record Groupings(Layout layout) {
                 && step.release() instanceof Release.ByRange range
                 && (few || !large && step.waits() != Wait.BARRIER)) {
             TableRead read = TableRead.chain(grouped.input(), layout.snapshot).lowestFirst(range.ordinal());
- return Placed.onGateway(sealed(grouped, read, (segments, grouping) -> new RangeSeal(range, segments, grouping)::merged)); }
- if (early && few && step.release() instanceof Release.ByBounds bounds) {
- TableRead read = TableRead.chain(grouped.input(), layout.snapshot);
- return Placed.onGateway(sealed(grouped, read, (segments, grouping) -> new ExtremeSeal(grouped, bounds, segments, grouping)::merged));
- }
+            return Placed.onGateway(
+                    sealed(grouped, read, (segments, grouping) -> new RangeSeal(range, segments, grouping)::merged));
+        }
+        if (early && few && step.release() instanceof Release.ByBounds bounds) {
+            TableRead read = TableRead.chain(grouped.input(), layout.snapshot);
+            return Placed.onGateway(sealed(
+                    grouped,
+                    read,
+                    (segments, grouping) -> new ExtremeSeal(grouped, bounds, segments, grouping)::merged));
+        }
         boolean atOnce = early && step.release() instanceof Release.AtOnce;
         Placed input = layout.place(Layout.input(step), atOnce);
         if (grouped.keys().isEmpty() || !input.isAllSpread()) {
@@ -127,12 +132,13 @@ record Groupings(Layout layout) {
     }
 
     /** @param seal from the segment of each unit and the grouping, what to tell of the units that have been merged */
- private Feed sealed(Plan.Grouped grouped, TableRead read, BiFunction<List<Segment>, Grouping, Consumer<int[]>> seal) {
-        
+    private Feed sealed(
+            Plan.Grouped grouped, TableRead read, BiFunction<List<Segment>, Grouping, Consumer<int[]>> seal) {
+
         return sink -> {
             MemoryBudget kept = layout.query.budget().child();
             Grouping grouping = new Grouping(grouped, false, kept, sink);
-            
+
             layout.exchanges.send(
                     read.byMorsel(),
                     partials(grouped),

@@ -24,7 +24,8 @@ record Joins(Layout layout) {
 
     Placed place(Certificate step, boolean early) {
         Plan.Join join = (Plan.Join) step.plan();
-        boolean bothStream = early && (step.release() instanceof Release.AtOnce || step.release() instanceof Release.MatchesFirst);
+        boolean bothStream =
+                early && (step.release() instanceof Release.AtOnce || step.release() instanceof Release.MatchesFirst);
         Placed left = layout.place(step.inputs().getFirst(), early);
         Placed right = layout.place(step.inputs().getLast(), bothStream);
         boolean provedLarge = layout.surprises.isLarge(join.right());
@@ -49,8 +50,8 @@ record Joins(Layout layout) {
                 : rightRows > mostRows || shuffleIsCheaper(join, mostRows);
         if (shuffles && (join.kind() == JoinKind.FULL || tooLarge)) {
             // A full join pads right rows, which no part of its left input can show, so it is made in one pass.
- boolean inPasses = join.kind() != JoinKind.FULL;
- return shuffled(join, left, right, inPasses && early, inPasses && bothStream);
+            boolean inPasses = join.kind() != JoinKind.FULL;
+            return shuffled(join, left, right, inPasses && early, inPasses && bothStream);
         }
         Feed rows = gather(right, bothStream);
         return broadcast(join, left, mayShuffle ? rows.through(sink -> measured(join, sink)) : rows, bothStream);

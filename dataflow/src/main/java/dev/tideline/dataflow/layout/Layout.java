@@ -124,7 +124,9 @@ public final class Layout {
                 : new Output.Form.Top(new Plan.Sort(Exchanges.source(sort.input()), sort.keys(), sort.limit()));
         if (early && step.release() instanceof Release.ByBounds release) {
             TableRead asStored = TableRead.chain(sort.input(), snapshot);
- TableRead read = sort.keys().getFirst().descending() ? asStored : asStored.lowestFirst(release.ordinals().getFirst());
+            TableRead read = sort.keys().getFirst().descending()
+                    ? asStored
+                    : asStored.lowestFirst(release.ordinals().getFirst());
             return sink -> {
                 SortedPrefix prefix = new SortedPrefix(this, sort, release, read.segmentOfEachMorsel(), sink);
                 exchanges.send(read.byMorsel(), form, true, prefix, prefix::merged);
@@ -137,8 +139,15 @@ public final class Layout {
     Sink sorter(Plan.Sort step, Plan.Sort part, Sink out) {
         long runBytes = query.sizes().memory().mostGatewayBytes();
         return part.limit() < Math.max(1, runBytes / BYTES_PER_TOP_ROW)
-            ? new Sorter(part, query.budget(), out)
-            : new ExternalSort(part, runBytes, query.spill(), query.budget(), query::whenThereIsRoom, () -> surprises.startOverOnce(List.of(step)), out);
+                ? new Sorter(part, query.budget(), out)
+                : new ExternalSort(
+                        part,
+                        runBytes,
+                        query.spill(),
+                        query.budget(),
+                        query::whenThereIsRoom,
+                        () -> surprises.startOverOnce(List.of(step)),
+                        out);
     }
 
     private Feed limit(Plan.Limit limit, Certificate source, boolean early) {

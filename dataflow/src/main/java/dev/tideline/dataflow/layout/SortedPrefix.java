@@ -1,18 +1,19 @@
 package dev.tideline.dataflow.layout;
 
-import dev.tideline.plan.Plan;
-import dev.tideline.columns.Sink;
-import java.util.List;
-import java.util.ArrayList;
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.LongVector;
-import dev.tideline.plan.certify.Release;
-import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.Batches;
-import dev.tideline.operators.state.Reservation;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.operators.sort.Sorter;
-import java.util.stream.IntStream;
+import dev.tideline.operators.state.Reservation;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certify.Release;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
 /**
  * A sort that sends on the rows that precede everything in the unmerged segments. If too many rows are kept
  * waiting, the order of the scan is no help, and they and all the rest go to an ordinary sort.
@@ -31,7 +32,8 @@ final class SortedPrefix implements Sink {
     SortedPrefix(Layout layout, Plan.Sort sort, Release.ByBounds release, List<Segment> segmentOfUnit, Sink out) {
         this.layout = layout;
         this.sort = sort;
-        this.frontier = new Frontier(release.ordinals().getFirst(), sort.keys().getFirst().descending(), segmentOfUnit);
+        this.frontier = new Frontier(
+                release.ordinals().getFirst(), sort.keys().getFirst().descending(), segmentOfUnit);
         this.out = out;
         this.memory = new Reservation(layout.query.budget());
         this.rowsWanted = sort.limit();
@@ -56,7 +58,8 @@ final class SortedPrefix implements Sink {
         Sorter prefix = new Sorter(remaining(), layout.query.budget(), Sink.of(this::send, () -> {}));
         for (Batch batch : takeWaiting()) {
             // A tie could still be preceded, by a later key.
-            IntPredicate certain = frontier.unbeaten((LongVector) batch.column(sort.keys().getFirst().column()), false);
+            IntPredicate certain = frontier.unbeaten(
+                    (LongVector) batch.column(sort.keys().getFirst().column()), false);
             prefix.accept(where(batch, certain));
             keep(where(batch, certain.negate()));
         }

@@ -9,9 +9,9 @@ import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.Plan;
+import java.util.Arrays;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.Arrays;
 import java.util.function.LongPredicate;
 
 /**

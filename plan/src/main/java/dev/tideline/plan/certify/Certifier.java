@@ -1,7 +1,7 @@
 package dev.tideline.plan.certify;
 
-import dev.tideline.plan.JoinKind;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.check.Checker;
 import java.util.ArrayList;
@@ -65,7 +65,7 @@ public final class Certifier {
         return !step.inputs().isEmpty() && step.inputs().stream().allMatch(Certifier::endsWithBarrier);
     }
 
-private static boolean awaitsOnlyRight(Plan plan, Release release) {
- return release instanceof Release.AfterRight || plan instanceof Plan.Join join && join.kind() == JoinKind.LEFT;
-}
+    private static boolean awaitsOnlyRight(Plan plan, Release release) {
+        return release instanceof Release.AfterRight || plan instanceof Plan.Join join && join.kind() == JoinKind.LEFT;
+    }
 }

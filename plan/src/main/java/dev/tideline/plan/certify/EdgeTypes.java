@@ -6,7 +6,6 @@ import dev.tideline.algebra.Motion;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.AggregateCall;
-import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,7 +21,7 @@ final class EdgeTypes {
             case Plan.Grouped grouped -> keyed(grouped, snapshot);
             case Plan.Recursion recursion when recursion.distinct() -> EdgeType.SET;
             case Plan.Sort _, Plan.Window _ -> EdgeType.OPAQUE;
-            
+
             default -> EdgeType.BAG;
         };
     }

@@ -1,21 +1,24 @@
 package dev.tideline.plan.certify;
 
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Snapshot;
-import dev.tideline.plan.Plan;
-import java.util.List;
-import java.util.ArrayList;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
-import dev.tideline.columns.Type;
+import dev.tideline.plan.Plan;
 import dev.tideline.plan.estimate.Bounds;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
-import dev.tideline.algebra.AggregateFunction.BuiltIn;
+
 /** Finds extremes and sorts whose rows can leave because nothing in an unmerged segment could beat them. */
 final class Frontiers {
     private Frontiers() {}
 
     static Optional<Verdict> ofExtremes(Plan.Grouped grouped, Snapshot snapshot) {
-        if (!(grouped instanceof Plan.Aggregate) || grouped.calls().isEmpty() || scanBeneath(grouped.input()).isEmpty()) {
+        if (!(grouped instanceof Plan.Aggregate)
+                || grouped.calls().isEmpty()
+                || scanBeneath(grouped.input()).isEmpty()) {
             return Optional.empty();
         }
         List<Integer> ordinals = new ArrayList<>();
@@ -23,17 +26,24 @@ final class Frontiers {
             if (call.function() == BuiltIn.BOOL_OR || call.function() == BuiltIn.BOOL_AND) {
                 ordinals.add(Release.ByBounds.TRUTH);
             } else if (call.function() == BuiltIn.MIN || call.function() == BuiltIn.MAX) {
-                clustered(grouped.input(), call.arguments().getFirst(), true, snapshot).ifPresent(ordinals::add);
+                clustered(grouped.input(), call.arguments().getFirst(), true, snapshot)
+                        .ifPresent(ordinals::add);
             }
         }
-        return ordinals.size() < grouped.calls().size() ? Optional.empty()
-                : Optional.of(verdict(ordinals, "any partition may matter, though a group leaves once nothing unmerged can beat its values"));
+        return ordinals.size() < grouped.calls().size()
+                ? Optional.empty()
+                : Optional.of(verdict(
+                        ordinals,
+                        "any partition may matter, though a group leaves once nothing unmerged can beat its values"));
     }
 
     static Optional<Verdict> ofSort(Plan.Sort sort, Snapshot snapshot) {
-        return sort.keys().stream().findFirst()
+        return sort.keys().stream()
+                .findFirst()
                 .flatMap(key -> clustered(sort.input(), key.column(), !key.nullsFirst(), snapshot))
-                .map(ordinal -> verdict(List.of(ordinal), "any partition may hold the last row, though one leaves once nothing unmerged can precede it"));
+                .map(ordinal -> verdict(
+                        List.of(ordinal),
+                        "any partition may hold the last row, though one leaves once nothing unmerged can precede it"));
     }
 
     private static Verdict verdict(List<Integer> ordinals, String because) {
@@ -44,14 +54,17 @@ final class Frontiers {
     private static Optional<Integer> clustered(Plan plan, int column, boolean mayBeNull, Snapshot snapshot) {
         return switch (plan) {
             case Plan.Filter filter -> clustered(filter.input(), column, mayBeNull, snapshot);
-            case Plan.Project project when project.expressions().get(column) instanceof Expression.Reference copied ->
+            case Plan.Project project
+            when project.expressions().get(column) instanceof Expression.Reference copied ->
                 clustered(project.input(), copied.column(), mayBeNull, snapshot);
-            case Plan.Scan scan when scan.types().get(column).layout() == Type.Layout.LONG -> {
+            case Plan.Scan scan
+            when scan.types().get(column).layout() == Type.Layout.LONG -> {
                 int ordinal = scan.ordinals().get(column);
                 yield Bounds.table(snapshot, scan)
-                    .filter(table -> mayBeNull || table.statistics(ordinal).nulls() == 0)
-                    .filter(table -> table.statistics(ordinal).hasBounds() && !table.overlap(ordinal).hasBounds())
-                    .map(_ -> ordinal);
+                        .filter(table -> mayBeNull || table.statistics(ordinal).nulls() == 0)
+                        .filter(table -> table.statistics(ordinal).hasBounds()
+                                && !table.overlap(ordinal).hasBounds())
+                        .map(_ -> ordinal);
             }
             default -> Optional.empty();
         };

@@ -14,8 +14,8 @@ public sealed interface Release {
     /** Left rows stream once the right input is complete. */
     record AfterRight() implements Release {}
 
-/** An outer join: matches leave at once, and each padded row once the other input is complete. */
- record MatchesFirst() implements Release {}
+    /** An outer join: matches leave at once, and each padded row once the other input is complete. */
+    record MatchesFirst() implements Release {}
 
     /**
      * A grouping whose keys hold the partition key: a group leaves once its partition is merged.

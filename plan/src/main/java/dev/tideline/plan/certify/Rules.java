@@ -23,7 +23,8 @@ final class Rules {
             case Plan.Union _ -> streams("each row is passed on as it is");
             case Plan.Limit _ -> streams("the first rows to come will do");
             case Plan.Recursion _, Plan.Found _ -> streams("what has been derived stays derived");
-            case Plan.Sort sort -> Frontiers.ofSort(sort, snapshot).orElse(atEnd("any partition may hold the first row"));
+            case Plan.Sort sort ->
+                Frontiers.ofSort(sort, snapshot).orElse(atEnd("any partition may hold the first row"));
             case Plan.Window _ -> atEnd("any partition may hold a row of any window");
             case Plan.Join join -> join(join);
             case Plan.Tally tally ->
@@ -41,8 +42,11 @@ final class Rules {
             case SEMI -> streams("one match is enough");
             case ANTI -> afterRight("only the whole right side shows that there is no match");
             case NOT_IN -> afterRight("a match or a NULL anywhere on the right drops the row");
-            case LEFT -> Verdict.matchesFirst("matches leave at once, but only the whole right side shows which rows need padding");
-            case FULL -> Verdict.matchesFirst("matches leave at once, but each side's padding needs the whole of the other");
+            case LEFT ->
+                Verdict.matchesFirst(
+                        "matches leave at once, but only the whole right side shows which rows need padding");
+            case FULL ->
+                Verdict.matchesFirst("matches leave at once, but each side's padding needs the whole of the other");
         };
     }
 
@@ -64,7 +68,7 @@ final class Rules {
         }
         return Seals.byPartition(grouped)
                 .or(() -> Seals.byRange(grouped, snapshot))
-.or(() -> Frontiers.ofExtremes(grouped, snapshot))
+                .or(() -> Frontiers.ofExtremes(grouped, snapshot))
                 .orElse(atEnd(
                         grouped instanceof Plan.Having
                                 ? "no rule proves that its condition stays true"

@@ -11,10 +11,10 @@ record Verdict(Release release, Wait delay, String because) {
     }
 
     static Verdict matchesFirst(String because) {
- return new Verdict(new Release.MatchesFirst(), Wait.BARRIER, because);
-}
+        return new Verdict(new Release.MatchesFirst(), Wait.BARRIER, because);
+    }
 
- static Verdict atEnd(String because) {
+    static Verdict atEnd(String because) {
         return new Verdict(new Release.AtEnd(), Wait.BARRIER, because);
     }
 }

@@ -35,7 +35,7 @@ public final class Checker {
                 ThresholdCheck.holds((Plan.Having) plan, certificate.type().motions(), snapshot);
             case IF_CONFINED -> SealCheck.holds(certificate);
             case IF_BOUNDED -> BoundsCheck.holds(certificate, snapshot);
- case NEVER -> false;
+            case NEVER -> false;
         };
         if (!allowed) {
             return Optional.of(step + " may not release " + timing + " here");
@@ -80,8 +80,8 @@ public final class Checker {
             case Release.AfterRight _ -> Timing.AFTER_RIGHT;
             case Release.ByPartition _, Release.ByRange _ -> Timing.BY_SEAL;
             case Release.MatchesFirst _ -> Timing.MATCHES_FIRST;
- case Release.ByBounds _ -> Timing.BY_BOUNDS;
- case Release.AtEnd _ -> Timing.AT_END;
+            case Release.ByBounds _ -> Timing.BY_BOUNDS;
+            case Release.AtEnd _ -> Timing.AT_END;
         };
     }
 

@@ -29,14 +29,20 @@ public final class RuleTable {
 
     public enum Timing {
         AT_ONCE,
-        AFTER_RIGHT, MATCHES_FIRST, BY_SEAL, BY_BOUNDS, AT_END
+        AFTER_RIGHT,
+        MATCHES_FIRST,
+        BY_SEAL,
+        BY_BOUNDS,
+        AT_END
     }
 
     /** What must be shown before a step may use a timing. */
     public enum Premise {
         ALWAYS,
         IF_THRESHOLD,
-        IF_CONFINED, IF_BOUNDED, NEVER
+        IF_CONFINED,
+        IF_BOUNDED,
+        NEVER
     }
 
     /** How two values are compared. Whether equality counts makes no difference to ABOVE and BELOW. */
@@ -63,9 +69,9 @@ public final class RuleTable {
                     default -> Premise.NEVER;
                 };
             case MATCHES_FIRST -> step == Step.LEFT_JOIN || step == Step.FULL_JOIN ? Premise.ALWAYS : Premise.NEVER;
- case BY_SEAL -> step == Step.AGGREGATE || step == Step.HAVING ? Premise.IF_CONFINED : Premise.NEVER;
+            case BY_SEAL -> step == Step.AGGREGATE || step == Step.HAVING ? Premise.IF_CONFINED : Premise.NEVER;
             case BY_BOUNDS -> step == Step.AGGREGATE || step == Step.SORT ? Premise.IF_BOUNDED : Premise.NEVER;
- case AT_END -> Premise.ALWAYS;
+            case AT_END -> Premise.ALWAYS;
         };
     }
 

@@ -61,8 +61,8 @@ class CheckerTest {
             assertRejected(join(kind), AT_ONCE);
         }
         assertRejected(join(JoinKind.FULL), new Release.AfterRight());
- assertAccepted(join(JoinKind.FULL), new Release.MatchesFirst());
- assertRejected(join(JoinKind.ANTI), new Release.MatchesFirst());
+        assertAccepted(join(JoinKind.FULL), new Release.MatchesFirst());
+        assertRejected(join(JoinKind.ANTI), new Release.MatchesFirst());
         assertRejected(new Plan.Tally(Plan.Tally.Kind.EXCEPT, SCAN, SCAN), AT_ONCE);
         assertRejected(new Plan.Sort(SCAN, List.of(new SortKey(0, false, false)), 3), AT_ONCE);
         assertRejected(totals(SCAN, DAY), AT_ONCE);
@@ -88,10 +88,19 @@ class CheckerTest {
         Release byAmount = new Release.ByBounds(List.of(AMOUNT));
         assertAccepted(new Plan.Sort(SCAN, List.of(new SortKey(AMOUNT, false, false)), 3), byAmount);
         assertRejected(new Plan.Sort(SCAN, List.of(new SortKey(DAY, false, false)), 3), byAmount);
-        assertRejected(new Plan.Sort(withFirstColumn(call(Function.NEGATE, column(AMOUNT))), List.of(new SortKey(0, false, false)), 3), byAmount);
+        assertRejected(
+                new Plan.Sort(
+                        withFirstColumn(call(Function.NEGATE, column(AMOUNT))),
+                        List.of(new SortKey(0, false, false)),
+                        3),
+                byAmount);
         assertRejected(new Plan.Sort(join(JoinKind.INNER), List.of(new SortKey(AMOUNT, false, false)), 3), byAmount);
         assertRejected(totals(SCAN, DAY), byAmount);
-        Plan greatest = new Plan.Aggregate(SCAN, List.of(DAY), List.of(new AggregateCall(BuiltIn.MAX, List.of(AMOUNT), SCAN.columns().getLast())));
+        Plan greatest = new Plan.Aggregate(
+                SCAN,
+                List.of(DAY),
+                List.of(new AggregateCall(
+                        BuiltIn.MAX, List.of(AMOUNT), SCAN.columns().getLast())));
         assertAccepted(greatest, byAmount);
         assertRejected(greatest, new Release.ByBounds(List.of(Release.ByBounds.TRUTH)));
     }
@@ -180,7 +189,8 @@ class CheckerTest {
                         "Plan",
                         "Expression",
                         "Function",
-                        "JoinKind", "SortKey",
+                        "JoinKind",
+                        "SortKey",
                         "AggregateCall",
                         "Certificate",
                         "Release",
