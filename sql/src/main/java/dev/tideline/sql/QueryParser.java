@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import dev.tideline.columns.SqlException;
 import dev.tideline.sql.syntax.Respelling;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
@@ -50,6 +51,9 @@ final class QueryParser {
         } catch (SqlParseException failure) {
             if (failure.getCause() instanceof StackOverflowError overflow) {
                 throw overflow;
+            }
+            if (String.valueOf(failure.getMessage()).startsWith("Join expression encountered")) {
+                throw SqlException.notSupported("An alias for a join");
             }
             throw respelled
                     .tokenOnLine(failure.getPos() == null ? 1 : failure.getPos().getLineNum())

@@ -1,7 +1,9 @@
 package dev.tideline.sql;
 
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.Lexer;
+import dev.tideline.sql.syntax.RareForms;
 import dev.tideline.sql.syntax.Respelling;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
@@ -55,6 +57,10 @@ public final class Statements {
             return statement;
         } catch (StackOverflowError _) {
             throw Planner.tooDeep();
+        } catch (SqlException failure) {
+            throw failure.state() == SqlState.SYNTAX_ERROR
+                    ? RareForms.refusal(all).orElse(failure)
+                    : failure;
         }
     }
 

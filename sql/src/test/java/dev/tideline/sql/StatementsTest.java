@@ -83,7 +83,7 @@ class StatementsTest {
             42703; CREATE TABLE t (a INT) PARTITION BY HASH (b) PARTITIONS 2
             42601; SELECT 1abc
             42601; SELECT $0
-            42601; SELECT ?
+            0A000; SELECT ?
             42601; DROP TABLE t u
             """)
     void refuses(String state, String text) {

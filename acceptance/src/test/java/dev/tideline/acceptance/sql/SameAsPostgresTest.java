@@ -53,14 +53,51 @@ class SameAsPostgresTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"expressions", "queries", "windows"})
+    @ValueSource(strings = {"expressions", "queries", "windows", "corners"})
     void writtenCases(String file) throws IOException {
-        try (InputStream cases = getClass().getResourceAsStream("/sql/" + file + ".sql")) {
-            Stream<String> queries = new String(cases.readAllBytes(), StandardCharsets.UTF_8)
-                    .lines()
-                    .filter(line -> !line.isBlank() && !line.startsWith("--"));
-            assertThat(differences(twins, queries)).isEmpty();
+        assertThat(differences(twins, cases(file))).isEmpty();
+    }
+
+    @Test
+    void validStatementsThatWeLackAreRefusedAsUnsupported() throws IOException, SQLException {
+        List<String> statements = cases("unsupported").toList();
+        try (Connection reference = postgres.connect()) {
+            reference.setAutoCommit(false);
+            for (String statement : statements) {
+                reference.createStatement().execute(statement);
+                reference.rollback();
+            }
         }
+        assertThat(statements)
+                .allSatisfy(statement -> assertThat(
+                                Answer.of(twins.tideline(), statement).error())
+                        .as(statement)
+                        .isEqualTo("0A000"));
+    }
+
+    @Test
+    void operatorsBindAsInPostgresOrAreRefused() {
+        List<String> valid = OperatorChains.queries()
+                .filter(query -> Answer.of(twins.postgres(), query).error() == null)
+                .toList();
+        List<String> accepted = valid.stream()
+                .filter(query ->
+                        !"0A000".equals(Answer.of(twins.tideline(), query).error()))
+                .toList();
+        assertThat(valid).hasSizeGreaterThan(800);
+        assertThat(accepted).hasSizeGreaterThan(valid.size() * 9 / 10);
+        assertThat(differences(twins, accepted.stream())).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"select3", "random/expr", "random/select", "random/aggregates", "random/groupby", "index/in/10/"
+            })
+    void sqlLogicScripts(String family) throws IOException, SQLException {
+        LogicScripts scripts = new LogicScripts(twins, FIRST_SEED);
+        scripts.run(family, COUNT / 5);
+        assertThat(scripts.differences).isEmpty();
+        assertThat(scripts.same).as("refused: %s", scripts.refusals).isGreaterThan(COUNT / 5 * 9 / 10);
     }
 
     @Test
@@ -170,6 +207,14 @@ class SameAsPostgresTest {
                 "INSERT INTO stored (n, n) VALUES (1, 2)",
                 "INSERT INTO stored (other) VALUES (1)");
         assertThat(differences(twins, refused)).isEmpty();
+    }
+
+    private static Stream<String> cases(String file) throws IOException {
+        try (InputStream cases = SameAsPostgresTest.class.getResourceAsStream("/sql/" + file + ".sql")) {
+            return new String(cases.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> !line.isBlank() && !line.startsWith("--"));
+        }
     }
 
     private static String riskyExpression(long seed) {

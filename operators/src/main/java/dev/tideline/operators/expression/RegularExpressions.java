@@ -9,8 +9,7 @@ import java.util.List;
 
 /** Regular expressions by RE2, whose time is linear in the text: no pattern can stall a node. */
 final class RegularExpressions {
-    /** Escapes that RE2 and PostgreSQL read differently. */
-    private static final Pattern DISPUTED = Pattern.compile("(^|[^\\\\])(\\\\\\\\)*\\\\[bBpPQzC]");
+    private static final Pattern GROUP_REFERENCE = Pattern.compile("\\\\[1-9]");
 
     private List<Object> source = List.of();
     private Pattern compiled;
@@ -48,28 +47,38 @@ final class RegularExpressions {
         }
     }
 
-    /** Takes the text, the pattern and, last, the flags. */
+    /** Takes the text, the pattern, perhaps a replacement and, last, the flags. */
     private Matcher matcher(Object[] values) {
-        List<Object> wanted = List.of(values[1], values[values.length - 1]);
+        boolean replacing = values.length > 3;
+        boolean usesGroups = replacing && usesGroups((String) values[2]);
+        List<Object> wanted = List.of(values[1], usesGroups, values[values.length - 1]);
         if (!wanted.equals(source)) {
-            compiled = compile((String) values[1], (String) wanted.getLast());
+            PatternDialect dialect = new PatternDialect((String) values[1]);
+            Pattern pattern = compile(dialect, (String) wanted.getLast());
+            if (replacing && dialect.mayMatchOtherText()
+                    || usesGroups && pattern.groupCount() > 1 && dialect.hasAlternatives()) {
+                throw dialect.refusal();
+            }
+            compiled = pattern;
             source = wanted;
         }
         return compiled.matcher((String) values[0]);
     }
 
-    private static Pattern compile(String pattern, String flags) {
-        if (!flags.matches("[gi]*") || DISPUTED.matcher(pattern).find()) {
-            throw SqlException.notSupported(
-                    "The regular expression \"%s\" with flags \"%s\"".formatted(pattern, flags));
+    private static boolean usesGroups(String replacement) {
+        return replacement.indexOf('\\') >= 0
+                && GROUP_REFERENCE.matcher(replacement).find();
+    }
+
+    private static Pattern compile(PatternDialect dialect, String flags) {
+        if (!flags.matches("[gi]*")) {
+            throw SqlException.notSupported("A regular expression with flags \"" + flags + "\"");
         }
-        boolean lazy =
-                pattern.contains("*?") || pattern.contains("+?") || pattern.contains("??") || pattern.contains("}?");
         try {
             return Pattern.compile(
-                    pattern,
+                    dialect.forRe2(),
                     Pattern.DOTALL
-                            | (lazy ? 0 : Pattern.LONGEST_MATCH)
+                            | (dialect.isLazy() ? 0 : Pattern.LONGEST_MATCH)
                             | (flags.contains("i") ? Pattern.CASE_INSENSITIVE : 0));
         } catch (PatternSyntaxException failure) {
             throw new SqlException(

@@ -27,7 +27,12 @@ public final class Rewriter {
         plan = new PushFilters(bounds).apply(plan);
         plan = Plans.transformUp(plan, step -> FuseGroupings.apply(MergeProjections.apply(step), bounds));
         plan = Plans.transformUp(plan, step -> FilterBeforeExtreme.apply(step, bounds));
-        plan = new OrderJoins(estimates).apply(plan);
+        Plan ordered = new OrderJoins(estimates).apply(plan);
+        plan = Plans.transformUp(ordered, new PushSemiJoins(bounds, estimates)::apply);
+        if (!plan.equals(ordered)) {
+            // Some input has shrunk, so another order may now be better.
+            plan = new OrderJoins(estimates).apply(plan);
+        }
         plan = Plans.transformUp(plan, step -> GroupBeforeJoin.apply(MergeProjections.apply(step), bounds, estimates));
         plan = PruneColumns.apply(plan);
         plan = Plans.transformUp(plan, step -> {

@@ -2,10 +2,12 @@ package dev.tideline.sql.bind;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
+import dev.tideline.sql.syntax.Respelling;
 import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.syntax.TypeName;
 import dev.tideline.sql.typing.Arithmetic;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDynamicParam;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -90,6 +93,9 @@ final class ExpressionBinder {
 
     private Term call(SqlCall call) {
         String function = Syntax.functionName(call);
+        if (function.equals(Respelling.UNFOLDED)) {
+            return bind(call.operand(0));
+        }
         if (!function.isEmpty()) {
             if (call.getFunctionQuantifier() != null
                     || Syntax.children(call).stream().anyMatch(AggregateCalls::isStar)) {
@@ -108,7 +114,21 @@ final class ExpressionBinder {
     }
 
     private Term arithmetic(Function function, SqlCall call) {
-        return Arithmetic.apply(function, bind(call.operand(0)), bind(call.operand(1)));
+        List<Term> terms = operands(call.getOperandList());
+        return Arithmetic.apply(function, terms.getFirst(), terms.getLast());
+    }
+
+    /** A literal too long for a decimal is held as a double, which is only right if it meets a true double. */
+    private List<Term> operands(List<SqlNode> nodes) {
+        List<Term> terms = all(nodes);
+        List<SqlNode> doubles = IntStream.range(0, nodes.size())
+                .filter(index -> terms.get(index).is(Type.Kind.DOUBLE))
+                .mapToObj(nodes::get)
+                .toList();
+        if (!doubles.isEmpty() && doubles.stream().allMatch(SqlNumericLiteral.class::isInstance)) {
+            throw SqlException.notSupported("Arithmetic on a decimal of more than 38 digits");
+        }
+        return terms;
     }
 
     /** {@code left & 'operator' & right}, or the same with {@code ^}. */
@@ -118,7 +138,7 @@ final class ExpressionBinder {
         }
         return scope.binding()
                 .library()
-                .call(Syntax.string(start.operand(1)), List.of(bind(start.operand(0)), bind(call.operand(1))));
+                .call(Syntax.string(start.operand(1)), operands(List.of(start.operand(0), call.operand(1))));
     }
 
     private Expression predicate(SqlCall call) {
@@ -154,7 +174,11 @@ final class ExpressionBinder {
         return Coercions.condition(bind(call.operand(0)), call.getOperator().getName());
     }
 
-    private Expression in(SqlNode value, SqlNodeList list) {
+    private Expression in(SqlNode value, SqlNode candidates) {
+        if (!(candidates instanceof SqlNodeList list)) {
+            // Calcite has given the list to the operator after it.
+            throw SqlException.notSupported("An operator or a cast straight after IN (...), without parentheses,");
+        }
         List<Term> row = row(value);
         if (row.size() == 1) {
             return Conditions.in(row.getFirst(), all(list), scope.binding()::fold);
@@ -183,10 +207,18 @@ final class ExpressionBinder {
         Library library = scope.binding().library();
         List<Term> terms = new ArrayList<>(all(call.getOperandList()));
         if (!operator.isCaseSensitive()) {
+            if (terms.size() == 3 && !isCaseless(terms.getLast())) {
+                throw SqlException.notSupported("A letter as the ESCAPE of ILIKE");
+            }
             terms.replaceAll(term -> library.call("lower", List.of(term)));
         }
         return Conditions.notIf(
                 operator.isNegated(), library.call("like", terms).value());
+    }
+
+    private static boolean isCaseless(Term escape) {
+        return escape instanceof Term.Untyped untyped
+                && (untyped.text() == null || untyped.text().codePoints().noneMatch(Character::isLetter));
     }
 
     private Expression choice(SqlCase choice) {

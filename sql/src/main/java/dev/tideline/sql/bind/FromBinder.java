@@ -79,6 +79,11 @@ final class FromBinder {
     /** @param lateral the scope for LATERAL subqueries, which also see the items to their left */
     private Source item(SqlNode node, Scope lateral) {
         if (node instanceof SqlJoin join) {
+            if ((join.isNatural() || join.getJoinType() == JoinType.CROSS)
+                    && join.getCondition() != null
+                    && join.getLeft() instanceof SqlJoin) {
+                throw SqlException.notSupported("A join inside a join, without parentheses,");
+            }
             Source left = item(join.getLeft(), lateral);
             return beside(left, join.getRight(), lateral, (block, right) -> join(join, block, left.names(), right));
         }

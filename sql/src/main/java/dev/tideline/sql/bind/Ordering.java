@@ -29,6 +29,19 @@ record Ordering(SqlNodeList keys, SqlNode offset, SqlNode limit) {
 
     private static final Set<SqlKind> DIRECTIONS = Set.of(SqlKind.DESCENDING, SqlKind.NULLS_FIRST, SqlKind.NULLS_LAST);
 
+    /** In PostgreSQL, clauses inside and outside a query's parentheses are one set: it sorts, then skips, then limits. */
+    Ordering and(Ordering other) {
+        if (!keys.isEmpty() && !other.keys.isEmpty()
+                || offset != null && other.offset != null
+                || limit != null && other.limit != null) {
+            throw Syntax.syntaxError("a query may have only one ORDER BY, one OFFSET and one LIMIT");
+        }
+        return new Ordering(
+                keys.isEmpty() ? other.keys : keys,
+                offset == null ? other.offset : offset,
+                limit == null ? other.limit : limit);
+    }
+
     /** What each key sorts by: the output with that position or name, or else an expression. */
     List<Term> values(List<Field> outputs, java.util.function.Function<SqlNode, Term> expression) {
         List<Term> values = new ArrayList<>();

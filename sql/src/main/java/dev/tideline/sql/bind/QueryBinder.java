@@ -64,9 +64,10 @@ public final class QueryBinder {
             case SqlSelect select -> SelectBinder.bind(scope, select, ordering);
             case SqlWith with -> bind(CommonTables.declare(scope, with), with.body, ordering);
             case SqlOrderBy ordered ->
-                ordering.apply(
+                bind(
                         scope,
-                        bind(scope, ordered.query, new Ordering(ordered.orderList, ordered.offset, ordered.fetch)));
+                        ordered.query,
+                        ordering.and(new Ordering(ordered.orderList, ordered.offset, ordered.fetch)));
             case SqlCall values
             when values.getKind() == SqlKind.VALUES ->
                 ordering.apply(scope, ValuesBinder.bind(scope, values, List.of()));

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -16,6 +17,10 @@ import java.util.function.Supplier;
  * @param commonTables each binds its query afresh
  */
 record Scope(Binding binding, Scope outer, Block block, Names names, Map<String, Supplier<Result>> commonTables) {
+    /** Names that PostgreSQL always knows. */
+    private static final Set<String> BUILT_IN =
+            Set.of("ctid", "tableoid", "user", "current_role", "current_time", "localtime");
+
     static Scope top(Binding binding) {
         return new Scope(binding, null, null, Names.NONE, Map.of());
     }
@@ -43,6 +48,9 @@ record Scope(Binding binding, Scope outer, Block block, Names names, Map<String,
             if (path.size() > 1 && candidates != null) {
                 throw undefinedColumn(String.join(".", path));
             }
+        }
+        if (path.size() == 1 && (names.tables().containsKey(name) || BUILT_IN.contains(name))) {
+            throw SqlException.notSupported(name + " as a value");
         }
         throw path.size() == 1 ? undefinedColumn(name) : missingTable(path.get(path.size() - 2));
     }

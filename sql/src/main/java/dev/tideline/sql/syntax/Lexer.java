@@ -8,8 +8,8 @@ import java.util.List;
 
 /** Cuts text into tokens by PostgreSQL's rules. */
 public final class Lexer {
-    private static final List<String> LONG_SYMBOLS =
-            List.of("!~*", "!~", "~*", "::", "<=", ">=", "<>", "!=", "||", "<<", ">>");
+    private static final String STANDARD_MARKS = "+-*/<>=";
+    private static final String OTHER_MARKS = "~!@#%^&|`?";
 
     private final String text;
     private int at;
@@ -48,6 +48,9 @@ public final class Lexer {
         if (isDigit(first) || first == '.' && isDigit(peek(1))) {
             return number();
         }
+        if (text.regionMatches(true, at, "u&'", 0, 3) || text.regionMatches(true, at, "u&\"", 0, 3)) {
+            throw SqlException.notSupported("A Unicode escape");
+        }
         if (isLetter(first)) {
             StringBuilder word = new StringBuilder();
             for (char next = first; isLetter(next) || isDigit(next) || next == '$'; at++, next = peek(0)) {
@@ -55,13 +58,28 @@ public final class Lexer {
             }
             return new Token(Kind.WORD, word.toString(), start);
         }
-        for (String symbol : LONG_SYMBOLS) {
-            if (text.startsWith(symbol, at)) {
-                at += symbol.length();
-                return new Token(Kind.SYMBOL, symbol, start);
-            }
+        if (isOperator(first)) {
+            skipOperator();
+        } else {
+            at += text.startsWith("::", at) ? 2 : 1;
         }
-        return new Token(Kind.SYMBOL, text.substring(start, ++at), start);
+        return new Token(Kind.SYMBOL, text.substring(start, at), start);
+    }
+
+    /** The longest run of marks. Signs at its end belong to the operand, unless it has a mark that the standard lacks. */
+    private void skipOperator() {
+        int end = at + 1;
+        boolean standard = true;
+        while (isOperator(peek(0)) && !text.startsWith("--", at) && !text.startsWith("/*", at)) {
+            standard &= STANDARD_MARKS.indexOf(peek(0)) >= 0;
+            end = standard && (peek(0) == '+' || peek(0) == '-') ? end : at + 1;
+            at++;
+        }
+        at = end;
+    }
+
+    static boolean isOperator(char mark) {
+        return STANDARD_MARKS.indexOf(mark) >= 0 || OTHER_MARKS.indexOf(mark) >= 0;
     }
 
     private void skipSpace() {

@@ -16,11 +16,13 @@ import java.util.stream.Stream;
  *       addition's level, as {@code a ^ '||' ^ b}, and addition moves one up, as {@code a & '+' & b}.
  *   <li>Calls with keywords inside, such as {@code extract(day FROM x)}, become plain calls.
  *   <li>{@code DISTINCT ON (...)} and {@code USING KEY (...)} become calls at the head of a select list.
+ *   <li>A number after a unary plus is wrapped in a call, or Calcite would make {@code ORDER BY +1} a position.
  * </ul>
  */
 public final class Respelling {
     public static final String DISTINCT_ON = "distinct on";
     public static final String NO_TABLE = "no table";
+    public static final String UNFOLDED = "unfolded number";
     public static final String USING_KEY = "using key";
 
     private static final int MOST_PARAMETERS = 65535;
@@ -30,6 +32,7 @@ public final class Respelling {
     private final List<Token> lines = new ArrayList<>();
     private final List<Integer> parameters = new ArrayList<>();
     private boolean afterOperand;
+    private boolean afterUnaryPlus;
     private boolean inWindow;
     private boolean lacksFrom;
 
@@ -127,11 +130,21 @@ public final class Respelling {
             write(
                     switch (token.kind()) {
                         case STRING -> quote('\'', token.text());
-                        case NUMBER -> token.text();
+                        case NUMBER -> number(token.text());
                         case PARAMETER -> parameter(token);
                         default -> quote('"', token.text());
                     });
         }
+    }
+
+    private String number(String written) {
+        // Calcite takes "1." for an integer.
+        String number = written.endsWith(".") ? written + "e0" : written;
+        // The least INTEGER and BIGINT owe their types to the minus before them.
+        boolean needsSign = written.equals("2147483648") || written.equals("9223372036854775808");
+        return afterUnaryPlus && !(needsSign && tokens.peek(-2).is("-"))
+                ? quote('"', UNFOLDED) + "(" + number + ")"
+                : number;
     }
 
     /** Even a keyword is a name after a dot or AS. */
@@ -143,17 +156,16 @@ public final class Respelling {
     private void spellSymbol(Token symbol) {
         if (symbol.is("::")) {
             writeCast(TypeName.read(tokens).toString());
-        } else if (Vocabulary.LOOSE_OPERATORS.contains(symbol.text())) {
+        } else if (Vocabulary.LOOSE_OPERATORS.contains(symbol.text()) && afterOperand) {
             write("^ '" + symbol.text() + "' ^");
         } else if ((symbol.is("+") || symbol.is("-")) && afterOperand) {
             write("& '" + symbol.text() + "' &");
-        } else if (Vocabulary.UNSUPPORTED_WORDS.contains(symbol.text())) {
-            throw SqlException.notSupported("The operator " + symbol.text());
-        } else if (symbol.text().length() == 1
-                && "+-*/%<>=,.".indexOf(symbol.text().charAt(0)) < 0) {
-            throw symbol.syntaxError();
-        } else {
+        } else if (Vocabulary.PLAIN_SYMBOLS.contains(symbol.text())) {
             write(symbol.text());
+        } else if (symbol.is("[") || Lexer.isOperator(symbol.text().charAt(0))) {
+            throw SqlException.notSupported("The operator " + symbol.text() + (afterOperand ? "" : " before a value"));
+        } else {
+            throw symbol.syntaxError();
         }
     }
 
@@ -191,6 +203,9 @@ public final class Respelling {
             write(")");
         } else if (isKeyword(word, following)) {
             write(tokens.next().text());
+            if (word.equals("from") && tokens.peek(-2).is("distinct")) {
+                Precedence.refuseComparisonInOperand(tokens);
+            }
         } else if (word.equals("isnull") || word.equals("notnull")) {
             write(tokens.next().is("isnull") ? "is null" : "is not null");
         } else if (following.kind() == Kind.STRING || tokens.sees("timestamp", "without")) {
@@ -270,6 +285,7 @@ public final class Respelling {
         out.append(piece).append('\n');
         lines.add(source);
         afterOperand = endsOperand(piece);
+        afterUnaryPlus = piece.equals("+") || afterUnaryPlus && (piece.equals("(") || piece.equals("-"));
         for (int at = piece.indexOf('\n'); at >= 0; at = piece.indexOf('\n', at + 1)) {
             lines.add(source);
         }

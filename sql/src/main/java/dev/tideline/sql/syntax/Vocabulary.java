@@ -21,22 +21,11 @@ final class Vocabulary {
             unbounded preceding,unbounded following""");
 
     private static final List<String[]> UNSUPPORTED_PHRASES = phrases("""
-            similar to,at time zone,with ties,with ordinality,on conflict,limit null,using <,using >,\
+            similar to,from only,join only,at time zone,with ties,with ordinality,on conflict,limit null,using <,using >,\
             groups between,groups unbounded,exclude current,exclude group,exclude ties""");
-    static final Set<String> UNSUPPORTED_WORDS = Set.of(
-            "array",
-            "collate",
-            "for",
-            "into",
-            "overlaps",
-            "tablesample",
-            "default",
-            "returning",
-            "[",
-            "^",
-            "@",
-            "<<",
-            ">>");
+    static final Set<String> UNSUPPORTED_WORDS =
+            Set.of("array", "collate", "for", "into", "overlaps", "tablesample", "default", "returning");
+    static final Set<String> PLAIN_SYMBOLS = Set.of("+ - * / % < > = <= >= <> != , .".split(" "));
     static final Set<String> LOOSE_OPERATORS = Set.of("||", "~", "~*", "!~", "!~*", "&", "|", "#");
     static final Set<String> BARE_FUNCTIONS = Set.of(
             "current_date",

@@ -215,10 +215,15 @@ public final class Library {
             plain.set(1, Term.of(Literals.bigint(1)));
         } else if (plain.size() == 4 && isWord(plain.get(2), "for")) {
             plain.remove(2);
-        } else if (plain.size() == 2 && plain.get(1) instanceof Term.Untyped untyped && untyped.text() != null) {
-            throw SqlException.notSupported("substring with a pattern");
+        }
+        if (plain.stream().skip(1).allMatch(Library::isText) || isWord(plain.get(1), "for")) {
+            throw SqlException.notSupported("substring with a pattern, or with FOR before FROM,");
         }
         return Signatures.call("substring", plain);
+    }
+
+    private static boolean isText(Term term) {
+        return term.is(Type.Kind.TEXT) || term instanceof Term.Untyped untyped && untyped.text() != null;
     }
 
     private static boolean isWord(Term term, String... words) {
@@ -227,6 +232,9 @@ public final class Library {
     }
 
     private Term truncate(Term unit, Term time) {
+        if (time instanceof Term.Interval) {
+            throw SqlException.notSupported("date_trunc of an interval");
+        }
         return Term.of(byUnit(Function.DATE_TRUNC, unit(unit, Set.of()), time("date_trunc", time), Type.TIMESTAMP));
     }
 

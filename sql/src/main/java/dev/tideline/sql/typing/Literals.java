@@ -12,6 +12,8 @@ public final class Literals {
     public static final Literal FALSE = new Literal(0L, Type.BOOLEAN);
     public static final Literal UNKNOWN = new Literal(null, Type.BOOLEAN);
 
+    private static final int DOUBLE_DIGITS = 17;
+
     private Literals() {}
 
     public static Literal bigint(long value) {
@@ -22,15 +24,19 @@ public final class Literals {
         return new Literal(value, Type.TEXT);
     }
 
-    /** The narrowest of INTEGER, BIGINT and DECIMAL that holds it; a double if none does. */
+    /** The narrowest of INTEGER, BIGINT and DECIMAL that holds it; failing that a double, if that keeps its digits. */
     public static Literal number(BigDecimal value, boolean writtenAsInteger) {
         int bits = value.unscaledValue().bitLength();
         if (writtenAsInteger && bits < Long.SIZE) {
             return new Literal(value.longValue(), bits < Integer.SIZE ? Type.INTEGER : Type.BIGINT);
         }
-        return fitsDecimal(value)
-                ? decimal(value)
-                : new Literal(ValueText.parse(Type.DOUBLE, value.toString()), Type.DOUBLE);
+        if (fitsDecimal(value)) {
+            return decimal(value);
+        }
+        if (value.stripTrailingZeros().precision() > DOUBLE_DIGITS) {
+            throw SqlException.notSupported("A decimal of more than 38 digits");
+        }
+        return new Literal(ValueText.parse(Type.DOUBLE, value.toString()), Type.DOUBLE);
     }
 
     static Literal decimal(String text) {

@@ -81,6 +81,12 @@ final class Signatures {
         if (signature == null) {
             throw SqlException.notSupported("The function " + name);
         }
+        if (name.equals("regexp_replace")
+                && arguments.size() > 3
+                && arguments.get(3) instanceof Term.Typed(Expression start)
+                && start.type().isInteger()) {
+            throw SqlException.notSupported("regexp_replace with a start position");
+        }
         int required = signature.parameters().size() - signature.defaults().size();
         if (arguments.size() < required
                 || arguments.size() > signature.parameters().size()) {

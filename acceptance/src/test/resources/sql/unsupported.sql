@@ -1,0 +1,195 @@
+-- One statement to a line. PostgreSQL runs each, and Tideline must refuse it with 0A000.
+
+SELECT ~ 1
+SELECT 1 & ~ 1
+SELECT |/ 4
+SELECT ||/ 8
+SELECT @ -1
+SELECT 2 ^ 3
+SELECT 'a' ~~ 'a'
+SELECT 'a' !~~ 'a', 'a' ~~* 'A'
+SELECT 'ab' ^@ 'a'
+SELECT '{"a":1}'::json -> 'a'
+SELECT '{"a":1}'::json ->> 'a'
+SELECT '{"a":1}'::jsonb ? 'a'
+SELECT '{1}'::int[] && '{1}'
+SELECT '{1}'::int[]
+SELECT CAST('{1}' AS int[])
+SELECT CAST('{1}' AS int ARRAY)
+SELECT 1 OPERATOR(pg_catalog.+) 2
+SELECT B'101'
+SELECT X'1F'
+SELECT N'a'
+SELECT U&'d\0061t'
+SELECT U&"id" FROM c
+SELECT id FROM (SELECT 1 AS u, 3 AS id) q WHERE u&"id" = 1
+SELECT * FROM (a JOIN b USING (id)) j
+SELECT j.id FROM (a JOIN b USING (id)) AS j
+SELECT a.id FROM a JOIN b JOIN c ON b.id = c.id ON a.id = b.id
+SELECT a.id FROM a LEFT JOIN b CROSS JOIN c ON a.id = b.id
+SELECT a.id FROM a LEFT JOIN b NATURAL JOIN c ON a.id = b.id
+SELECT a.id FROM a JOIN b USING (id) AS j
+SELECT id FROM ONLY c
+SELECT FROM c
+SELECT
+TABLE c
+SELECT id FROM c WHERE id IN (SELECT id FROM (TABLE c) q)
+SELECT * FROM c UNION TABLE c
+SELECT c FROM c
+SELECT count(c) FROM c
+SELECT count(c.*) FROM c
+SELECT (c).id FROM c
+SELECT ROW(1, 2)
+SELECT (1, 2)
+SELECT (i, s) IS NULL, (i, s) IS NOT NULL FROM c
+SELECT ROW(i) IS NULL FROM c
+SELECT (i, s) BETWEEN (0, 0) AND (2, 2) FROM c
+SELECT ctid FROM c
+SELECT * FROM generate_series(1, 3)
+SELECT * FROM generate_series(1, 3) g(n)
+SELECT * FROM c, LATERAL generate_series(1, 3) g
+SELECT * FROM unnest(ARRAY[1])
+SELECT * FROM abs(1)
+SELECT * FROM ROWS FROM (generate_series(1, 2))
+SELECT * FROM current_date
+SELECT current_time
+SELECT localtime
+SELECT user, current_role
+SELECT current_timestamp(0) IS NULL
+SELECT localtimestamp(0) IS NULL
+SELECT overlay('abc' placing 'x' from 2)
+SELECT overlay('abc' placing 'x' from 2 for 1)
+SELECT substring('abc' similar 'a' escape '#')
+SELECT substring('abc' for 2 from 2)
+SELECT substring('abc' from 'b')
+SELECT substring('abc' from '%#"b#"%' for '#')
+SELECT substring('a2c', '2'), substr('a2c', '2')
+SELECT substring(t from t) FROM c
+SELECT trim(both from 'xax', 'x')
+SELECT trim(leading 'xax', 'x')
+SELECT 'a' IS NORMALIZED
+SELECT 'a' IS NOT NFC NORMALIZED
+SELECT xmlelement(name a)
+SELECT make_date(year => 2020, month => 1, day => 2)
+SELECT make_interval(days := 1)
+SELECT concat(VARIADIC '{a}'::text[])
+SELECT string_agg(t, ',' ORDER BY t) FROM c
+SELECT string_agg(t, ',') FROM c
+SELECT array_agg(t) FROM c
+SELECT corr(i, s) FROM c
+SELECT bit_xor(i) FROM c
+SELECT mode() WITHIN GROUP (ORDER BY i) FROM c
+SELECT rank(1) WITHIN GROUP (ORDER BY i) FROM c
+SELECT corr(i, s) OVER () FROM c
+SELECT corr(i, s) FILTER (WHERE p) FROM c
+SELECT regexp_replace('abc', 'b', 'x', 1)
+SELECT regexp_replace('abcb', 'b', 'x', 1, 2)
+SELECT regexp_replace('abcb', 'b', 'x', 1, 2, 'i')
+SELECT date_trunc('day', ts, 'UTC') FROM c
+SELECT date_trunc('day', ts - ts) FROM c
+SELECT to_char(ts - ts, 'HH') FROM c
+SELECT float8(1), int4(1.5), text(1)
+SELECT 1::real
+SELECT 1::float(10)
+SELECT 'a'::char
+SELECT 'abc'::national character varying(2)
+SELECT 'abc'::"char"
+SELECT 'a'::bytea
+SELECT 'a'::name
+SELECT 1::oid
+SELECT '101'::bit varying
+SELECT 123::numeric(2,-1)
+SELECT '10:00'::time
+SELECT time '10:00'
+SELECT time with time zone '10:00'
+SELECT timestamp with time zone '2020-01-01'
+SELECT timestamptz '2020-01-01'
+SELECT timestamp(0) '2020-01-01'
+SELECT double precision '1.5'
+SELECT numeric(3,1) '1.55'
+SELECT character varying 'a'
+SELECT ts + '1'::interval day FROM c
+SELECT ts + CAST('1' AS interval day) FROM c
+SELECT ts + interval '1' second(0) FROM c
+SELECT ts + interval(0) '1 day' FROM c
+SELECT ts + interval '1' days FROM c
+SELECT ts + interval 'P1D' FROM c
+SELECT ts + interval '1-2' FROM c
+SELECT ts + interval '1 day ago' FROM c
+SELECT ts + interval '-1 2:03:04' FROM c
+SELECT date 'infinity'
+SELECT date 'epoch'
+SELECT date 'today' IS NULL
+SELECT id FROM c WHERE i = ANY ('{1,2}')
+SELECT id FROM c WHERE t LIKE ANY ('{a}')
+SELECT id FROM c WHERE t LIKE ANY (SELECT 'a')
+SELECT id FROM c WHERE t ~ ANY (SELECT 'a')
+SELECT id FROM c WHERE t LIKE 'a' ESCAPE chr(33)
+SELECT 'a' ILIKE 'Za' ESCAPE 'Z', 'za' ILIKE 'za' ESCAPE 'Z'
+SELECT id FROM c WHERE i BETWEEN ASYMMETRIC 0 AND 1
+SELECT id FROM c ORDER BY id LIMIT '2'
+SELECT id FROM c ORDER BY id LIMIT abs(2)
+SELECT id FROM c ORDER BY id OFFSET NULL
+SELECT id FROM c ORDER BY id OFFSET 1 ROW FETCH NEXT 1 ROW ONLY
+SELECT id FROM c ORDER BY id FETCH FIRST 2 ROWS ONLY OFFSET 1
+SELECT id FROM c ORDER BY id FETCH FIRST (1+1) ROWS ONLY
+SELECT id FROM c ORDER BY id FETCH FIRST ROWS ONLY
+SELECT k FROM c GROUP BY DISTINCT ROLLUP (k), ROLLUP (k)
+SELECT k FROM c ORDER BY (k, id)
+SELECT sum(i) OVER (ORDER BY id ROWS 1 PRECEDING EXCLUDE NO OTHERS) FROM c
+SELECT sum(i) OVER (ORDER BY id GROUPS 1 PRECEDING) FROM c
+SELECT sum(i) OVER (ORDER BY id GROUPS CURRENT ROW) FROM c
+SELECT 1 WINDOW w AS ()
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r) CYCLE n SET o USING p SELECT n FROM r
+WITH q AS (DELETE FROM nothing) SELECT 1
+WITH q AS (UPDATE nothing SET i = 1) SELECT 1
+SELECT 1 left, 2 and, 3 null
+SELECT collation for ('a'::text)
+SELECT regexp_replace('abbb','a+?b*','x')
+SELECT 'a b' ~ 'a\b', 'ab' ~ 'a\Bb'
+SELECT 'a b' ~ 'a\y'
+SELECT 'aa' ~ '(a)\1'
+SELECT 100000000000000000000000000000000000000001 - 100000000000000000000000000000000000000000
+SELECT 0.1234567890123456789012345678901234567890123 = 0.1234567890123456789012345678901234567890124
+SELECT p IS DISTINCT FROM i BETWEEN 0 AND 1 = p FROM c
+SELECT p IS NULL || 'a', p ISNULL || 'a', p IS UNKNOWN || 'a' FROM c
+SELECT 1e50 + 1 > 1e50
+WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT n FROM r WHERE false) SEARCH DEPTH FIRST BY n SET o SELECT n FROM r
+WITH q AS (SELECT 1) DELETE FROM nothing
+WITH q AS (SELECT 1) INSERT INTO nothing SELECT * FROM nothing
+CREATE TEMP TABLE z1 (a int)
+CREATE UNLOGGED TABLE z2 (a int)
+CREATE TABLE z3 (a int) WITH (fillfactor = 70)
+CREATE TABLE z4 (LIKE c)
+CREATE TABLE z5 ()
+CREATE TABLE z6 (x) AS SELECT 1
+CREATE TABLE z7 AS SELECT 1 WITH NO DATA
+CREATE TABLE z8 (a int[])
+CREATE TABLE z9 (a text COLLATE "C")
+CREATE TABLE z10 (a serial)
+CREATE TABLE z11 (a int) INHERITS (nothing)
+CREATE TABLE z12 (a int) PARTITION BY HASH (a)
+CREATE TABLE z13 AS TABLE c
+CREATE INDEX ON nothing (i)
+CREATE VIEW v1 AS SELECT 1
+ALTER TABLE nothing ALTER i DROP NOT NULL
+UPDATE nothing SET i = 1
+DELETE FROM nothing
+INSERT INTO nothing (id, k, i) VALUES (1, 1, DEFAULT)
+INSERT INTO nothing AS n SELECT * FROM nothing
+ANALYSE nothing
+DISCARD PLANS
+SET ROLE postgres
+SET SESSION AUTHORIZATION postgres
+SET SCHEMA 'public'
+SET NAMES 'UTF8'
+SET CONSTRAINTS ALL DEFERRED
+COMMIT AND NO CHAIN
+LOAD 'plpgsql'
+SELECT regexp_replace('abcd', '(a|ab)(c|bcd)(d*)', '\1-\2-\3')
+SELECT E'a\nb' ~ '(?m)a.b'
+SELECT 'é' ~ '[\W]'
+SELECT 'é' ~ '[[:print:]]'
+SELECT 'ab' ~ 'a(?=b)'
+SELECT p IS DISTINCT FROM p = p FROM c
+SELECT i IN (1)::int FROM c

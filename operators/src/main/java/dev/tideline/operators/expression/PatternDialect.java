@@ -1,0 +1,84 @@
+package dev.tideline.operators.expression;
+
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import dev.tideline.columns.SqlException;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/** One of PostgreSQL's regular expressions. Spells it for RE2, and knows where the two would disagree. */
+record PatternDialect(String pattern) {
+    /** An escape, a bracket expression, or the start of a special group. */
+    private static final Pattern ATOM =
+            Pattern.compile("\\\\.|\\[\\^?]?(\\[:\\w+:]|\\\\.|[^]])*]|\\(\\?(i\\)|.)", Pattern.DOTALL);
+
+    private static final Pattern CLASS = Pattern.compile("\\\\.|\\[:\\w+:]");
+    private static final Pattern LAZY = Pattern.compile("[*+?}]\\?");
+    private static final Pattern GREEDY = Pattern.compile("[*+?}|]");
+    /** What RE2 lacks, or reads differently. */
+    private static final Pattern DISPUTED =
+            Pattern.compile("\\\\[bBpPQzCyYmMZxuUWS1-9]|\\[:(print|graph|cntrl|blank):]|\\(\\?[^:]");
+
+    private static final String WORD = "\\p{L}\\p{Nd}_";
+    private static final String SPACE =
+            "\\t-\\r \\x{1680}\\x{2000}-\\x{2006}\\x{2008}-\\x{200A}\\x{2028}\\x{2029}\\x{205F}\\x{3000}";
+    /** RE2's own classes hold only ASCII. */
+    private static final Map<String, String> CLASSES = Map.of(
+            "\\w", WORD,
+            "\\s", SPACE,
+            "[:word:]", WORD,
+            "[:space:]", SPACE,
+            "[:alnum:]", "\\p{L}\\p{Nd}",
+            "[:alpha:]", "\\p{L}",
+            "[:upper:]", "\\p{Lu}",
+            "[:lower:]", "\\p{Ll}",
+            "[:punct:]", "\\p{P}\\p{S}");
+
+    String forRe2() {
+        return replaceEach(ATOM, pattern, atom -> switch (atom) {
+            case "\\w", "\\s" -> "[" + CLASSES.get(atom) + "]";
+            case "\\W" -> "[^" + WORD + "]";
+            case "\\S" -> "[^" + SPACE + "]";
+            default -> atom.startsWith("[") ? "[" + replaceEach(CLASS, atom.substring(1), this::part) : part(atom);
+        });
+    }
+
+    private String part(String part) {
+        if (DISPUTED.matches(part)) {
+            throw refusal();
+        }
+        return CLASSES.getOrDefault(part, part);
+    }
+
+    boolean isLazy() {
+        return LAZY.matcher(operators()).find();
+    }
+
+    /** PostgreSQL makes the whole match the shortest or the longest, while RE2 decides at each quantifier. */
+    boolean mayMatchOtherText() {
+        return isLazy()
+                && GREEDY.matcher(LAZY.matcher(operators()).replaceAll("")).find();
+    }
+
+    /** Of the ways to share a match among groups, PostgreSQL favours long alternatives, and RE2 early ones. */
+    boolean hasAlternatives() {
+        return operators().contains("|");
+    }
+
+    SqlException refusal() {
+        return SqlException.notSupported("The regular expression \"" + pattern + "\"");
+    }
+
+    private String operators() {
+        return ATOM.matcher(pattern).replaceAll("x");
+    }
+
+    private static String replaceEach(Pattern wanted, String text, UnaryOperator<String> replacement) {
+        StringBuilder result = new StringBuilder();
+        int copied = 0;
+        for (Matcher match = wanted.matcher(text); match.find(); copied = match.end()) {
+            result.append(text, copied, match.start()).append(replacement.apply(match.group()));
+        }
+        return result.append(text, copied, text.length()).toString();
+    }
+}
