@@ -72,10 +72,7 @@ final class Backlog {
         if (share == null) {
             return List.of();
         }
-        long least = least(taker);
-        return take(
-                share,
-                Math.min(share.weight < least * 3 / 2 ? share.weight : Math.max(share.weight / 2, least), mostPortion));
+        return take(share, Long.MAX_VALUE);
     }
 
     List<Integer> takeWholeShare(int node) {
