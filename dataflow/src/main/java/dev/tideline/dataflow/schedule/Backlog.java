@@ -72,7 +72,10 @@ final class Backlog {
         if (share == null) {
             return List.of();
         }
-        return take(share, Long.MAX_VALUE);
+        long least = least(taker);
+        return take(
+                share,
+                Math.min(share.weight < least * 3 / 2 ? share.weight : Math.max(share.weight / 2, least), mostPortion));
     }
 
     List<Integer> takeWholeShare(int node) {
