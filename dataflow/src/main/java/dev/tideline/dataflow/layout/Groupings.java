@@ -45,7 +45,7 @@ record Groupings(Layout layout) {
             }
         }
         boolean large = layout.surprises.isLarge(grouped);
-        boolean few = true || grouped.keys().isEmpty()
+        boolean few = grouped.keys().isEmpty()
                 || !large
                         && layout.estimates.distinct(grouped.input(), grouped.keys())
                                 <= layout.query.sizes().mostGatewayGroups();
