@@ -24,6 +24,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private int headerBytes;
     private byte[] message;
     private int filled;
+    /** What is left of a message for which there was no room. */
+    private int toSkip;
 
     /** The link is null for a connection that the other end opened. */
     Connection(Transport transport, Link link) {
@@ -54,6 +56,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object read) throws IOException {
         ByteBuf in = (ByteBuf) read;
+        transport.allowance.heard(this);
         try {
             while (in.isReadable() && context.channel().isOpen()) {
                 readSome(in);
@@ -64,6 +67,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void readSome(ByteBuf in) throws IOException {
+        if (toSkip > 0) {
+            int skipped = Math.min(in.readableBytes(), toSkip);
+            in.skipBytes(skipped);
+            toSkip -= skipped;
+            return;
+        }
         if (message == null) {
             header = header << 8 | in.readUnsignedByte();
             if (++headerBytes < HEADER_BYTES) {
@@ -72,6 +81,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
             long length = header >>> 8;
             if (length > (peer == null || link == null ? Hello.MAX_BYTES : Transport.MAX_MESSAGE_BYTES)) {
                 throw new Hello.RefusedException("it sent a frame of " + length + " bytes");
+            }
+            if (peer != null
+                    && !peer.bulk()
+                    && !transport.allowance.mayReceive(this, (int) length, System.nanoTime())) {
+                toSkip = (int) length;
+                header = headerBytes = 0;
+                return;
             }
             message = new byte[(int) length];
         }
@@ -82,6 +98,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             byte[] whole = message;
             int channel = (int) (header & (Channel.COUNT - 1));
             message = null;
+            transport.allowance.received(this);
             header = headerBytes = filled = 0;
             receive(channel, whole);
         }
@@ -131,6 +148,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        transport.allowance.received(this);
         if (link != null) {
             link.closed(this);
         }

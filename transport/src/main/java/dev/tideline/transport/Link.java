@@ -48,10 +48,11 @@ final class Link {
     }
 
     boolean offer(Channel channel, byte[] message) {
-        if (queuedBytes.get() >= QUEUE_BYTES) {
+        if (queuedBytes.get() >= QUEUE_BYTES
+                || !hello.bulk() && !transport.allowance.mayQueue(message.length, queuedBytes.get())) {
             return false;
         }
-        queuedBytes.addAndGet(message.length + BOOKKEEPING_BYTES);
+        count(message.length + BOOKKEEPING_BYTES);
         queue.add(new Outgoing(channel.number(), message));
         if (transport.inLoop()) {
             pump();
@@ -59,6 +60,13 @@ final class Link {
             pumpSoon();
         }
         return true;
+    }
+
+    private void count(long moreBytes) {
+        queuedBytes.addAndGet(moreBytes);
+        if (!hello.bulk()) {
+            transport.allowance.queued(moreBytes);
+        }
     }
 
     void pumpSoon() {
@@ -108,7 +116,7 @@ final class Link {
     }
 
     private void removeFirst() {
-        queuedBytes.addAndGet(-queue.remove().bytes().length - BOOKKEEPING_BYTES);
+        count(-queue.remove().bytes().length - BOOKKEEPING_BYTES);
         sentOfFirst = 0;
     }
 

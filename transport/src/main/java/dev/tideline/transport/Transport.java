@@ -38,6 +38,7 @@ public final class Transport implements AutoCloseable {
     private final ExecutorService resolver = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("resolver").daemon().factory());
     private final Map<Integer, Address> addresses = new ConcurrentHashMap<>();
+    final Allowance allowance = new Allowance(Runtime.getRuntime().maxMemory() / 16);
     private final Map<Integer, Link> urgentLinks = new ConcurrentHashMap<>();
     private final Map<Integer, Link> bulkLinks = new ConcurrentHashMap<>();
     private final AtomicReferenceArray<Receiver> receivers = new AtomicReferenceArray<>(Channel.COUNT);

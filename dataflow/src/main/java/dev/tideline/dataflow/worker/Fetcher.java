@@ -136,7 +136,8 @@ final class Fetcher {
         if (arrived.size() >= outstanding.size() || waited > 4 * FIRST_PATIENCE) {
             post.reply(new Message.Stalled(job, List.copyOf(outstanding.keySet()), false));
         }
-        if (delay >= ASK_AGAIN) {
+        // While answers keep coming the rest are probably on their way, and a second copy would only take room.
+        if (delay >= ASK_AGAIN && waited - lastArrivalAt > ASK_AGAIN) {
             asked.clear();
             ask();
         }
