@@ -37,3 +37,4 @@ merged pieces. The gateway's ledger treats those like any other piece, so a rela
 ## Evidence
 `SimulationTest` runs the real engine on 5 to 1,000 simulated nodes under lost, late and repeated messages, pauses, one-way cuts, crashes and
 lost disks, and compares every answer with DuckDB's.
+Its 10,000 seeds pass; with the ledger's overlap check removed, 279 of the first 1,000 fail.
