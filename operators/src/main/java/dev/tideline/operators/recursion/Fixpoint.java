@@ -5,8 +5,10 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.plan.Plan;
+import java.util.List;
 
 /**
  * The loop of a recursive query. There are no rounds: a row is certain as soon as it is derived, and
@@ -30,7 +32,7 @@ public final class Fixpoint {
         distinct = recursion.distinct();
         frontier = recursion.best().isPresent()
                 ? new Frontier.BetterRows(recursion.types(), recursion.best().get())
-                : distinct ? new Frontier.NewRows(recursion.types()) : new Frontier.AllRows();
+                : distinct ? newRows(recursion.types()) : new Frontier.AllRows();
     }
 
     /** Where the seed's rows go. Only queues them. */
@@ -75,6 +77,12 @@ public final class Fixpoint {
         frontier = null;
         memory.resize(0);
         out.finish();
+    }
+
+    private static Frontier newRows(List<Type> types) {
+        return types.size() == 1 && types.getFirst().layout() == Type.Layout.LONG
+                ? new NewNumbers(types.getFirst())
+                : new Frontier.NewRows(types);
     }
 
     private final class Entrance implements Sink {

@@ -17,7 +17,7 @@ import java.util.Deque;
 import java.util.List;
 
 /** The rows that a recursion has found but not yet followed. */
-sealed interface Frontier {
+sealed interface Frontier permits Frontier.NewRows, NewNumbers, Frontier.BetterRows, Frontier.AllRows {
     void add(Batch batch);
 
     /** The oldest rows, or null if there are none. */
@@ -33,6 +33,15 @@ sealed interface Frontier {
 
         NewRows(List<Type> types) {
             seen = KeyTable.of(types);
+        }
+
+        int size() {
+            return seen.size();
+        }
+
+        /** One column of all the rows seen. */
+        Vector column(int column) {
+            return seen.key(column, Room.sequence(0, size()), size());
         }
 
         @Override
