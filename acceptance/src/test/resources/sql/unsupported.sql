@@ -193,3 +193,4 @@ SELECT 'é' ~ '[[:print:]]'
 SELECT 'ab' ~ 'a(?=b)'
 SELECT p IS DISTINCT FROM p = p FROM c
 SELECT i IN (1)::int FROM c
+SELECT EXISTS (SELECT 1)::int
