@@ -42,10 +42,12 @@ final class Rivals {
 
     void duckDb() throws Exception {
         Timings ours = study.healthy();
-        Timings theirs = onDuckDb(
-                "DuckDB",
-                study.workload(),
-                study.rounds(study.workload(), study.effort().rounds(7)));
+        Timings theirs = sameQueries(
+                onDuckDb(
+                        "DuckDB",
+                        study.workload(),
+                        study.rounds(study.workload(), study.effort().rounds(7))),
+                ours);
         Timings same = sameQueries(ours, theirs);
         List<Check> checks =
                 new ArrayList<>(List.of(Check.within("geometric mean", same.typical(), theirs.typical(), 1, 0)));
@@ -146,7 +148,7 @@ final class Rivals {
                                 + " Their row counts are checked, but not their values, since their double sums vary.%s")
                         .formatted(study.effort().peerTime().toSeconds(), warmth),
                 table);
-        Timings trino = healthy.get("Trino");
+        Timings trino = sameQueries(healthy.get("Trino"), healthy.get("Tideline"));
         scorecard.target(
                 "healthy",
                 "4x faster than Trino",
@@ -199,9 +201,10 @@ final class Rivals {
         return new Timings(timings);
     }
 
-    private static Timings sameQueries(Timings ours, Timings theirs) {
-        Set<Template.Instance> asked = theirs.all().stream().map(Timing::query).collect(Collectors.toSet());
-        return new Timings(ours.all().stream()
+    /** The timings of those queries that the other run has too. */
+    private static Timings sameQueries(Timings run, Timings other) {
+        Set<Template.Instance> asked = other.all().stream().map(Timing::query).collect(Collectors.toSet());
+        return new Timings(run.all().stream()
                 .filter(timing -> asked.contains(timing.query()))
                 .toList());
     }
