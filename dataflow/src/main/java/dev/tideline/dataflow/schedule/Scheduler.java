@@ -16,9 +16,10 @@ import dev.tideline.dataflow.protocol.Unit;
 import dev.tideline.dataflow.protocol.Work;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 
 /**
  * Hands a job's units straight to their replicas. First attempts come from the {@link Backlog}.
@@ -227,49 +228,23 @@ public final class Scheduler implements Coordinator {
         }
     }
 
-    /** Gives each uncovered unit to the least busy replica that can take it, and if possible not to this one. */
     private void cover(Assignee justFailed) {
         if (stopped || uncovered.isEmpty() || client.congested()) {
             return;
         }
-        Map<Integer, List<Integer>> plan = new TreeMap<>();
-        Map<Integer, Long> planned = new TreeMap<>();
+        SecondAttempts attempts = new SecondAttempts(justFailed);
         long now = clock.now();
-        int hedges = 0;
-        int retries = 0;
-        for (int unit = uncovered.nextSetBit(0); unit >= 0; unit = uncovered.nextSetBit(unit + 1)) {
-            Assignee best = null;
-            long bestCost = Long.MAX_VALUE;
-            boolean covered = ledger.isCounted(unit);
-            boolean owed = false;
-            List<Integer> replicas = units.get(unit).replicas();
-            for (int turn = 0; turn < replicas.size(); turn++) {
-                // Among equals, each failure moves on to another, so that all get tried.
-                int node = replicas.get((turn + failures[unit]) % replicas.size());
-                Assignee replica = assignees.get(node);
-                int rank = rank(replica);
-                if (replica.owed.get(unit)) {
-                    owed = true;
-                    covered |= !replica.straggling;
-                } else if (rank != Rank.UNUSABLE && !reachability.refusedLately(unit, node, now)) {
-                    long reluctance = 2L * rank + (replica == justFailed ? 1 : 0);
-                    long cost = (reluctance << 50) + replica.remainingWeight() + planned.getOrDefault(node, 0L);
-                    if (cost < bestCost) {
-                        best = replica;
-                        bestCost = cost;
-                    }
-                }
-            }
-            if (!covered && best != null) {
-                plan.computeIfAbsent(best.node, _ -> new ArrayList<>()).add(unit);
-                planned.merge(best.node, weights[unit], Long::sum);
-                hedges += owed ? 1 : 0;
-                retries += owed ? 0 : 1;
-            }
-            uncovered.set(unit, !covered && best == null);
+        for (int unit : uncovered.stream().toArray()) {
+            List<Assignee> replicas = new ArrayList<>();
+            units.get(unit).replicas().forEach(node -> replicas.add(assignees.get(node)));
+            // Among equals, each failure moves on to another, so that all get tried.
+            Collections.rotate(replicas, -failures[unit]);
+            ToIntFunction<Assignee> rank =
+                    replica -> reachability.refusedLately(unit, replica.node, now) ? Rank.UNUSABLE : rank(replica);
+            uncovered.set(unit, !ledger.isCounted(unit) && !attempts.place(unit, weights[unit], replicas, rank));
         }
-        client.attempted(new Counts(0, retries, hedges, 0));
-        plan.forEach((node, portion) -> assign(assignees.get(node), portion, true));
+        client.attempted(attempts.counts());
+        attempts.forEachPortion((node, portion) -> assign(assignees.get(node), portion, true));
     }
 
     private void assign(Assignee assignee, List<Integer> portion, boolean apart) {
