@@ -1,7 +1,7 @@
 # More than fits
 
 ## The problem
-Held pieces stayed in memory, and a streaming DISTINCT, a sort and every broadcast lived on the gateway. With 368 MB for queries, a grouping or join of
+Held pieces stayed in memory, and a streaming DISTINCT, a sort and every broadcast lived on the gateway. With about 350 MB for queries, a grouping or join of
 two event tables was bound to fail, and a broadcast was encoded once for each worker, outside the budget: 3 million rows of text killed a gateway.
 
 ## Spill the exchange, not the operators
@@ -30,7 +30,13 @@ Six one-core 2 GB nodes, 50 million rows in each event table, one run each. The 
 | semi join of the two tables, 50 million rows out | 1.3 s | 10.0 s |
 | ORDER BY of all 50 million rows | | 12.6 s |
 
-State of five times the cluster's memory has been tried only in simulation, with 2 MB budgets (`LargeStateTest`).
+Four of these were then run at once, while one node was killed and another paused for 4 s. Three gave the same counts as before, within 24 s. The grouping got
+53200: queries share the budget with no admission control, so several large ones can still crowd each other out.
+
+Five freight queries that group or join were timed just before and just after this change, and none of them spilled. The medians of 25 runs, in ms, were 316 and 113,
+192 and 170, 114 and 67, 29 and 22, 38 and 42. The load swamps such differences: this shows no gross slowdown, and no more than that.
+
+State of several times the cluster's memory has been tried only in simulation, with 2 MB budgets (`LargeStateTest`).
 
 ## What failed
 - Each spilled piece first had 256 blocks. With small pieces, the list of blocks took as much of the budget as spilling freed. Blocks now follow a piece's size.
