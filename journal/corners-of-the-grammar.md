@@ -35,4 +35,4 @@ read only after parsing has failed. It errs both ways: its first version called 
 TPC-H's Q18 tested six million joined rows against a subquery on `orders` alone, and once failed with `53200`. By the time we came to it, it no longer failed (five 2 GB nodes),
 so the rewrite is not what cured that. `PushSemiJoins` runs after the joins are ordered, because before that the tree holds cross products whose sizes mean nothing; if it moves
 anything, they are ordered again. On a very busy machine Q18 took 1.2 s before (one warm run) and 0.5 to 0.8 s after. No freight plan changed.
-Among 300,000 random plans it changed 536, and no answer.
+All 22 queries match PostgreSQL at scale 1. Among 300,000 random plans it changed 536, and no answer.
