@@ -1,5 +1,6 @@
 package dev.tideline.algebra;
 
+import dev.tideline.algebra.state.Accumulator;
 import dev.tideline.columns.Type;
 import java.util.List;
 

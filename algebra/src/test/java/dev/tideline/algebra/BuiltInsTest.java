@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.algebra.state.Accumulator;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.SqlException;

@@ -1,6 +1,6 @@
 package dev.tideline.algebra.defined;
 
-import dev.tideline.algebra.Accumulator;
+import dev.tideline.algebra.state.Accumulator;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;

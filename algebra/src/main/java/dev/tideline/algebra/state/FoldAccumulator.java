@@ -1,6 +1,5 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.algebra.Accumulator;
 import dev.tideline.algebra.term.Fold;
 import dev.tideline.columns.Vector;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.algebra.Accumulator;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Vector;

@@ -1,6 +1,5 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.algebra.Accumulator;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;

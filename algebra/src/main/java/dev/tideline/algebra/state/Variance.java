@@ -1,6 +1,5 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.algebra.Accumulator;
 import dev.tideline.algebra.fold.Sums;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;

@@ -1,8 +1,8 @@
 package dev.tideline.operators.window;
 
-import dev.tideline.algebra.Accumulator;
 import dev.tideline.algebra.Aggregate;
 import dev.tideline.algebra.Aggregates;
+import dev.tideline.algebra.state.Accumulator;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Type;

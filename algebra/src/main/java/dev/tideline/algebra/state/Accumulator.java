@@ -1,4 +1,4 @@
-package dev.tideline.algebra;
+package dev.tideline.algebra.state;
 
 import dev.tideline.columns.Vector;
 import java.util.List;
