@@ -1,6 +1,7 @@
 package dev.tideline.cli;
 
 import dev.tideline.server.NodeOptions;
+import dev.tideline.server.system.Ports;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -252,7 +253,7 @@ public final class LocalCluster {
 
     private boolean answers(int node, String question) {
         try {
-            URI uri = URI.create("http://" + HOST + ":" + (sqlPort(node) + NodeOptions.HTTP_OFFSET) + "/" + question);
+            URI uri = URI.create("http://" + HOST + ":" + (sqlPort(node) + Ports.HTTP_OFFSET) + "/" + question);
             HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
             connection.setConnectTimeout(1000);
             connection.setReadTimeout(2000);

@@ -1,5 +1,6 @@
 package dev.tideline.server;
 
+import dev.tideline.server.system.Ports;
 import dev.tideline.transport.Address;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -22,25 +23,22 @@ public record NodeOptions(
         boolean insecure,
         boolean trustDisk) {
 
-    public static final int HTTP_OFFSET = 1;
-    public static final int TRANSPORT_OFFSET = 2;
-
     InetSocketAddress sqlAddress() {
         return listening(port);
     }
 
     InetSocketAddress httpAddress() {
-        return listening(port + HTTP_OFFSET);
+        return listening(port + Ports.HTTP_OFFSET);
     }
 
     Address transportAddress() {
-        return new Address(host, port + TRANSPORT_OFFSET);
+        return new Address(host, port + Ports.TRANSPORT_OFFSET);
     }
 
     List<Address> seedTransportAddresses() {
         return seeds.stream()
                 .map(Address::parse)
-                .map(seed -> new Address(seed.host(), seed.port() + TRANSPORT_OFFSET))
+                .map(seed -> new Address(seed.host(), seed.port() + Ports.TRANSPORT_OFFSET))
                 .toList();
     }
 

@@ -16,7 +16,6 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
-import dev.tideline.server.NodeOptions;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.TableHealth;
 import java.util.Comparator;
@@ -42,7 +41,7 @@ public final class SystemTables {
                     new SystemTable<Node>("system.nodes", (system, _) -> system.nodes())
                             .column("node", INTEGER, node -> node.member().number())
                             .column("host", TEXT, node -> node.member().host())
-                            .column("port", INTEGER, node -> node.member().port() - NodeOptions.TRANSPORT_OFFSET)
+                            .column("port", INTEGER, node -> node.member().port() - Ports.TRANSPORT_OFFSET)
                             .column("state", TEXT, node -> node.up() ? "up" : "down")
                             .column("voter", BOOLEAN, node -> node.member().voter())
                             .column("leader", BOOLEAN, Node::leader),
