@@ -2,7 +2,6 @@ package dev.tideline.catalog.state;
 
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
-import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import java.util.Collections;
 import java.util.HashMap;
@@ -93,11 +92,6 @@ public final class CatalogState {
 
     public Optional<Segment> segment(long id) {
         return Optional.ofNullable(tables.segment(id));
-    }
-
-    public Optional<Table> tableOf(long segment) {
-        return Optional.ofNullable(tables.places().get(segment))
-                .map(place -> tables.byId().get(place.table()).table());
     }
 
     /** What CREATE AGGREGATE has saved, by name. */
