@@ -1,8 +1,8 @@
 package dev.tideline.catalog;
 
-import static dev.tideline.catalog.LocalCluster.await;
-import static dev.tideline.catalog.LocalCluster.files;
-import static dev.tideline.catalog.LocalCluster.votersBut;
+import static dev.tideline.catalog.CatalogCluster.await;
+import static dev.tideline.catalog.CatalogCluster.files;
+import static dev.tideline.catalog.CatalogCluster.votersBut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.catalog.state.Command;
@@ -26,7 +26,7 @@ class DamagedDiskTest {
 
     @Test
     void aFlippedByteInAnyOfAVotersFilesCostsNothing() throws Exception {
-        try (var cluster = new LocalCluster(directory, 5)) {
+        try (var cluster = new CatalogCluster(directory, 5)) {
             cluster.snapshotEvery = 16;
             cluster.startAll();
             for (int i = 0; i < 12; i++) {
@@ -55,7 +55,7 @@ class DamagedDiskTest {
 
     @Test
     void bytesThatFlipOnEveryRunningVoterAreMendedBeforeTheNextRestart() throws Exception {
-        try (var cluster = new LocalCluster(directory, 5).startAll()) {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
             for (String kind : List.of("log_.*", "snapshot-\\d+")) {
                 cluster.create(0, kind);
                 Map<Path, byte[]> snapshots = new HashMap<>();
@@ -88,7 +88,7 @@ class DamagedDiskTest {
 
     @Test
     void anEntryHalfWrittenOnEveryVoterAtOnceIsNotDamage() throws Exception {
-        try (var cluster = new LocalCluster(directory, 5).startAll()) {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
             cluster.create(0, "t");
             cluster.stopAll();
             for (int node = 0; node < 5; node++) {
@@ -105,12 +105,12 @@ class DamagedDiskTest {
     }
 
     /** Moves the log on, so that a voter that has lost its files makes every kind again. */
-    private static boolean pad(LocalCluster cluster) {
+    private static boolean pad(CatalogCluster cluster) {
         cluster.node(0).submit(new Command.Nothing()).orThrow();
         return false;
     }
 
-    private static Stream<Path> filesOfKind(LocalCluster cluster, int node, String kind) {
+    private static Stream<Path> filesOfKind(CatalogCluster cluster, int node, String kind) {
         return files(cluster.disk(node).resolve("raft"))
                 .filter(file -> file.getFileName().toString().matches(kind));
     }
@@ -128,7 +128,7 @@ class DamagedDiskTest {
 
     @Test
     void aVoterWhoseDiskTakesNoWritesServesQueriesAndVotesAgainWhenItDoes() throws Exception {
-        try (var cluster = new LocalCluster(directory, 5).startAll()) {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
             cluster.stop(4);
             cluster.wipe(4);
             Files.createFile(cluster.disk(4));

@@ -45,7 +45,7 @@ class FaultsUnderLoadTest {
     @Timeout(1800)
     void noSnapshotIsStaleAndNoSavedWriteIsLost() throws Exception {
         var random = new Random(Long.getLong("faults.seed", 1));
-        try (var cluster = new LocalCluster(directory, NODES);
+        try (var cluster = new CatalogCluster(directory, NODES);
                 var clients = Executors.newCachedThreadPool()) {
             cluster.snapshotEvery = 200;
             cluster.startAll();
@@ -76,7 +76,7 @@ class FaultsUnderLoadTest {
         }
     }
 
-    private void strike(LocalCluster cluster, Random random, int round) throws Exception {
+    private void strike(CatalogCluster cluster, Random random, int round) throws Exception {
         int one = random.nextBoolean() ? cluster.leader(5) : random.nextInt(5);
         int other = (one + 1 + random.nextInt(NODES - 1)) % NODES;
         switch (round % 5) {
@@ -117,10 +117,10 @@ class FaultsUnderLoadTest {
     /** So no round passes without the cluster working through it. */
     private void awaitProgress() {
         int goal = saved.size() + 30;
-        LocalCluster.await(() -> saved.size() >= goal);
+        CatalogCluster.await(() -> saved.size() >= goal);
     }
 
-    private Void keepOn(LocalCluster cluster, int gateway, boolean writes) throws InterruptedException {
+    private Void keepOn(CatalogCluster cluster, int gateway, boolean writes) throws InterruptedException {
         while (!over) {
             if (cluster.node(gateway) instanceof ReplicatedCatalog catalog) {
                 if (writes) {
@@ -136,7 +136,7 @@ class FaultsUnderLoadTest {
 
     private void write(ReplicatedCatalog catalog) {
         String name = "t" + names.incrementAndGet();
-        switch (catalog.submit(LocalCluster.table(name))) {
+        switch (catalog.submit(CatalogCluster.table(name))) {
             case Outcome.Saved _ -> saved.add(name);
             case Outcome.NotSaved _ -> notSaved.add(name);
             case Outcome.Unknown _ -> {}

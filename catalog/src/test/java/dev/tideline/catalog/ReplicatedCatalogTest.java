@@ -1,8 +1,8 @@
 package dev.tideline.catalog;
 
-import static dev.tideline.catalog.LocalCluster.await;
-import static dev.tideline.catalog.LocalCluster.table;
-import static dev.tideline.catalog.LocalCluster.votersBut;
+import static dev.tideline.catalog.CatalogCluster.await;
+import static dev.tideline.catalog.CatalogCluster.table;
+import static dev.tideline.catalog.CatalogCluster.votersBut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,7 +31,7 @@ class ReplicatedCatalogTest {
 
     @Test
     void aWriteThroughOneNodeIsSeenThroughEveryOtherAndSurvivesARestartOfAll() throws Exception {
-        try (var cluster = new LocalCluster(directory, 7).startAll()) {
+        try (var cluster = new CatalogCluster(directory, 7).startAll()) {
             for (int writer = 0; writer < 7; writer++) {
                 cluster.create(writer, "t" + writer);
                 for (int reader = 0; reader < 7; reader++) {
@@ -50,7 +50,7 @@ class ReplicatedCatalogTest {
 
     @Test
     void aLoadFarLargerThanALogEntryCommitsAsOneAndReachesANodeThatJoinsLater() throws Exception {
-        try (var cluster = new LocalCluster(directory, 6).startAll()) {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
             long table = cluster.create(5, "big");
             long upload =
                     cluster.node(5).submit(new Command.BeginUpload(5)).orThrow().id();
@@ -88,7 +88,7 @@ class ReplicatedCatalogTest {
 
     @Test
     void readsNeedNoLeader() throws Exception {
-        try (var cluster = new LocalCluster(directory, 6).startAll()) {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
             cluster.create(5, "t");
             int leader = cluster.leader(5);
             int[] others = votersBut(leader);
@@ -107,7 +107,7 @@ class ReplicatedCatalogTest {
 
     @Test
     void aMinorityWithTheLeaderInItNeitherReadsNorWritesWhileTheRestGoOn() throws Exception {
-        try (var cluster = new LocalCluster(directory, 6).startAll()) {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
             int leader = cluster.leader(5);
             int[] others = votersBut(leader);
             cluster.isolate(leader, others[0], 5);
@@ -127,7 +127,7 @@ class ReplicatedCatalogTest {
 
     @Test
     void writesGoOnThroughOneWayCutsAroundTheLeader() throws Exception {
-        try (var cluster = new LocalCluster(directory, 6).startAll()) {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
             int leader = cluster.leader(5);
             cluster.cut(5, leader);
             cluster.create(5, "relayed");
@@ -146,7 +146,7 @@ class ReplicatedCatalogTest {
 
     @Test
     void aLeaderThatIsStoppedMostOfTheTimeHandsOver() throws Exception {
-        try (var cluster = new LocalCluster(directory, 6).startAll()) {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
             int slow = cluster.leader(5);
             cluster.node(slow)
                     .transport()
@@ -159,7 +159,7 @@ class ReplicatedCatalogTest {
 
     @Test
     void everyNodeLearnsWhoIsDownAndWhoIsBack() throws Exception {
-        try (var cluster = new LocalCluster(directory, 12).startAll()) {
+        try (var cluster = new CatalogCluster(directory, 12).startAll()) {
             Set<Integer> restarted = ConcurrentHashMap.newKeySet();
             await(() -> IntStream.range(0, 12).allMatch(cluster.node(0)::isUp));
             cluster.node(0).onRestart(restarted::add);

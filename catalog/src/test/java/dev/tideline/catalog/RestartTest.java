@@ -1,8 +1,8 @@
 package dev.tideline.catalog;
 
-import static dev.tideline.catalog.LocalCluster.await;
-import static dev.tideline.catalog.LocalCluster.files;
-import static dev.tideline.catalog.LocalCluster.votersBut;
+import static dev.tideline.catalog.CatalogCluster.await;
+import static dev.tideline.catalog.CatalogCluster.files;
+import static dev.tideline.catalog.CatalogCluster.votersBut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -89,8 +89,8 @@ class RestartTest {
     }
 
     /** All are stopped, and node 2 has a backup from before the write. */
-    private LocalCluster onlyTheFirstThreeHoldAWrite() throws Exception {
-        var cluster = new LocalCluster(directory, 5).startAll();
+    private CatalogCluster onlyTheFirstThreeHoldAWrite() throws Exception {
+        var cluster = new CatalogCluster(directory, 5).startAll();
         cluster.create(0, "before");
         cluster.stop(2);
         cluster.backUp(2);
@@ -104,7 +104,7 @@ class RestartTest {
 
     @Test
     void emptyDisksNeverFoundASecondCluster() throws Exception {
-        try (var cluster = new LocalCluster(directory, 6).startAll()) {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
             cluster.create(0, "t");
             cluster.stop(0, 1, 2, 3, 4);
             for (int node = 0; node < 4; node++) {
@@ -121,7 +121,7 @@ class RestartTest {
 
     @Test
     void aRestartedVoterDoesNotHelpAStaleMinorityToRead() throws Exception {
-        try (var cluster = new LocalCluster(directory, 5).startAll()) {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
             cluster.isolate(3, 4);
             cluster.create(0, "unseen by 3 and 4");
             cluster.stop(2);
@@ -138,7 +138,7 @@ class RestartTest {
 
     @Test
     void wipedAndRolledBackFollowersCatchUpUnderTheSameLeaderFromASnapshot() throws Exception {
-        try (var cluster = new LocalCluster(directory, 5)) {
+        try (var cluster = new CatalogCluster(directory, 5)) {
             cluster.snapshotEvery = 16;
             cluster.startAll();
             int leader = cluster.leader(0);
@@ -164,7 +164,7 @@ class RestartTest {
         }
     }
 
-    private static void fillSeveralLogFiles(LocalCluster cluster, int node) {
+    private static void fillSeveralLogFiles(CatalogCluster cluster, int node) {
         for (int i = 0; i < 40; i++) {
             cluster.node(node)
                     .submit(new Command.DropTable(List.of("x".repeat(100_000)), true))
@@ -174,7 +174,7 @@ class RestartTest {
 
     @Test
     void twoDeadVotersAreReplacedSoThatTwoMoreMayDie() throws Exception {
-        try (var cluster = new LocalCluster(directory, 5)) {
+        try (var cluster = new CatalogCluster(directory, 5)) {
             cluster.replaceVoterAfter = Duration.ofSeconds(3);
             cluster.startAll();
             cluster.start(5, 6);
@@ -199,7 +199,7 @@ class RestartTest {
         }
     }
 
-    private static void assertUnavailable(LocalCluster cluster, int node) {
+    private static void assertUnavailable(CatalogCluster cluster, int node) {
         assertThatThrownBy(() -> cluster.node(node).read(LONG_ENOUGH)).isInstanceOf(SqlException.class);
     }
 }

@@ -51,12 +51,12 @@ class StockRatisTest {
         start(0, 1, 2, 3, 4);
         write("before", ReplicationLevel.ALL_COMMITTED);
         stop(2, 3, 4);
-        LocalCluster.copyTree(directory.resolve("2"), directory.resolve("old"));
+        CatalogCluster.copyTree(directory.resolve("2"), directory.resolve("old"));
         start(2);
         assertThat(write("acknowledged", ReplicationLevel.MAJORITY)).isEqualTo("[before, acknowledged]");
         stop(0, 1, 2);
 
-        LocalCluster.copyTree(directory.resolve("old"), directory.resolve("2"));
+        CatalogCluster.copyTree(directory.resolve("old"), directory.resolve("2"));
         start(2, 3, 4);
 
         assertThat(write("after", ReplicationLevel.MAJORITY)).isEqualTo("[before, after]");

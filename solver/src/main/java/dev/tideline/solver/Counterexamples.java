@@ -82,7 +82,7 @@ final class Counterexamples {
         }
         BoolExpr claim = z3.mkImplies(
                 claims.symbols().all(inRange), claims.of(law, states.get(0), states.get(1), states.get(2)));
-        if (!(Verdict.on(z3, claim, limit) instanceof Verdict.Refuted refuted)) {
+        if (!(Judgement.on(z3, claim, limit) instanceof Judgement.Refuted refuted)) {
             return Optional.empty();
         }
         return replay(rows(unknowns.stream()

@@ -105,7 +105,7 @@ final class DefinitionProver {
     }
 
     private boolean proves(BoolExpr claim) {
-        return Verdict.on(z3, claim, FOR_ONE_CLAIM) instanceof Verdict.Proved;
+        return Judgement.on(z3, claim, FOR_ONE_CLAIM) instanceof Judgement.Proved;
     }
 
     private Value anyArgument(int index) {

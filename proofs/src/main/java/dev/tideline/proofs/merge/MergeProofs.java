@@ -4,7 +4,7 @@ import com.microsoft.z3.BoolExpr;
 import com.microsoft.z3.Context;
 import dev.tideline.algebra.Law;
 import dev.tideline.algebra.ProvedLaws;
-import dev.tideline.solver.Verdict;
+import dev.tideline.solver.Judgement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,14 +65,14 @@ public final class MergeProofs {
     }
 
     private static boolean holds(Subject<?> subject, Law law, BoolExpr claim, Duration limit) {
-        return switch (Verdict.on(subject.z3, claim, limit)) {
-            case Verdict.Proved _ -> true;
-            case Verdict.Refuted refuted
+        return switch (Judgement.on(subject.z3, claim, limit)) {
+            case Judgement.Proved _ -> true;
+            case Judgement.Refuted refuted
             when Law.MERGEABLE.contains(law) ->
                 throw new IllegalStateException(
                         "%s breaks %s:%n%s".formatted(subject.name(), law, refuted.counterexample()));
-            case Verdict.Refuted _ -> false;
-            case Verdict.Undecided undecided ->
+            case Judgement.Refuted _ -> false;
+            case Judgement.Undecided undecided ->
                 throw new IllegalStateException(
                         "%s of %s is undecided: %s".formatted(law, subject.name(), undecided.reason()));
         };

@@ -16,7 +16,7 @@ import dev.tideline.algebra.term.Shortcut;
 import dev.tideline.algebra.term.Term;
 import dev.tideline.columns.WideVector;
 import dev.tideline.proofs.merge.SumSubject.Summand;
-import dev.tideline.solver.Verdict;
+import dev.tideline.solver.Judgement;
 import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.List;
@@ -114,7 +114,7 @@ class ClassicMistakesTest {
         Term tally = new Term.Left(2).or(new Term.Right(2));
         FoldSubject lawful = subject(A.plus(B), high, tally);
         for (Law law : List.of(Law.ASSOCIATIVE, Law.COMMUTATIVE, Law.IDENTITY)) {
-            assertThat(Verdict.on(z3, claim(lawful, law), MergeProofs.LIMIT)).isInstanceOf(Verdict.Proved.class);
+            assertThat(Judgement.on(z3, claim(lawful, law), MergeProofs.LIMIT)).isInstanceOf(Judgement.Proved.class);
         }
 
         Fold dropping = new Fold("dropping", Sums.WIDES.identity(), lawful.fold.merge(), Sums.WIDES.lift());
@@ -164,8 +164,8 @@ class ClassicMistakesTest {
     }
 
     private void refute(BoolExpr claim) {
-        assertThat(Verdict.on(z3, claim, MergeProofs.LIMIT))
-                .isInstanceOfSatisfying(Verdict.Refuted.class, refuted -> counterexample = refuted.counterexample());
+        assertThat(Judgement.on(z3, claim, MergeProofs.LIMIT))
+                .isInstanceOfSatisfying(Judgement.Refuted.class, refuted -> counterexample = refuted.counterexample());
     }
 
     private static BitVecExpr first(FoldSubject subject, String state) {

@@ -32,7 +32,7 @@ public final class SegmentCutter implements AutoCloseable {
     /** The rows of one partition that are not yet in a segment: first those spilled, then those buffered. */
     private static final class Pending {
         final int partition;
-        final List<SpillFile.Run> spilled = new ArrayList<>();
+        final List<RunFile.Run> spilled = new ArrayList<>();
         final List<Batch> buffered = new ArrayList<>();
         long bufferedBytes;
         int rows;
@@ -46,7 +46,7 @@ public final class SegmentCutter implements AutoCloseable {
 
     private final List<Type> types;
     private final LoadMemory memory;
-    private final SpillFile spill;
+    private final RunFile spill;
     private final Output output;
     private final Window window;
     private final Pending[] partitions;
@@ -57,7 +57,7 @@ public final class SegmentCutter implements AutoCloseable {
     public SegmentCutter(Table table, long tableRows, LoadMemory memory, Path scratch, Output output) {
         this.types = table.columns().stream().map(Column::type).toList();
         this.memory = memory;
-        this.spill = new SpillFile(scratch);
+        this.spill = new RunFile(scratch);
         this.output = output;
         this.window = new Window(new Partitioner(table, tableRows), table.partitions());
         this.partitions = new Pending[table.partitions()];

@@ -21,14 +21,14 @@ import java.util.List;
 import java.util.UUID;
 
 /** Encoded runs of rows on the gateway's own disk. Never synced: if the gateway dies, so does its write. */
-final class SpillFile implements AutoCloseable {
+final class RunFile implements AutoCloseable {
     record Run(long offset, int length, long checksum) {}
 
     private final Path directory;
     private FileChannel channel;
     private long size;
 
-    SpillFile(Path directory) {
+    RunFile(Path directory) {
         this.directory = directory;
     }
 

@@ -8,14 +8,14 @@ import com.microsoft.z3.Solver;
 import java.time.Duration;
 
 /** Z3's answer to whether a claim holds for every value of its variables. */
-public sealed interface Verdict {
-    record Proved() implements Verdict {}
+public sealed interface Judgement {
+    record Proved() implements Judgement {}
 
-    record Refuted(Model counterexample) implements Verdict {}
+    record Refuted(Model counterexample) implements Judgement {}
 
-    record Undecided(String reason) implements Verdict {}
+    record Undecided(String reason) implements Judgement {}
 
-    static Verdict on(Context z3, BoolExpr claim, Duration limit) {
+    static Judgement on(Context z3, BoolExpr claim, Duration limit) {
         Params parameters = z3.mkParams();
         parameters.add("timeout", (int) limit.toMillis());
         Solver solver = z3.mkSolver();

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 
 /** Catalog nodes in this process, on real sockets and files. */
-final class LocalCluster implements AutoCloseable {
+final class CatalogCluster implements AutoCloseable {
     private final Path directory;
     private final int seeds;
     private final List<Address> addresses = new ArrayList<>();
@@ -33,13 +33,13 @@ final class LocalCluster implements AutoCloseable {
     Duration replaceVoterAfter = Duration.ofHours(1);
     int snapshotEvery = 8192;
 
-    LocalCluster(Path directory, int seeds) {
+    CatalogCluster(Path directory, int seeds) {
         this.directory = directory;
         this.seeds = seeds;
         IntStream.range(0, seeds + 2).forEach(_ -> addresses.add(FreePorts.address()));
     }
 
-    LocalCluster startAll() throws InterruptedException {
+    CatalogCluster startAll() throws InterruptedException {
         int[] all = IntStream.range(0, seeds).toArray();
         start(all);
         awaitReady(all);
