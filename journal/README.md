@@ -1,0 +1,53 @@
+# The journal
+
+One entry for each decision: the problem, the options and their numbers, and what we guessed wrong. Most figures were taken on a busy
+machine, so trust their ratios. [The architecture](../docs/architecture.md) says what is there now; this says why.
+
+## The goal
+- [The main job](the-main-job.md): why the number is p99 time to the final answer, and why it takes a cluster.
+- [Measuring fairly](measuring-fairly.md): how the first benchmark leaned our way, and what was changed.
+
+## When a row may leave
+- [What monotonicity changed](what-monotonicity-changed.md): one bit for each operator is not enough; merging, leaving and finishing are separate questions.
+- [Merges are terms](merges-are-terms.md): the loop that runs and the formula that Z3 proves have one source.
+- [Proving the plan rules](proving-the-plan-rules.md): operators as functions in Coq, and how the proof is tied to the Java.
+- [Leaving by bounds](leaving-by-bounds.md): outer joins' matches, extremes and the head of a sort go early too.
+- [Rewriting without new errors](rewriting-without-new-errors.md): an expression moves only if the data's bounds show that it cannot fail.
+- [`CREATE AGGREGATE`](create-aggregate.md): proving an analyst's merge while they wait, in exact fractions.
+
+## Slow and failing nodes
+- [Counting work once](counting-work-once.md): pieces, the ledger, and spreading a slow node's share.
+- [Finding a slow node](finding-a-slow-node.md): hedging within milliseconds, without blaming a node that is only busy.
+- [Taking over, or duplicating](taking-over-or-duplicating.md): duplicating does most of the good; both are kept.
+- [Shuffles and late rows](shuffles-and-late-rows.md): workers hold and reducers fetch, and a join makes another pass rather than wait.
+- [Tree or shuffle](tree-or-shuffle.md): how many groups the gateway should merge itself.
+- [Spread recursion](spread-recursion.md): over a large graph, the found rows go to the edges.
+- [More than fits](more-than-fits.md): spill the exchange, not the operators.
+- [One-core nodes](one-core-nodes.md): keeping scans, the network thread and the collector out of each other's way.
+
+## Work on rows
+- [The storage format](storage-format.md): our own bit-packed segments, with every type stored as ordered integers.
+- [Scanning packed data](scanning-packed-data.md): compare before decoding, and decode only what survives.
+- [Evaluating expressions](evaluating-expressions.md): a fast loop that hopes, and a slow definition that it may fall back on.
+- [One key table](one-key-table.md): groupings, joins and recursion number their keys in the same way.
+- [Joins and sorts](joins-and-sorts.md): a symmetric join that emits whatever is certain, and a sort without comparisons.
+- [Exact sums](exact-sums.md): the same total in any order, doubles included, in a few words.
+- [Brief sums](brief-sums.md): a cheaper state, proved for a bounded number of rows; bitmaps and runs for keys.
+- [Windows from merges](windows-from-merges.md): windows, percentiles and best-per-key recursion, with one new step.
+
+## Keeping data
+- [The fence](the-fence.md): Raft with voters whose disks may be old or empty.
+- [Quorum reads](quorum-reads.md): a snapshot without the leader, which may be the slow node.
+- [Placement](placement.md): where partitions live, so that load is even and a node has many partners.
+- [Loading](loading.md): 800 partitions from one write, in little memory.
+- [Deletion and compaction](deletion-and-compaction.md): a file goes on proof, never after a grace period.
+- [Netty, not gRPC](netty-not-grpc.md): one transport for everything, Raft included.
+
+## SQL and clients
+- [How much of Calcite](how-much-of-calcite.md): it parses, and our own binder does the rest.
+- [Testing against PostgreSQL](testing-sql-against-postgresql.md): a real server as the oracle, for written and random queries.
+- [The corners of the grammar](corners-of-the-grammar.md): where queries were misread without an error.
+- [The wire protocol](wire-protocol.md): speaking PostgreSQL without losing "early" or "final".
+
+## Checks by others
+- [The first independent review](first-independent-review.md): what a fresh reader broke, what held, and what is still open.
