@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Checks an ordinary query by looking for a snapshot that it may have read and that explains what it returned. */
@@ -57,18 +56,36 @@ record Answers(Censuses censuses) {
                                 doubtful.size())));
     }
 
-    /** Every set of doubtful writes that respects real time. The likeliest, in the order they became known, are first. */
+    /**
+     * Every set of doubtful writes that respects real time: those that became known first, and some that overtook the
+     * next one. Few overtakers are likelier than many, and are tried first.
+     */
     private static Stream<List<Fate>> choices(List<Fate> doubtful) {
-        LongStream prefixes = LongStream.rangeClosed(0, doubtful.size()).map(length -> (1L << length) - 1);
-        LongStream others = LongStream.range(0, 1L << doubtful.size()).filter(bits -> (bits & (bits + 1)) != 0);
-        return LongStream.concat(prefixes, others)
-                .mapToObj(bits -> IntStream.range(0, doubtful.size())
-                        .filter(i -> (bits >> i & 1) == 1)
-                        .mapToObj(doubtful::get)
-                        .toList())
-                .filter(chosen -> doubtful.stream()
-                        .filter(left -> !chosen.contains(left))
-                        .noneMatch(left -> chosen.stream().anyMatch(taken -> left.knownAt < taken.sentAt)));
+        return IntStream.rangeClosed(0, doubtful.size())
+                .boxed()
+                .flatMap(count -> IntStream.rangeClosed(0, doubtful.size())
+                        .boxed()
+                        .flatMap(first -> extend(doubtful.subList(0, first), mayOvertake(doubtful, first), count)));
+    }
+
+    private static List<Fate> mayOvertake(List<Fate> doubtful, int overtaken) {
+        return doubtful.stream()
+                .skip(overtaken + 1)
+                .filter(fate -> Math.max(fate.sentAt, fate.absentAt) <= doubtful.get(overtaken).knownAt)
+                .toList();
+    }
+
+    private static Stream<List<Fate>> extend(List<Fate> chosen, List<Fate> others, int count) {
+        if (count == 0) {
+            return Stream.of(chosen);
+        }
+        return IntStream.rangeClosed(0, others.size() - count)
+                .boxed()
+                .flatMap(next -> extend(
+                        Stream.concat(chosen.stream(), Stream.of(others.get(next)))
+                                .toList(),
+                        others.subList(next + 1, others.size()),
+                        count - 1));
     }
 
     private static boolean explains(List<String> truth, Event.Read read) {

@@ -72,6 +72,18 @@ class VerdictTest {
     }
 
     @Test
+    void aWriteMayOvertakeOnlyThoseStillUnderWay() throws IOException {
+        Load concurrent = new Load(102, Load.EVENTS, 50);
+        Load later = new Load(103, Load.EVENTS, 50);
+        write(11, 13, OK, EVENTS);
+        write(12, 14, OK, concurrent);
+        write(15, 16, OK, later);
+        read(10, 17, OK, FILTER, answer(FILTER, concurrent));
+        read(10, 17, OK, FILTER, answer(FILTER, concurrent, later));
+        assertThat(brokenIfTheAuditFinds(EVENTS, concurrent, later)).containsExactly(Promise.EXACT);
+    }
+
+    @Test
     void aFinalAnswerLacksARow() throws IOException {
         read(10, 11, OK, FILTER, answer(FILTER).stream().skip(1).toList());
         assertThat(brokenIfTheAuditFinds()).containsExactly(Promise.EXACT);
