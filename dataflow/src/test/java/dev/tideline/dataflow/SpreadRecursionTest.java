@@ -16,6 +16,7 @@ import dev.tideline.dataflow.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +107,26 @@ class SpreadRecursionTest {
 
         assertThat(client.isFinal()).isTrue();
         assertThat(client.rows()).hasSize(500).isSubsetOf(GRAPH.answer(FORWARD).keySet());
+    }
+
+    /** Each recursion keeps looking at its waves, and those looks must not crowd out the scans that it waits for. */
+    @Test
+    void aSlowGatewayThatHoldsTheLastCopiesStillScansThem() {
+        Snapshot snapshot = GRAPH.dataset.place(_ -> List.of(0, 1, 2));
+        SimulatedCluster cluster = new SimulatedCluster(1, 5, GRAPH.dataset, snapshot, sizes(0), Network.RELIABLE);
+        cluster.node(0).slowDown(20);
+        cluster.nodes().subList(1, 3).forEach(SimulatedNode::crash);
+        List<Client> clients = IntStream.range(0, 8)
+                .mapToObj(_ -> new Client(
+                        cluster, 0, GRAPH.certify(FORWARD, snapshot, false), QueryOptions.DEFAULT, MILLISECOND))
+                .toList();
+
+        assertThat(cluster.runUntil(() -> clients.stream().allMatch(Client::isOver), 300 * SECOND))
+                .isTrue();
+        for (Client client : clients) {
+            assertThat(client.isFinal()).isTrue();
+            assertThat(Scenario.bag(client.rows())).isEqualTo(GRAPH.answer(FORWARD));
+        }
     }
 
     @Test

@@ -143,7 +143,9 @@ public final class Lookup implements Sink {
             watching = true;
             query.host().controlAfter(WATCH_INTERVAL, () -> {
                 long queryQuietNanos = query.nanosSinceProgress();
-                query.later(() -> watch(queryQuietNanos));
+                // The strand goes ahead of scans, so a look first waits its turn, or on a slow node looks would starve
+                // them.
+                query.host().compute(() -> query.later(() -> watch(queryQuietNanos)));
             });
         }
     }
