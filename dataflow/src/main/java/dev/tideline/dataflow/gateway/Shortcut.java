@@ -86,11 +86,11 @@ public final class Shortcut {
         return rows > most || rows > most / 8 && expected > 4.0 * most;
     }
 
-    /** False unless the edges fit with room to spare, which the rows still to be found will need. */
+    /** False unless the edges leave as much room again, for pieces on their way and rows still to be found. */
     private boolean keep(List<Batch> batches) {
         try (MemoryBudget spare = query.budget().child()) {
             batches.forEach(table.right()::accept);
-            spare.reserve(budget.usedBytes() / 2);
+            spare.reserve(budget.usedBytes());
             return true;
         } catch (SqlException error) {
             if (error.state() != SqlState.RESOURCE_LIMIT) {
