@@ -51,3 +51,4 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 
 ## Checks by others
 - [The first independent review](first-independent-review.md): what a fresh reader broke, what held, and what is still open.
+- [The second independent review](second-independent-review.md): random SQL under faults, one hang, and what is still open.
