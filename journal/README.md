@@ -50,5 +50,6 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [The wire protocol](wire-protocol.md): speaking PostgreSQL without losing "early" or "final".
 
 ## Checks by others
+- [The drill](the-drill.md): finding the snapshot that a query read, and testing for a third copy from outside.
 - [The first independent review](first-independent-review.md): what a fresh reader broke, what held, and what is still open.
 - [The second independent review](second-independent-review.md): random SQL under faults, one hang, and what is still open.
