@@ -12,6 +12,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Merges are terms](merges-are-terms.md): the loop that runs and the formula that Z3 proves have one source.
 - [Proving the plan rules](proving-the-plan-rules.md): operators as functions in Coq, and how the proof is tied to the Java.
 - [Leaving by bounds](leaving-by-bounds.md): outer joins' matches, extremes and the head of a sort go early too.
+- [Closing the gaps in the rule table](waiting-less.md): mostly by restating a query in steps that already stream.
 - [Rewriting without new errors](rewriting-without-new-errors.md): an expression moves only if the data's bounds show that it cannot fail.
 - [`CREATE AGGREGATE`](create-aggregate.md): proving an analyst's merge while they wait, in exact fractions.
 

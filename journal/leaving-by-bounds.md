@@ -15,4 +15,4 @@ The rule is proved for one step, not inside the theorem for whole plans. That th
 
 ## Not built
 Mixed-sign sums need the number of unmerged rows times their worst value to be small, which on a large table happens only when nearly all are merged.
-`x < (SELECT MAX(y) ...)` is a semi join on `x < y`, but as written that tries every pair; it needs the right side cut down to its running maxima first.
+`x < (SELECT MAX(y) ...)` is a semi join on `x < y`, but as written that tries every pair; it needs the right side cut down to its running maxima first. That came [later](waiting-less.md).

@@ -97,6 +97,15 @@ class LargeStateTest {
                 .isEqualTo(LongStream.range(0, ROWS).toArray());
     }
 
+    /** Trying every pair would be a million million tests, and neither side fits anywhere. */
+    @Test
+    void anInequalityMeetsOnlyItsBestWitness() {
+        assertThat(answer("SELECT x FROM t WHERE y <= (SELECT max(x - 999999) FROM t)"))
+                .containsExactly(List.of(0L));
+        assertThat(answer("SELECT x FROM t a WHERE NOT EXISTS (SELECT 1 FROM t b WHERE b.y > a.x)"))
+                .containsExactly(List.of(ROWS - 1));
+    }
+
     @Test
     void oneKeyMayHoldHalfTheRows() {
         assertThat(answer("SELECT count(*), sum(b.x) FROM t a JOIN t b ON a.hot = b.y ")

@@ -8,11 +8,14 @@ import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Shuffle;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.operators.join.StreamingJoin;
+import dev.tideline.operators.sort.Records;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.Witness;
 import dev.tideline.plan.certify.Certificate;
 import dev.tideline.plan.certify.Release;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Where a join runs: on the gateway if it is small, beside the left rows if only the right is, and else shuffled. */
@@ -27,9 +30,13 @@ record Joins(Layout layout) {
         boolean bothStream =
                 early && (step.release() instanceof Release.AtOnce || step.release() instanceof Release.MatchesFirst);
         Placed left = layout.place(step.inputs().getFirst(), early);
-        Placed right = layout.place(step.inputs().getLast(), bothStream);
+        Placed wholeRight = layout.place(step.inputs().getLast(), bothStream);
+        Optional<Plan.Sort> witness = Witness.best(join);
+        Placed right =
+                witness.map(best -> records(best, wholeRight, bothStream)).orElse(wholeRight);
         boolean provedLarge = layout.surprises.isLarge(join.right());
-        double rightRows = provedLarge ? Double.POSITIVE_INFINITY : layout.estimates.rows(join.right());
+        double rightRows =
+                witness.isPresent() ? 1 : provedLarge ? Double.POSITIVE_INFINITY : layout.estimates.rows(join.right());
         long mostRows = layout.query.sizes().mostBroadcastRows();
         boolean smallLeft = !layout.surprises.isLarge(join.left())
                 && layout.estimates.rows(join.left()) <= layout.query.sizes().mostGatewayJoinRows();
@@ -55,6 +62,13 @@ record Joins(Layout layout) {
         }
         Feed rows = gather(right, bothStream);
         return broadcast(join, left, mayShuffle ? rows.through(sink -> measured(join, sink)) : rows, bothStream);
+    }
+
+    /** Each piece brings only its best row, and that goes on only if it is the best so far. */
+    private Placed records(Plan.Sort best, Placed rows, boolean early) {
+        Output.Form top = new Output.Form.Top(new Plan.Sort(Exchanges.source(best.input()), best.keys(), 1));
+        return Placed.onGateway(
+                layout.exchanges.gather(rows, top, early).through(sink -> new Records(best.keys(), sink)));
     }
 
     /** Every node builds the whole of a broadcast, but handles only its share of a shuffle. */

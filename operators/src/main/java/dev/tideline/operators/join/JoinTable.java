@@ -5,10 +5,12 @@ import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.operators.key.KeyTable;
+import dev.tideline.operators.sort.Records;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.Witness;
 import java.util.Arrays;
 import java.util.List;
 
@@ -40,7 +42,8 @@ public final class JoinTable implements AutoCloseable {
         sightings = new Sightings(shape.right());
         memory = new Reservation(budget);
         int[] groups = Room.NO_INTS;
-        for (Batch batch : right) {
+        for (Batch batch :
+                Witness.best(join).map(sort -> Records.best(sort.keys(), right)).orElse(right)) {
             groups = Room.ensure(groups, batch.size());
             table.insert(batch.columns(shape.right().keys()), batch.size(), groups);
             rows.ensureGroups(table.size());

@@ -2,6 +2,7 @@ package dev.tideline.plan.rewrite;
 
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.Witness;
 import dev.tideline.plan.estimate.Estimates;
 import java.util.List;
 
@@ -15,7 +16,10 @@ final class DistinctRightSide {
     private DistinctRightSide() {}
 
     static Plan apply(Plan plan, Estimates estimates) {
-        if (!(plan instanceof Plan.Join join) || join.kind().keepsRightColumns() || Plans.readsFound(join.right())) {
+        if (!(plan instanceof Plan.Join join)
+                || join.kind().keepsRightColumns()
+                || Plans.readsFound(join.right())
+                || Witness.best(join).isPresent()) {
             return plan;
         }
         Plan right = join.right();

@@ -38,6 +38,7 @@ public final class Rewriter {
         plan = Plans.transformUp(plan, step -> {
             step = MergeProjections.apply(step);
             step = InnerAsSemiJoin.apply(step);
+            step = ExtremeAsSemiJoin.apply(step);
             step = DistinctRightSide.apply(step, estimates);
             return TopRows.apply(step);
         });

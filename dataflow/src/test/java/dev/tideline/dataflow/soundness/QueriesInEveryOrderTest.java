@@ -1,0 +1,80 @@
+package dev.tideline.dataflow.soundness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.rewrite.Rewriter;
+import dev.tideline.sql.Planner;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shapes that random plans seldom take. Each must be right in every layout and order, and often early in each layout. */
+class QueriesInEveryOrderTest {
+    private static final int SEEDS = 40;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a.amount < (SELECT max(amount) FROM t1)",
+                "a.count <= (SELECT max(count) FROM t1 WHERE amount > 1)",
+                "(SELECT min(amount) FROM t2) < a.count - 3",
+                "a.day >= (SELECT min(count) FROM t1) AND (SELECT max(key) FROM t2) > a.key"
+            })
+    void comparisonsWithExtremes(String condition) {
+        String sql = "SELECT a.key, a.amount FROM t0 a WHERE " + condition;
+        check(sql, sql);
+    }
+
+    /** @param plainly the same query, in a form for the interpreter to answer without any rewrite */
+    private static void check(String sql, String plainly) {
+        for (Sizes sizes : Arrival.LAYOUTS) {
+            long early = IntStream.range(0, SEEDS)
+                    .parallel()
+                    .filter(seed -> leavesEarly(sql, plainly, sizes, seed))
+                    .count();
+            assertThat(early).as("%s with %s", sql, sizes).isGreaterThan(SEEDS / 2);
+        }
+    }
+
+    private static boolean leavesEarly(String sql, String plainly, Sizes sizes, int seed) {
+        Random random = new Random(seed);
+        RandomTables tables = new RandomTables(random);
+        Snapshot snapshot = tables.snapshot();
+        Optional<Map<List<Object>, Long>> answer = new SingleNode(tables.rows).answer(plan(plainly, tables));
+        Certificate certificate = Certifier.certify(Rewriter.rewrite(plan(sql, tables), snapshot), snapshot, false);
+        Supplier<String> story = RewritesTest.story(seed, certificate);
+        assertThat(certificate.reason()).as(story).doesNotContain("rejected");
+        boolean early = false;
+        for (List<Integer> order : ArrivalOrdersTest.ORDERS) {
+            Arrival arrival = Arrival.of(certificate, tables.dataset, snapshot, order, sizes, random.nextLong());
+            assertThat(arrival.client().isOver()).as(story).isTrue();
+            assertThat(arrival.client().isFinal()).as(story).isEqualTo(answer.isPresent());
+            answer.ifPresent(rows -> assertThat(SingleNode.bag(arrival.client().rows()))
+                    .as(story)
+                    .isEqualTo(rows));
+            early |= !arrival.early().isEmpty();
+        }
+        return early;
+    }
+
+    private static Plan plan(String sql, RandomTables tables) {
+        return new Planner(Evaluator::fold)
+                .plan(
+                        (Statement.Query) Statements.parse(sql),
+                        new Planner.Context(tables.dataset::table, List.of(), Instant.EPOCH));
+    }
+}

@@ -1,0 +1,9 @@
+# Closing the gaps in the rule table
+
+`docs/proofs.md` lists the rows that could leave sooner than they do. These came off that list. Where we could, we restated the query in steps
+whose rules were already proved, since a new kind of release costs a checker and a theorem. Nothing here was timed.
+
+## `x < (SELECT MAX(y) ...)`
+It is a semi join on `x < y`, which already streamed, but tried every pair. Only the greatest `y` matters, so each piece now brings its best row, the gateway
+passes on only new records, and a worker's table keeps the best of those. A worker tests each left row once in a pass. A join on the gateway still meets every
+record, of which there is at most one for each batch that arrives. `EXISTS` and `NOT EXISTS` with one inequality gain the same.
