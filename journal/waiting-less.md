@@ -7,3 +7,8 @@ whose rules were already proved, since a new kind of release costs a checker and
 It is a semi join on `x < y`, which already streamed, but tried every pair. Only the greatest `y` matters, so each piece now brings its best row, the gateway
 passes on only new records, and a worker's table keeps the best of those. A worker tests each left row once in a pass. A join on the gateway still meets every
 record, of which there is at most one for each batch that arrives. `EXISTS` and `NOT EXISTS` with one inequality gain the same.
+
+## `IN` and `EXISTS` as values
+They were a left join with a count, and the count waited. Now they are a left join with a DISTINCT, and ask whether the row matched. An `IN` that may meet NULLs
+has two more joins, to tell FALSE from NULL, and a row that was already TRUE would have waited in the one that looks for a NULL. So that join looks for a NULL
+only on behalf of rows with no witness. The others look for a value that is *not* NULL, and their witness is one.

@@ -39,6 +39,26 @@ class QueriesInEveryOrderTest {
         check(sql, sql);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a.count IN (SELECT day FROM t1)",
+                "a.key NOT IN (SELECT amount FROM t1 WHERE count > 0)",
+                "EXISTS (SELECT 1 FROM t1 b WHERE b.count = a.day)",
+                "EXISTS (SELECT 1 FROM t1 b WHERE b.count > a.day)",
+                "EXISTS (SELECT 1 FROM t1 WHERE amount > 1)"
+            })
+    void testsAsValues(String test) {
+        // As conditions, tests become semi and anti joins, which have no step in common with the value.
+        String rows = "SELECT a.key, a.day, a.count, a.amount, CAST(%s AS BIGINT) FROM t0 a";
+        String known =
+                "%s WHERE %s UNION ALL %s WHERE NOT (%s)".formatted(rows.formatted(1), test, rows.formatted(0), test);
+        check(
+                rows.formatted("CASE WHEN NOT (%s) THEN 0 WHEN %s THEN 1 END".formatted(test, test)),
+                "%s UNION ALL (%s EXCEPT ALL SELECT k, d, c, m, CAST(NULL AS BIGINT) FROM (%s) known(k, d, c, m, truth))"
+                        .formatted(known, rows.formatted("NULL"), known));
+    }
+
     /** @param plainly the same query, in a form for the interpreter to answer without any rewrite */
     private static void check(String sql, String plainly) {
         for (Sizes sizes : Arrival.LAYOUTS) {

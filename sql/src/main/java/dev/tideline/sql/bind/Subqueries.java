@@ -1,7 +1,9 @@
 package dev.tideline.sql.bind;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
@@ -149,7 +151,7 @@ final class Subqueries {
             // Asking about each side apart keeps a comparison of all pairs out of the plan.
             Expression unknown = isEquality(condition)
                     ? Conditions.or(List.of(
-                            anyRow(rows, isNull(side(condition, 1))),
+                            anyNull(rows, side(condition, 1), found),
                             Expressions.and(List.of(isNull(side(condition, 0)), anyRow(rows, Expression.TRUE)))))
                     : anyRow(rows, isNull(condition));
             found = Conditions.choose(found, Expression.TRUE, unknown, Literals.UNKNOWN, Literals.FALSE);
@@ -157,10 +159,37 @@ final class Subqueries {
         return Conditions.notIf(search.negated(), found);
     }
 
+    /**
+     * Whether the value is NULL in any row, which matters only where no row was found. So where one was, this asks
+     * for a value that is not NULL, which there must be, and the row goes on without waiting.
+     */
+    private Expression anyNull(Relation rows, Expression value, Expression found) {
+        return rows.isCorrelated() || !rows.covers(value)
+                ? anyRow(rows, isNull(value))
+                : anyRow(rows, Expressions.test(Function.EQUAL, isNull(value), Conditions.not(found)));
+    }
+
+    /** A left join with a DISTINCT, both of which let a match through at once. Counting the rows would wait. */
     private Expression anyRow(Relation rows, Expression condition) {
-        Relation.With count = Aggregation.of(rows.filter(condition), List.of(), List.of(Measure.ROW_COUNT));
-        block.lookUp(count.relation());
-        return Expressions.test(Function.GREATER, count.values().getFirst(), Literals.bigint(0));
+        Relation matching = rows.filter(condition);
+        Relation keys = Aggregation.of(matching, List.of(), List.of()).relation();
+        // Without keys there would be a group even with no rows, so then the mark is the key.
+        boolean keyless = keys.variables().isEmpty();
+        Relation.With marked = marked(keyless ? matching : keys.withPlan(keys.plan()));
+        Relation.With once = keyless ? Aggregation.of(marked.relation(), marked.values(), List.of()) : marked;
+        block.lookUp(once.relation());
+        return Expressions.test(Function.IS_NOT_NULL, once.values().getFirst());
+    }
+
+    /** Adds a column that only a left join's padding can make NULL. */
+    private static Relation.With marked(Relation rows) {
+        Relation.With marked = rows.compute(List.of(Expression.TRUE));
+        Plan.Project project = (Plan.Project) marked.relation().plan();
+        List<Column> columns = new ArrayList<>(project.columns());
+        columns.set(columns.size() - 1, new Column("matched", Type.BOOLEAN, false));
+        return new Relation.With(
+                marked.relation().withPlan(new Plan.Project(project.input(), project.expressions(), columns)),
+                marked.values());
     }
 
     Expression scalar(SqlNode query) {
