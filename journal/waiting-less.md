@@ -12,3 +12,12 @@ record, of which there is at most one for each batch that arrives. `EXISTS` and 
 They were a left join with a count, and the count waited. Now they are a left join with a DISTINCT, and ask whether the row matched. An `IN` that may meet NULLs
 has two more joins, to tell FALSE from NULL, and a row that was already TRUE would have waited in the one that looks for a NULL. So that join looks for a NULL
 only on behalf of rows with no witness. The others look for a value that is *not* NULL, and their witness is one.
+
+## A large threshold that might overflow
+This was the one case that waited longer than EXPLAIN said. A reducer's later pass replays the earlier states to learn which keys have left. But
+`min(x) * 2 < 10 OR max(y) > 5` can be true, then overflow, then be true again, so the replay cannot tell, and such thresholds gave their keys at the end.
+Calling them barriers would have mislabelled the many small ones that do stream. Now each pass gives *every* key that passes, taking an error as "undecided", and a
+DISTINCT on reducers drops the repeats. Only the pass that has all the input raises errors. The price is a second shuffle, of the passing keys alone.
+
+A pass tests each group once, after all its states are merged. Testing after each batch, as the gateway does, would make the keys depend on the order of
+fetching, and a piece that is lost and made again must hold the same rows.

@@ -84,6 +84,7 @@ class LargeStateTest {
             strings = {
                 "SELECT DISTINCT y FROM t",
                 "SELECT y FROM t GROUP BY y HAVING count(*) > 0 AND sum(x) >= 0",
+                "SELECT y FROM t GROUP BY y HAVING sum(x) * 2 >= 0",
                 "SELECT x FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE b.x = a.x AND b.y >= a.y)"
             })
     void largeStepsStillStream(String sql) {

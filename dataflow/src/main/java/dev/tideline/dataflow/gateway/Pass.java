@@ -44,7 +44,7 @@ public final class Pass {
             }
         }
         this.query = query;
-        this.job = new Job(pipeline.source(), fragment, broadcasts, output, query.policy());
+        this.job = new Job(pipeline.sourceUpTo(to), fragment, broadcasts, output, query.policy());
         // Each redo is a job, with a copy of the broadcasts on every node that it uses.
         long broadcastBytes = broadcasts.values().stream()
                 .flatMap(List::stream)

@@ -34,17 +34,27 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
 
     /**
      * How many parts of an input are there to be covered. The end of a left join's piecemeal right side counts
-     * as one more, without rows: covering it is what pads the left rows that found no match.
+     * as one more, without rows: covering it is what pads the left rows that found no match. So does the end of
+     * a threshold's states, if only then can its errors be raised.
      */
     int parts(Input input) {
-        return input.side().entries()
-                + (input.side().isComplete() && input.piecemeal() && kindOfJoinWith(input) == JoinKind.LEFT ? 1 : 0);
+        boolean endCounts = kindOfJoinWith(input) == JoinKind.LEFT
+                || input.id() == Job.SOURCE && source instanceof Job.Source.StatesSoFar;
+        return input.side().entries() + (input.side().isComplete() && input.piecemeal() && endCounts ? 1 : 0);
+    }
+
+    /** The source of a pass that covers each input up to these parts. */
+    Job.Source sourceUpTo(int[] to) {
+        return source instanceof Job.Source.StatesSoFar
+                ? new Job.Source.StatesSoFar(to[0] > inputs.getFirst().side().entries())
+                : source;
     }
 
     /** Whether a pass over these parts of an input must also be given all the earlier ones. */
     boolean needsEarlier(Input input, int from, int to) {
         // A streaming grouping needs the earlier states, to add to and to know which keys have left.
-        boolean states = input.id() == Job.SOURCE && source.equals(new Job.Source.Shuffle(true));
+        boolean states = input.id() == Job.SOURCE
+                && (source.equals(new Job.Source.Shuffle(true)) || source instanceof Job.Source.StatesSoFar);
         return from > 0
                 && (states
                         || kindOfJoinWith(input) == JoinKind.SEMI

@@ -41,12 +41,9 @@ record Exchanges(Query query) {
     }
 
     /** A pipeline that starts from the shuffled result of a step. */
-    static Pipeline reduce(Shuffle shuffle, Plan step, boolean partials, boolean piecemeal) {
+    static Pipeline reduce(Shuffle shuffle, Plan step, Job.Source source, boolean piecemeal) {
         return new Pipeline(
-                new Job.Source.Shuffle(partials),
-                List.of(),
-                source(step),
-                List.of(new Pipeline.Input(Job.SOURCE, shuffle, piecemeal)));
+                source, List.of(), source(step), List.of(new Pipeline.Input(Job.SOURCE, shuffle, piecemeal)));
     }
 
     /** Stands for a step in a plan that is sent to workers. */

@@ -7,6 +7,7 @@ import dev.tideline.columns.Sink;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Shuffle;
+import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.operators.group.Grouping;
 import dev.tideline.plan.Plan;
@@ -82,11 +83,17 @@ record Groupings(Layout layout) {
                 input,
                 partials(grouped),
                 IntStream.range(0, grouped.keys().size()).boxed().toList());
-        return Exchanges.reduce(partials, grouped.input(), true, atOnce && !mayFailMidway(grouped))
+        boolean repeatsKeys = atOnce && mayFailMidway(grouped);
+        Job.Source states = repeatsKeys ? new Job.Source.StatesSoFar(true) : new Job.Source.Shuffle(true);
+        Pipeline keys = Exchanges.reduce(partials, grouped.input(), states, atOnce)
                 .then(source -> Plans.withInputs(grouped, List.of(source)));
+        return repeatsKeys ? byReducers((Plan.Grouped) Plans.distinct(grouped), List.of(keys), true) : keys;
     }
 
-    /** A pass knows which keys have left only by working it out again, which a passing error would upset. */
+    /**
+     * A pass knows which keys have left only by working it out again, which a passing error would upset. Then each
+     * pass gives them all, and a DISTINCT drops the repeats.
+     */
     private boolean mayFailMidway(Plan.Grouped grouped) {
         Bounds bounds = new Bounds(layout.snapshot);
         return grouped instanceof Plan.Having having

@@ -6,6 +6,7 @@ import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.gateway.Broadcast;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Shuffle;
+import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.operators.join.StreamingJoin;
 import dev.tideline.operators.sort.Records;
@@ -136,7 +137,7 @@ record Joins(Layout layout) {
                 right.pipelines(),
                 Output.Form.Rows.ALL,
                 join.keys().stream().map(Plan.Join.Key::right).toList());
-        Pipeline probe = Exchanges.reduce(leftRows, join.left(), false, leftPiecemeal);
+        Pipeline probe = Exchanges.reduce(leftRows, join.left(), new Job.Source.Shuffle(false), leftPiecemeal);
         return Placed.spread(probe.join(join, rightRows, rightPiecemeal));
     }
 

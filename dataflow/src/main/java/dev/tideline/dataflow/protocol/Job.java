@@ -30,6 +30,12 @@ public record Job(Source source, Plan fragment, Map<Integer, List<Batch>> broadc
 
         /** Shuffled rows, or shuffled partial states for the fragment's lowest grouping. */
         record Shuffle(boolean partials) implements Source {}
+
+        /**
+         * Shuffled partial states for a threshold whose condition might fail on a value that can still move. Each
+         * pass gives every key that passes so far, and only the one that has the whole input raises errors.
+         */
+        record StatesSoFar(boolean whole) implements Source {}
     }
 
     /** @param brief the query may run a great many such jobs, so workers forget each one when it ends */

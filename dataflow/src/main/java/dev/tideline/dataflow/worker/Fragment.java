@@ -88,6 +88,12 @@ final class Fragment {
                 case Plan.Join join ->
                     JoinTable.compact(join, shuffled.get(sideOf(join)), budget).probe(sink);
                 case Plan.Grouped grouped
+                when job.source() instanceof Job.Source.StatesSoFar(boolean whole) -> {
+                    Grouping grouping = new Grouping(grouped, false, budget, sink);
+                    shuffled.getOrDefault(Job.earlier(Job.SOURCE), List.of()).forEach(grouping::addPartials);
+                    yield Sink.of(grouping::addPartials, whole ? grouping::finish : grouping::finishSoFar);
+                }
+                case Plan.Grouped grouped
                 when shuffled.containsKey(Job.earlier(Job.SOURCE)) ->
                     onlyNewKeys(grouped, shuffled.get(Job.earlier(Job.SOURCE)), budget, sink);
                 case Plan.Grouped grouped -> inlet(grouped, new Grouping(grouped, false, budget, sink));

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Merges rows and partial states by key, and lets each group leave once: as soon as it is certain,
@@ -92,6 +93,22 @@ public final class Grouping {
         groups.ensureGroupWithoutKeys();
         states = Room.ensure(states, groups.size());
         closeGroups((_, count) -> count);
+        end();
+    }
+
+    /**
+     * Ends a Having whose condition stays true, on part of its input. An error only leaves its group undecided. The
+     * keys given depend on the rows, and not on their order.
+     */
+    public void finishSoFar() {
+        for (int from = 0; from < groups.size(); from += Batch.USUAL_ROWS) {
+            int count = Math.min(Batch.USUAL_ROWS, groups.size() - from);
+            sendPassing(IntStream.range(from, from + count).toArray(), count);
+        }
+        end();
+    }
+
+    private void end() {
         groups = null;
         states = null;
         memory.resize(0);
