@@ -21,3 +21,8 @@ DISTINCT on reducers drops the repeats. Only the pass that has all the input rai
 
 A pass tests each group once, after all its states are merged. Testing after each batch, as the gateway does, would make the keys depend on the order of
 fetching, and a piece that is lost and made again must hold the same rows.
+
+## A shuffled full join
+It uses the left join's device: passes that stop short of the right side's *end* are inner joins. But that end is only there to be covered once both inputs are
+complete, and the pass that covers it joins everything again and keeps just the padded rows. With no late node there is one pass, as before. An empty left
+input needed a part of its own, or no pass would have padded the right rows.

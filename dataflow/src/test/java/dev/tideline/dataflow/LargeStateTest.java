@@ -98,6 +98,20 @@ class LargeStateTest {
                 .isEqualTo(LongStream.range(0, ROWS).toArray());
     }
 
+    @Test
+    void aLargeFullJoinGivesItsMatchesFirst() {
+        Client client = start(
+                "SELECT coalesce(a.x, b.x) FROM t a FULL JOIN t b ON a.x = b.x AND a.y + b.y > 0",
+                segment -> segment.partition() == LATE ? List.of(NODES - 1) : replicas(segment, NODES - 1));
+        cluster.node(NODES - 1).pause(25 * SECOND);
+        cluster.runUntil(client::isOver, 24 * SECOND);
+        assertThat(client.rows().size()).isEqualTo(ROWS - ROWS / 1000 - 1);
+        // Zero matches nothing, so both sides pad it.
+        assertThat(column(finish(client)).sorted().toArray())
+                .isEqualTo(LongStream.concat(LongStream.of(0), LongStream.range(0, ROWS))
+                        .toArray());
+    }
+
     /** Trying every pair would be a million million tests, and neither side fits anywhere. */
     @Test
     void anInequalityMeetsOnlyItsBestWitness() {

@@ -35,7 +35,8 @@ class OuterJoinsTest {
                 Arguments.of("LEFT", Sizes.USUAL),
                 Arguments.of("FULL", Sizes.USUAL),
                 Arguments.of("LEFT", new Sizes(20, 1000, 1000, 0, 0, 1000, 20, 1 << 20)),
-                Arguments.of("LEFT", new Sizes(20, 1000, 1000, 0, 0, 0, 20, 1 << 20)));
+                Arguments.of("LEFT", new Sizes(20, 1000, 1000, 0, 0, 0, 20, 1 << 20)),
+                Arguments.of("FULL", new Sizes(20, 1000, 1000, 0, 0, 0, 20, 1 << 20)));
     }
 
     @ParameterizedTest

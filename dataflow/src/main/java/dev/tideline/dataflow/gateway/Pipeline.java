@@ -38,9 +38,28 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
      * a threshold's states, if only then can its errors be raised.
      */
     int parts(Input input) {
+        if (input.piecemeal() && isOfFullJoin(input)) {
+            return partsOfFullJoin(input);
+        }
         boolean endCounts = kindOfJoinWith(input) == JoinKind.LEFT
                 || input.id() == Job.SOURCE && source instanceof Job.Source.StatesSoFar;
         return input.side().entries() + (input.side().isComplete() && input.piecemeal() && endCounts ? 1 : 0);
+    }
+
+    /** A full join pads once both inputs are complete. Its left one then has a part even if it has no rows. */
+    private int partsOfFullJoin(Input input) {
+        int entries = input.side().entries();
+        if (!inputs.get(0).side().isComplete() || !inputs.get(1).side().isComplete()) {
+            return entries;
+        }
+        return input.id() == Job.SOURCE ? Math.max(1, entries) : entries + 1;
+    }
+
+    /** A full join is always shuffled, so its inputs are a pipeline's first two. */
+    private boolean isOfFullJoin(Input input) {
+        return inputs.size() > 1
+                && kindOfJoinWith(inputs.get(1)) == JoinKind.FULL
+                && (input.id() == Job.SOURCE || input.id() == inputs.get(1).id());
     }
 
     /** The source of a pass that covers each input up to these parts. */
@@ -72,7 +91,7 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
                             || right.id() != input.id()) {
                         return step;
                     }
-                    if (needsEarlier(input, from, to)) {
+                    if (kind != JoinKind.FULL && needsEarlier(input, from, to)) {
                         // Left rows that match an earlier part have been given already, and need no padding.
                         Plan earlier = new Plan.Received(Job.earlier(right.id()), right.columns());
                         return new Plan.Join(
@@ -82,7 +101,8 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
                                 keys,
                                 residual);
                     }
-                    return kind == JoinKind.LEFT && to <= input.side().entries()
+                    return (kind == JoinKind.LEFT || kind == JoinKind.FULL)
+                                    && to <= input.side().entries()
                             ? new Plan.Join(JoinKind.INNER, left, right, keys, residual)
                             : step;
                 });

@@ -57,9 +57,8 @@ record Joins(Layout layout) {
                 ? rightRows > SEMI_JOIN_DOUBT * mostRows
                 : rightRows > mostRows || shuffleIsCheaper(join, mostRows);
         if (shuffles && (join.kind() == JoinKind.FULL || tooLarge)) {
-            // A full join pads right rows, which no part of its left input can show, so it is made in one pass.
-            boolean inPasses = join.kind() != JoinKind.FULL;
-            return shuffled(join, left, right, inPasses && early, inPasses && bothStream);
+            // A full join pads right rows, so it can take its left input in parts only if it puts the padding off.
+            return shuffled(join, left, right, join.kind() == JoinKind.FULL ? bothStream : early, bothStream);
         }
         Feed rows = gather(right, bothStream);
         return broadcast(join, left, mayShuffle ? rows.through(sink -> measured(join, sink)) : rows, bothStream);

@@ -83,8 +83,7 @@ final class Fragment {
                 case Plan.Join join
                 when broadcastTables.containsKey(sideOf(join)) ->
                     broadcastTables.get(sideOf(join)).probe(sink);
-                case Plan.Join join
-                when join.kind() == JoinKind.FULL -> fullJoin(join, shuffled.get(sideOf(join)), budget, sink);
+                case Plan.Join join when join.kind() == JoinKind.FULL -> fullJoin(join, shuffled, budget, sink);
                 case Plan.Join join ->
                     JoinTable.compact(join, shuffled.get(sideOf(join)), budget).probe(sink);
                 case Plan.Grouped grouped
@@ -105,9 +104,12 @@ final class Fragment {
         return sink;
     }
 
-    private static Sink fullJoin(Plan.Join join, List<Batch> right, MemoryBudget budget, Sink out) {
-        StreamingJoin operator = new StreamingJoin(join, budget, out);
-        right.forEach(operator.right()::accept);
+    /** After earlier passes, which gave all the matches, only the padded rows are left to give. */
+    private static Sink fullJoin(Plan.Join join, Map<Integer, List<Batch>> shuffled, MemoryBudget budget, Sink out) {
+        List<Batch> earlier = shuffled.get(Job.earlier(sideOf(join)));
+        StreamingJoin operator =
+                earlier == null ? new StreamingJoin(join, budget, out) : StreamingJoin.onlyPadding(join, budget, out);
+        (earlier == null ? shuffled.get(sideOf(join)) : earlier).forEach(operator.right()::accept);
         operator.right().finish();
         return operator.left();
     }

@@ -59,6 +59,30 @@ class QueriesInEveryOrderTest {
                         .formatted(known, rows.formatted("NULL"), known));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "t0 a FULL JOIN t1 b ON a.count = b.day",
+                "t0 a FULL JOIN t1 b ON a.count = b.count AND a.key <> b.day",
+                "t0 a FULL JOIN t1 b ON a.count = b.day LEFT JOIN t2 c ON c.count = coalesce(a.day, b.day)",
+                "t0 a FULL JOIN t1 b ON a.count = b.day FULL JOIN t2 c ON c.day = b.count",
+                "(SELECT * FROM t0 WHERE count < day) a FULL JOIN t1 b ON a.day = b.day",
+                "t0 a FULL JOIN (SELECT * FROM t1 WHERE count < day) b ON a.day = b.day"
+            })
+    void fullJoins(String from) {
+        String sql = "SELECT a.key, a.amount, b.key, b.amount FROM " + from;
+        check(sql, sql);
+    }
+
+    /** No statistics can show that these inputs are empty. */
+    @ParameterizedTest
+    @ValueSource(strings = {"%s a FULL JOIN t1 b", "t1 a FULL JOIN %s b", "%1$s a FULL JOIN %1$s b"})
+    void fullJoinsWithNothing(String from) {
+        String sql = "SELECT a.key, b.key FROM %s ON a.day = b.day"
+                .formatted(from.formatted("(SELECT * FROM t0 WHERE day < day)"));
+        IntStream.range(0, SEEDS).forEach(seed -> leavesEarly(sql, sql, Arrival.LAYOUTS.getLast(), seed));
+    }
+
     /** @param plainly the same query, in a form for the interpreter to answer without any rewrite */
     private static void check(String sql, String plainly) {
         for (Sizes sizes : Arrival.LAYOUTS) {

@@ -55,7 +55,8 @@ public final class JoinTable implements AutoCloseable {
 
     /** Where one thread pushes left rows. Each batch's results are emitted before {@code accept} returns. */
     public Sink probe(Sink out) {
-        return new Prober(shape.left(), rows, sightings, table, new JoinOutput(shape, out), memory);
+        JoinOutput output = new JoinOutput(shape, out);
+        return new Prober(shape.left(), rows, sightings, table, new Matcher(output, memory), output);
     }
 
     /** The values, other than NULL, that the right input has for a key that is held in a long. */

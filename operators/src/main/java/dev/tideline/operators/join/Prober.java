@@ -3,7 +3,6 @@ package dev.tideline.operators.join;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Sink;
 import dev.tideline.operators.key.KeyTable;
-import dev.tideline.operators.state.Reservation;
 import dev.tideline.operators.state.Room;
 
 /** Joins one input's batches to the other input once that is complete, so nothing needs keeping. */
@@ -21,14 +20,14 @@ final class Prober implements Sink {
             KeptRows other,
             Sightings sightings,
             KeyTable table,
-            JoinOutput out,
-            Reservation memory) {
+            Matcher matcher,
+            JoinOutput out) {
         this.input = input;
         this.other = other;
         this.sightings = sightings;
         this.out = out;
         finder = table.finder();
-        matcher = new Matcher(out, memory);
+        this.matcher = matcher;
     }
 
     @Override

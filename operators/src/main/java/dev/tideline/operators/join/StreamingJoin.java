@@ -24,10 +24,19 @@ public final class StreamingJoin {
     private int[] groups = Room.NO_INTS;
 
     public StreamingJoin(Plan.Join join, MemoryBudget budget, Sink out) {
+        this(join, budget, out, out);
+    }
+
+    /** An outer join that gives only the rows which match nothing. */
+    public static StreamingJoin onlyPadding(Plan.Join join, MemoryBudget budget, Sink out) {
+        return new StreamingJoin(join, budget, Sink.of(_ -> {}, () -> {}), out);
+    }
+
+    private StreamingJoin(Plan.Join join, MemoryBudget budget, Sink matches, Sink out) {
         shape = JoinShape.of(join);
         this.out = new JoinOutput(shape, out);
         memory = new Reservation(budget);
-        matcher = new Matcher(this.out, memory);
+        matcher = new Matcher(new JoinOutput(shape, matches), memory);
         table = KeyTable.of(shape.keyTypes());
         left = new Side(shape.left());
         right = new Side(shape.right());
@@ -80,7 +89,7 @@ public final class StreamingJoin {
             }
             other.kept = null;
             if (prober == null) {
-                other.prober = new Prober(other.input, kept, sightings, table, out, memory);
+                other.prober = new Prober(other.input, kept, sightings, table, matcher, out);
                 memory.resizeTable(table.retainedBytes() + kept.retainedBytes());
             } else {
                 prober = null;
