@@ -14,7 +14,7 @@ has two more joins, to tell FALSE from NULL, and a row that was already TRUE wou
 only on behalf of rows with no witness. The others look for a value that is *not* NULL, and their witness is one.
 
 ## A large threshold that might overflow
-This was the one case that waited longer than EXPLAIN said. A reducer's later pass replays the earlier states to learn which keys have left. But
+This waited longer than EXPLAIN said. A reducer's later pass replays the earlier states to learn which keys have left. But
 `min(x) * 2 < 10 OR max(y) > 5` can be true, then overflow, then be true again, so the replay cannot tell, and such thresholds gave their keys at the end.
 Calling them barriers would have mislabelled the many small ones that do stream. Now each pass gives *every* key that passes, taking an error as "undecided", and a
 DISTINCT on reducers drops the repeats. Only the pass that has all the input raises errors. The price is a second shuffle, of the passing keys alone.
@@ -26,3 +26,13 @@ fetching, and a piece that is lost and made again must hold the same rows.
 It uses the left join's device: passes that stop short of the right side's *end* are inner joins. But that end is only there to be covered once both inputs are
 complete, and the pass that covers it joins everything again and keeps just the padded rows. With no late node there is one pass, as before. An empty left
 input needed a part of its own, or no pass would have padded the right rows.
+
+## Windows by the partition key
+No rewrite reaches this, as no proved step gives many rows for a key. But the seal is the one that groupings use, so the table gained a row, the checker reuses its walk, and
+`Windows.v` is short. Such a window now runs where each partition lies, so the gateway no longer has to hold the table. A unit scans its morsels in a
+fixed order and the sort is stable, so two attempts break ties alike.
+
+## Still not built
+A grouping sealed by ranges that outgrows the gateway starts over on reducers, which know no seals. It still says `sealed`.
+
+A mixed-sign `SUM` past its threshold needs a new kind of release, whose premise counts unmerged rows. On a large table it would fire only when nearly all are merged.

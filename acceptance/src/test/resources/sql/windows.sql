@@ -40,3 +40,6 @@ SELECT percentile_cont(0) WITHIN GROUP (ORDER BY id), percentile_disc(0) WITHIN 
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY i), count(*) FROM nothing
 SELECT id, (SELECT percentile_cont(0.25) WITHIN GROUP (ORDER BY b.id) FROM b WHERE b.i = a.i) FROM a
 SELECT percentile_cont(1.5) WITHIN GROUP (ORDER BY i) FROM a
+SELECT id, rank() OVER (PARTITION BY k ORDER BY d), sum(l) OVER (PARTITION BY k ORDER BY id) FROM a WHERE id > 3
+SELECT id, lag(t) OVER (PARTITION BY p, i ORDER BY id) FROM b ORDER BY id
+SELECT n, count(*) FROM (SELECT row_number() OVER (PARTITION BY k ORDER BY id) AS n FROM a) w JOIN c ON c.id = n GROUP BY n

@@ -85,6 +85,8 @@ public final class Layout {
             case Plan.Grouped _ -> new Groupings(this).place(step, early);
             case Plan.Join _ -> new Joins(this).place(step, early);
             case Plan.Sort sort -> Placed.onGateway(sort(sort, step, early));
+            case Plan.Window window
+            when step.release() instanceof Release.ByPartition -> new PartitionWindows(this, window).place();
             case Plan.Window window ->
                 Placed.onGateway(
                         gather(input(step), false).through(sink -> new Windowing(window, query.budget(), sink)));

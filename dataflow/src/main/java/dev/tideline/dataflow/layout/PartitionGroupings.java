@@ -2,7 +2,6 @@ package dev.tideline.dataflow.layout;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Sink;
-import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.operators.group.Grouping;
 import dev.tideline.plan.Plan;
@@ -11,12 +10,8 @@ import dev.tideline.plan.certify.Certificate;
 import dev.tideline.plan.certify.PartitionKeys;
 import dev.tideline.plan.certify.Release;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -44,32 +39,17 @@ final class PartitionGroupings {
     /** Empty if reducers would do better: some partitions are large, and no row is wanted early. */
     Optional<Placed> place(boolean early) {
         Plan.Grouped lowest = (Plan.Grouped) steps.getLast().plan();
-        TableRead read = TableRead.chain(lowest.input(), layout.snapshot);
-        Map<Integer, List<Segment>> partitions = new TreeMap<>();
-        read.segments()
-                .forEach(segment -> partitions
-                        .computeIfAbsent(segment.partition(), _ -> new ArrayList<>())
-                        .add(segment));
-        List<List<Segment>> whole = new ArrayList<>();
-        List<Segment> scattered = new ArrayList<>();
-        for (List<Segment> partition : partitions.values()) {
-            if (fitsOneUnit(partition)) {
-                whole.add(partition);
-            } else {
-                scattered.addAll(partition);
-            }
-        }
-        if (!scattered.isEmpty() && !early) {
+        PartitionRead read = PartitionRead.of(lowest.input(), layout);
+        boolean allWhole = read.scattered().segments().isEmpty();
+        if (!allWhole && !early) {
             return Optional.empty();
         }
-        whole.sort(Comparator.comparingLong(partition -> -rows(partition)));
-        Pipeline pipeline = read.byPartition(whole);
+        Pipeline pipeline = read.whole();
         for (Certificate step : steps.reversed()) {
             pipeline = pipeline.then(fragment -> Plans.withInputs(step.plan(), List.of(fragment)));
         }
         Placed local = Placed.spread(pipeline);
-        return Optional.of(
-                scattered.isEmpty() ? local : local.plus(Placed.onGateway(sealed(lowest, read.only(scattered)))));
+        return Optional.of(allWhole ? local : local.plus(Placed.onGateway(sealed(lowest, read.scattered()))));
     }
 
     private Feed sealed(Plan.Grouped lowest, TableRead read) {
@@ -97,21 +77,5 @@ final class PartitionGroupings {
             }
         }
         return sink;
-    }
-
-    private boolean fitsOneUnit(List<Segment> partition) {
-        return rows(partition) <= layout.query.sizes().mostUnitRows()
-                && partition.stream()
-                        .skip(1)
-                        .allMatch(segment -> Set.copyOf(segment.replicas())
-                                .equals(Set.copyOf(partition.getFirst().replicas())));
-    }
-
-    private static long rows(List<Segment> partition) {
-        long rows = 0;
-        for (Segment segment : partition) {
-            rows += segment.rows();
-        }
-        return rows;
     }
 }

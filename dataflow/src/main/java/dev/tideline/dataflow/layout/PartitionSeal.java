@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** Keeps each partition's groups apart, and finishes them as soon as that partition is merged. */
+/** Keeps each partition's groups, or windows, apart, and finishes them as soon as that partition is merged. */
 final class PartitionSeal {
     private final Table table;
     private final List<Integer> keyColumns;

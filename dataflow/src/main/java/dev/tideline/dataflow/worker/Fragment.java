@@ -12,6 +12,7 @@ import dev.tideline.operators.join.JoinTable;
 import dev.tideline.operators.join.StreamingJoin;
 import dev.tideline.operators.scan.KeyFilter;
 import dev.tideline.operators.scan.Scanner;
+import dev.tideline.operators.window.Windowing;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
@@ -80,6 +81,7 @@ final class Fragment {
             sink = switch (step) {
                 case Plan.Filter filter -> new Filter(filter.condition(), sink);
                 case Plan.Project project -> new Projection(project.expressions(), sink);
+                case Plan.Window window -> new Windowing(window, budget, sink);
                 case Plan.Join join
                 when broadcastTables.containsKey(sideOf(join)) ->
                     broadcastTables.get(sideOf(join)).probe(sink);

@@ -20,6 +20,7 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shapes that random plans seldom take. Each must be right in every layout and order, and often early in each layout. */
@@ -81,6 +82,19 @@ class QueriesInEveryOrderTest {
         String sql = "SELECT a.key, b.key FROM %s ON a.day = b.day"
                 .formatted(from.formatted("(SELECT * FROM t0 WHERE day < day)"));
         IntStream.range(0, SEEDS).forEach(seed -> leavesEarly(sql, sql, Arrival.LAYOUTS.getLast(), seed));
+    }
+
+    /** The interpreter has no windows, so it counts each row's window with a join. */
+    @ParameterizedTest
+    @CsvSource({"t0, key, key", "t0, day, key", "t2, key, count"})
+    void windowsByThePartitionKey(String table, String first, String second) {
+        check(
+                "SELECT key, day, amount, count(*) OVER (PARTITION BY %2$s, %3$s) FROM %1$s WHERE day > 0"
+                        .formatted(table, first, second),
+                """
+                SELECT a.key, a.day, a.amount, n FROM %1$s a
+                JOIN (SELECT %2$s AS p, %3$s AS q, count(*) AS n FROM %1$s WHERE day > 0 GROUP BY 1, 2) w
+                ON p IS NOT DISTINCT FROM a.%2$s AND q IS NOT DISTINCT FROM a.%3$s WHERE a.day > 0""".formatted(table, first, second));
     }
 
     /** @param plainly the same query, in a form for the interpreter to answer without any rewrite */

@@ -19,7 +19,8 @@ public sealed interface Release {
 
     /**
      * A grouping whose keys hold the partition key: a group leaves once its partition is merged.
-     * Between it and the scan are only filters, projections and groupings of this same kind.
+     * Between it and the scan are only filters, projections and groupings of this same kind. So too for a
+     * window, whose keys are its PARTITION BY.
      *
      * @param keys for each column of the partition key, its position among the grouping's keys
      */

@@ -25,7 +25,8 @@ final class Rules {
             case Plan.Recursion _, Plan.Found _ -> streams("what has been derived stays derived");
             case Plan.Sort sort ->
                 Frontiers.ofSort(sort, snapshot).orElse(atEnd("any partition may hold the first row"));
-            case Plan.Window _ -> atEnd("any partition may hold a row of any window");
+            case Plan.Window window ->
+                Seals.ofWindow(window).orElse(atEnd("any partition may hold a row of any window"));
             case Plan.Join join -> join(join);
             case Plan.Tally tally ->
                 switch (tally.kind()) {

@@ -38,6 +38,23 @@ final class Seals {
                         "its keys hold the partition key, so one partition owns each group"));
     }
 
+    static Optional<Verdict> ofWindow(Plan.Window window) {
+        return PartitionKeys.of(window.input())
+                .filter(window.partition()::containsAll)
+                .filter(_ -> isUngrouped(window.input())
+                        && scanBeneath(window).table().partitions() > 1)
+                .map(columns -> new Verdict(
+                        new Release.ByPartition(columns.stream()
+                                .map(window.partition()::indexOf)
+                                .toList()),
+                        Wait.SEALED,
+                        "it is partitioned by the partition key, so one partition owns each window"));
+    }
+
+    private static boolean isUngrouped(Plan plan) {
+        return !(plan instanceof Plan.Grouped) && plan.inputs().stream().allMatch(Seals::isUngrouped);
+    }
+
     private static Plan.Scan scanBeneath(Plan plan) {
         return plan instanceof Plan.Scan scan ? scan : scanBeneath(plan.inputs().getFirst());
     }

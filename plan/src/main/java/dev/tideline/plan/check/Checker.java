@@ -59,7 +59,8 @@ public final class Checker {
                 grouping.calls().isEmpty() && !grouping.keys().isEmpty() ? Step.DISTINCT : Step.AGGREGATE;
             case Plan.Having _ -> Step.HAVING;
             // To the proofs, a sort is any function of the whole bag.
-            case Plan.Sort _, Plan.Window _ -> Step.SORT;
+            case Plan.Sort _ -> Step.SORT;
+            case Plan.Window _ -> Step.WINDOW;
             case Plan.Limit _ -> Step.LIMIT;
             case Plan.Recursion _ -> Step.RECURSION;
             case Plan.Tally tally -> tally.kind() == Plan.Tally.Kind.INTERSECT ? Step.INTERSECT : Step.EXCEPT;

@@ -23,6 +23,7 @@ public final class RuleTable {
         INTERSECT,
         EXCEPT,
         SORT,
+        WINDOW,
         LIMIT,
         RECURSION
     }
@@ -61,7 +62,7 @@ public final class RuleTable {
                     case SCAN, FILTER, PROJECT, UNION, DISTINCT, INNER_JOIN, SEMI_JOIN, INTERSECT, LIMIT, RECURSION ->
                         Premise.ALWAYS;
                     case HAVING -> Premise.IF_THRESHOLD;
-                    case AGGREGATE, ANTI_JOIN, LEFT_JOIN, FULL_JOIN, EXCEPT, SORT -> Premise.NEVER;
+                    case AGGREGATE, ANTI_JOIN, LEFT_JOIN, FULL_JOIN, EXCEPT, SORT, WINDOW -> Premise.NEVER;
                 };
             case AFTER_RIGHT ->
                 switch (step) {
@@ -69,7 +70,10 @@ public final class RuleTable {
                     default -> Premise.NEVER;
                 };
             case MATCHES_FIRST -> step == Step.LEFT_JOIN || step == Step.FULL_JOIN ? Premise.ALWAYS : Premise.NEVER;
-            case BY_SEAL -> step == Step.AGGREGATE || step == Step.HAVING ? Premise.IF_CONFINED : Premise.NEVER;
+            case BY_SEAL ->
+                step == Step.AGGREGATE || step == Step.HAVING || step == Step.WINDOW
+                        ? Premise.IF_CONFINED
+                        : Premise.NEVER;
             case BY_BOUNDS -> step == Step.AGGREGATE || step == Step.SORT ? Premise.IF_BOUNDED : Premise.NEVER;
             case AT_END -> Premise.ALWAYS;
         };

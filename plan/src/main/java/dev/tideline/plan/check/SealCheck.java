@@ -12,27 +12,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
-/** Checks that the rows of each group can come only from the segments that its seal waits for. */
+/** Checks that the rows of each group, or window, can come only from the segments that its seal waits for. */
 final class SealCheck {
     private SealCheck() {}
 
     static boolean holds(Certificate certificate) {
-        Plan.Grouped grouped = (Plan.Grouped) certificate.plan();
+        Plan plan = certificate.plan();
+        List<Integer> keyColumns =
+                plan instanceof Plan.Window window ? window.partition() : ((Plan.Grouped) plan).keys();
         List<Integer> positions = switch (certificate.release()) {
             case Release.ByPartition seal -> seal.keys();
             case Release.ByRange seal -> List.of(seal.key());
             default -> List.of();
         };
-        if (positions.isEmpty()
-                || positions.stream()
-                        .anyMatch(key -> key < 0 || key >= grouped.keys().size())) {
+        if (positions.isEmpty() || positions.stream().anyMatch(key -> key < 0 || key >= keyColumns.size())) {
             return false;
         }
+        Certificate input = certificate.inputs().getFirst();
         List<Expression> keys = positions.stream()
+                .map(keyColumns::get)
                 .<Expression>map(
-                        key -> new Reference(key, grouped.keyColumns().get(key).type()))
+                        column -> new Reference(column, input.plan().types().get(column)))
                 .toList();
-        return confined(certificate.inputs().getFirst(), below(grouped, keys), certificate.release());
+        return confined(input, keys, certificate.release());
     }
 
     /** Carries the keys down to the scan, where they must be what the seal says they are. */

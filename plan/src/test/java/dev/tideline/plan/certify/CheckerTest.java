@@ -127,6 +127,22 @@ class CheckerTest {
     }
 
     @Test
+    void soDoesTheSealOfAWindow() {
+        Release seal = new Release.ByPartition(List.of(0));
+        assertAccepted(window(SCAN, KEY, DAY), seal);
+        assertRejected(window(SCAN, DAY, KEY), seal);
+        assertRejected(window(SCAN), seal);
+        assertRejected(window(join(JoinKind.INNER), KEY), seal);
+        assertRejected(window(withFirstColumn(call(Function.DIVIDE, column(KEY), number(2))), 0), seal);
+        assertRejected(window(SCAN, KEY), AT_ONCE);
+        assertRejected(totals(window(SCAN, DAY), KEY), seal);
+    }
+
+    private static Plan window(Plan input, Integer... partition) {
+        return new Plan.Window(input, List.of(partition), List.of(), List.of(), List.of());
+    }
+
+    @Test
     void noSealReachesThroughAnAggregateWhoseLawsAreUnproved() {
         AggregateCall unproved = new AggregateCall(
                 new Defined(null, List.of(), "refuted"),

@@ -32,7 +32,7 @@ class PlanProofsTest {
     @Test
     void aStepThatOnlyCoqKnowsIsRejected() throws Exception {
         String rules =
-                PlanProofs.sources(REPOSITORY).get("Rules.v").replace("Inductive step :=", "Inductive step := WINDOW");
+                PlanProofs.sources(REPOSITORY).get("Rules.v").replace("Inductive step :=", "Inductive step := PIVOT");
         assertThatThrownBy(() -> PlanProofs.prove(Map.of("Rules.v", rules))).hasMessageContaining("JavaTable.v");
     }
 
