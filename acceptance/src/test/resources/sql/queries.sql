@@ -176,3 +176,12 @@ SELECT count(*) FROM c, LATERAL (SELECT id FROM a WHERE a.k = c.k OFFSET 1) z
 SELECT (SELECT 7 / b.i FROM b WHERE b.id = c.id AND c.id > 100) FROM c
 SELECT (SELECT 7 / b.i FROM b WHERE b.id = c.id + 100) FROM c
 SELECT trim('both', 'h'), trim(t, 'a'), trim(FROM t), trim(LEADING t) FROM c
+SELECT id FROM x WHERE f < (SELECT max(f) FROM x)
+SELECT id FROM x WHERE f >= (SELECT min(f) FROM x WHERE f >= 0)
+SELECT id FROM x WHERE t < (SELECT max(t) FROM a) AND t > (SELECT min(t) FROM x)
+SELECT id FROM x WHERE w <= (SELECT max(w) FROM x WHERE id < 9) AND ts > (SELECT min(dt) FROM a)
+SELECT id FROM x WHERE f <= (SELECT max(l) FROM x) AND d > (SELECT min(s) FROM a)
+SELECT id FROM a WHERE i < (SELECT max(i) FROM nothing)
+SELECT id FROM x WHERE NOT EXISTS (SELECT 1 FROM x y WHERE y.t > x.t)
+SELECT id, i IN (SELECT s FROM b), t NOT IN (SELECT t FROM c), f IN (SELECT f FROM nothing), EXISTS (SELECT 1 FROM b WHERE a.i > 1) FROM a
+SELECT k, count(*) IN (SELECT i FROM b), (SELECT count(*) FROM c WHERE (a.k IN (SELECT s FROM b)) OR c.p) FROM a GROUP BY k
