@@ -47,3 +47,8 @@ The wrong guess was that a left join's last pass would lose matches for rows tha
   `StatementsTest` now cancels an endless aggregate rather than an endless stream of rows, so it no longer cancels in the middle of sending.
 - `Arrival`'s 16 MB for each node, down from 1 GB, is stricter: a random plan that ends in 53200 fails the test. `SortKey` among the checker's imports is plan data, and no logic of the certifier.
 - The drill's search for a snapshot that explains an answer now tries only a subset of its earlier candidates, so it accepts nothing new.
+
+## A third look, at the last rules
+The rules in [waiting less](waiting-less.md) came after this review, and had one of their own, in the simulation only: 95 new queries against DuckDB, in 5,035 scenarios of random faults and 9,595 runs with
+partitions held back. It found no wrong or repeated row, false "final" or hang. Two queries with a nested or correlated `IN` as a value can pass the simulation's cap of 20,000 messages a node, as they
+could before those rules; with the cap raised in a scratch copy they end exactly. That is still open.
