@@ -16,7 +16,7 @@ import dev.tideline.dataflow.schedule.Suspicion;
 import dev.tideline.dataflow.schedule.Switchboard;
 import dev.tideline.dataflow.worker.Worker;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certificate.Certificate;
 import java.util.HashSet;
 import java.util.Set;
 

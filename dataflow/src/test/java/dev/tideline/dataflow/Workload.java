@@ -8,7 +8,7 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.simulation.Dataset;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.rewrite.Rewriter;
 import dev.tideline.sql.Planner;

@@ -1,6 +1,8 @@
 package dev.tideline.plan;
 
+import dev.tideline.algebra.Aggregate;
 import dev.tideline.algebra.AggregateFunction;
+import dev.tideline.algebra.Aggregates;
 import dev.tideline.columns.Column;
 import java.util.List;
 import java.util.Locale;
@@ -11,9 +13,9 @@ import java.util.stream.Collectors;
  * grouping below and to NULL arguments.
  */
 public record AggregateCall(AggregateFunction function, List<Integer> arguments, Column result) {
-    /** False for an analyst's aggregate whose laws are not proved. Its rows must all meet in one place. */
-    public boolean isMergeable() {
-        return !(function instanceof AggregateFunction.Defined defined) || defined.isMergeable();
+    public Aggregate bind(Plan input) {
+        return Aggregates.bind(
+                function, arguments.stream().map(input.types()::get).toList());
     }
 
     /** The call as SQL, for people. */

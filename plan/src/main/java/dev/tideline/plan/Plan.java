@@ -49,6 +49,13 @@ public sealed interface Plan {
             return keys().stream().map(input().columns()::get).toList();
         }
 
+        /** The first aggregate whose merge laws are not proved. If there is one, a group's rows must meet in one place. */
+        default Optional<AggregateCall> unmergeable() {
+            return calls().stream()
+                    .filter(call -> !call.bind(input()).mergeable())
+                    .findFirst();
+        }
+
         /** A finalized group: its keys, then its aggregates. */
         default List<Column> groupColumns() {
             List<Column> columns = new ArrayList<>(keyColumns());

@@ -5,7 +5,7 @@ import dev.tideline.columns.LongVector;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.operators.group.Grouping;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.certify.Release;
+import dev.tideline.plan.certificate.Release;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;

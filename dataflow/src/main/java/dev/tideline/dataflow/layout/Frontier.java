@@ -3,7 +3,7 @@ package dev.tideline.dataflow.layout;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
-import dev.tideline.plan.certify.Release;
+import dev.tideline.plan.certificate.Release;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;

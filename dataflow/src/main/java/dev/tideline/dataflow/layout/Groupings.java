@@ -1,7 +1,6 @@
 package dev.tideline.dataflow.layout;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
-import dev.tideline.algebra.Aggregates;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.table.Segment;
@@ -12,10 +11,10 @@ import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.operators.group.Grouping;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
-import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.certify.PartitionKeys;
-import dev.tideline.plan.certify.Release;
-import dev.tideline.plan.certify.Wait;
 import dev.tideline.plan.estimate.Bounds;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +33,7 @@ record Groupings(Layout layout) {
 
     Placed place(Certificate step, boolean early) {
         Plan.Grouped grouped = (Plan.Grouped) step.plan();
-        if (!isMergeable(grouped)) {
+        if (grouped.unmergeable().isPresent()) {
             Feed rows = layout.gather(Layout.input(step), false);
             return Placed.onGateway(onGateway(grouped, Placed.onGateway(rows), false, List.of()));
         }
@@ -126,16 +125,6 @@ record Groupings(Layout layout) {
     static Output.Form partials(Plan.Grouped grouped) {
         return new Output.Form.Partials(
                 (Plan.Grouped) Plans.withInputs(grouped, List.of(Exchanges.source(grouped.input()))));
-    }
-
-    static boolean isMergeable(Plan.Grouped grouped) {
-        return grouped.calls().stream()
-                .allMatch(call -> Aggregates.bind(
-                                call.function(),
-                                call.arguments().stream()
-                                        .map(grouped.input().types()::get)
-                                        .toList())
-                        .mergeable());
     }
 
     /** @param seal from the segment of each unit and the grouping, what to tell of the units that have been merged */

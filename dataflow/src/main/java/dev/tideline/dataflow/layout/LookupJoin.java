@@ -12,7 +12,7 @@ import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
-import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.PartitionKeys;
 import java.util.ArrayList;
 import java.util.HashMap;

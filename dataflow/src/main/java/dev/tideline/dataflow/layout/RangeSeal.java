@@ -7,7 +7,7 @@ import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.group.Grouping;
-import dev.tideline.plan.certify.Release;
+import dev.tideline.plan.certificate.Release;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -5,7 +5,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.gateway.Lookup;
 import dev.tideline.operators.recursion.Fixpoint;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certificate.Certificate;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;

@@ -8,7 +8,7 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.operators.sort.Sorter;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.certify.Release;
+import dev.tideline.plan.certificate.Release;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;

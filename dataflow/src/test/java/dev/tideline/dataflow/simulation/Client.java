@@ -5,7 +5,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.protocol.Counts;
-import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certificate.Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -9,7 +9,7 @@ import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.Dataset;
 import dev.tideline.dataflow.simulation.SimulatedCluster;
-import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certificate.Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

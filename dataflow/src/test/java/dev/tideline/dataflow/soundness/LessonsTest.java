@@ -12,7 +12,7 @@ import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.Dataset;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.explain.Explain;
 import dev.tideline.plan.rewrite.Rewriter;

@@ -6,7 +6,7 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.rewrite.Rewriter;
 import dev.tideline.sql.Planner;

@@ -7,7 +7,7 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.check.Checker;
 import dev.tideline.plan.estimate.Pruning;

@@ -3,6 +3,10 @@ package dev.tideline.plan.certify;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certificate.EdgeType;
+import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Wait;
 import java.util.List;
 
 /** The conventional schedule, which needs no inference: groupings, join builds and the result all wait. */

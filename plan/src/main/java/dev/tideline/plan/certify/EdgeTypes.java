@@ -1,12 +1,11 @@
 package dev.tideline.plan.certify;
 
 import dev.tideline.algebra.Aggregate;
-import dev.tideline.algebra.Aggregates;
 import dev.tideline.algebra.Motion;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.certificate.EdgeType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,13 +26,11 @@ final class EdgeTypes {
     }
 
     private static EdgeType keyed(Plan.Grouped grouped, Snapshot snapshot) {
-        List<Type> types = grouped.input().types();
         List<Motion> motions =
                 new ArrayList<>(Collections.nCopies(grouped.keys().size(), Motion.FIXED));
         boolean exactlyOnce = false;
         for (AggregateCall call : grouped.calls()) {
-            Aggregate aggregate = Aggregates.bind(
-                    call.function(), call.arguments().stream().map(types::get).toList());
+            Aggregate aggregate = call.bind(grouped.input());
             exactlyOnce |= !aggregate.idempotent();
             Motion motion = aggregate.motion();
             if (motion == Motion.UNKNOWN && call.arguments().size() == 1) {

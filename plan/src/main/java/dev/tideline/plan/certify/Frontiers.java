@@ -6,6 +6,8 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.estimate.Bounds;
 import java.util.ArrayList;
 import java.util.List;

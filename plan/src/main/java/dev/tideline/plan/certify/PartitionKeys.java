@@ -1,6 +1,5 @@
 package dev.tideline.plan.certify;
 
-import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Plan;
@@ -23,8 +22,7 @@ public final class PartitionKeys {
             case Plan.Filter filter -> of(filter.input());
             case Plan.Project project -> of(project.input()).flatMap(key -> find(key, copiedColumns(project)));
             case Plan.Grouped grouped
-            when grouped.calls().stream().allMatch(AggregateCall::isMergeable) ->
-                of(grouped.input()).flatMap(key -> find(key, grouped.keys()));
+            when grouped.unmergeable().isEmpty() -> of(grouped.input()).flatMap(key -> find(key, grouped.keys()));
             default -> Optional.empty();
         };
     }

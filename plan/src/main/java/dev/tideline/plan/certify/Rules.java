@@ -7,6 +7,7 @@ import static dev.tideline.plan.certify.Verdict.streams;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.certificate.EdgeType;
 
 /**
  * Why each step streams or waits. A row may leave once more input can neither remove it nor change it.
@@ -52,11 +53,9 @@ final class Rules {
     }
 
     private static Verdict grouping(Plan.Grouped grouped, EdgeType type, Snapshot snapshot) {
-        for (AggregateCall call : grouped.calls()) {
-            if (!call.isMergeable()) {
-                return atEnd("the laws of " + call.function()
-                        + " are not proved, so its rows are merged in order, in one place");
-            }
+        if (grouped.unmergeable().orElse(null) instanceof AggregateCall call) {
+            return atEnd("the laws of " + call.function()
+                    + " are not proved, so its rows are merged in order, in one place");
         }
         if (grouped.keys().isEmpty()) {
             return Frontiers.ofExtremes(grouped, snapshot).orElse(atEnd("every partition adds to its one row"));

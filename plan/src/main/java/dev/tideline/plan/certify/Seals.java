@@ -12,6 +12,8 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.estimate.Range;
 import dev.tideline.plan.estimate.Ranges;

@@ -1,5 +1,8 @@
 package dev.tideline.plan.certify;
 
+import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Wait;
+
 /** When one step lets rows go, and why. */
 record Verdict(Release release, Wait delay, String because) {
     static Verdict streams(String because) {

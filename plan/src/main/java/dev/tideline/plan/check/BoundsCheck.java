@@ -7,8 +7,8 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.certify.Certificate;
-import dev.tideline.plan.certify.Release;
+import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certificate.Release;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -1,9 +1,9 @@
 package dev.tideline.plan.explain;
 
-import dev.tideline.plan.certify.Certificate;
-import dev.tideline.plan.certify.EdgeType;
-import dev.tideline.plan.certify.Release;
-import dev.tideline.plan.certify.Wait;
+import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certificate.EdgeType;
+import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.check.Checker;
 import java.util.ArrayList;
 import java.util.List;

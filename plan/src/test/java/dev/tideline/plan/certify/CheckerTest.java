@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.algebra.Motion;
+import dev.tideline.algebra.defined.Definition;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.ColumnStatistics;
@@ -23,6 +24,10 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.SortKey;
+import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certificate.EdgeType;
+import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.check.Checker;
 import dev.tideline.plan.explain.Explain;
 import java.io.IOException;
@@ -145,7 +150,17 @@ class CheckerTest {
     @Test
     void noSealReachesThroughAnAggregateWhoseLawsAreUnproved() {
         AggregateCall unproved = new AggregateCall(
-                new Defined(null, List.of(), "refuted"),
+                new Defined(
+                        new Definition(
+                                "mine",
+                                List.of(SCAN.columns().getLast()),
+                                List.of(),
+                                List.of(),
+                                List.of(),
+                                null,
+                                Type.BIGINT),
+                        List.of(),
+                        "refuted"),
                 List.of(AMOUNT),
                 SCAN.columns().getLast());
         assertThat(PartitionKeys.of(Plans.distinct(totals(SCAN, KEY)))).isPresent();

@@ -7,7 +7,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.explain.Explain;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Request;

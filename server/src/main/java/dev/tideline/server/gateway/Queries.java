@@ -3,7 +3,7 @@ package dev.tideline.server.gateway;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.rewrite.Rewriter;
 import dev.tideline.server.session.Database.Caller;

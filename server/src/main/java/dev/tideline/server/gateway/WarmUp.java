@@ -11,7 +11,7 @@ import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
-import dev.tideline.plan.certify.Certificate;
+import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.rewrite.Rewriter;
 import dev.tideline.sql.Planner;

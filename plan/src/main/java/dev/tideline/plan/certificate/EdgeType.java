@@ -1,4 +1,4 @@
-package dev.tideline.plan.certify;
+package dev.tideline.plan.certificate;
 
 import dev.tideline.algebra.Motion;
 import java.util.List;

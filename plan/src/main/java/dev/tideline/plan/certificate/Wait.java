@@ -1,4 +1,4 @@
-package dev.tideline.plan.certify;
+package dev.tideline.plan.certificate;
 
 import java.util.Locale;
 
