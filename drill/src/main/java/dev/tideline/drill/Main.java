@@ -5,6 +5,7 @@ import dev.tideline.drill.check.Verdict;
 import dev.tideline.drill.faults.Disks;
 import dev.tideline.drill.faults.FaultKind;
 import dev.tideline.drill.history.History;
+import dev.tideline.drill.soak.Soak;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,6 +62,12 @@ public final class Main implements Callable<Integer> {
             description = "Runs nothing, and checks a saved history. More files may add the faults that you imposed.")
     private List<Path> histories;
 
+    @Option(
+            names = "--soak",
+            paramLabel = "MINUTES",
+            description = "Imposes no faults on five nodes, and checks that memory, disk, files and the log level off.")
+    private Integer soakMinutes;
+
     @Option(names = "--help", usageHelp = true, description = "Shows this text.")
     private boolean help;
 
@@ -81,6 +88,9 @@ public final class Main implements Callable<Integer> {
         }
         Path folder =
                 directory == null ? Files.createTempDirectory("tideline-drill") : Files.createDirectory(directory);
+        if (soakMinutes != null) {
+            return soak(folder);
+        }
         Drill drill = new Drill(folder.resolve("history.jsonl"), Duration.ofSeconds(seconds), seed);
         System.out.println("Seed " + seed + ". The history goes to " + drill.historyFile() + ".");
         if (urls != null) {
@@ -96,6 +106,19 @@ public final class Main implements Callable<Integer> {
             Disks.wipe(data);
         }
         return status;
+    }
+
+    private int soak(Path folder) throws Exception {
+        System.out.println("Seed " + seed + ". The readings go to " + folder + ".");
+        Path data = folder.resolve("cluster");
+        var settings = new LocalCluster.Settings(LocalCluster.VOTERS, port, "1g", 2, LocalCluster.NOT_PINNED);
+        Soak.Result result =
+                new Soak(folder, Duration.ofMinutes(soakMinutes), seed).runOn(LocalCluster.create(data, settings));
+        System.out.println(result.report());
+        if (result.passed()) {
+            Disks.wipe(data);
+        }
+        return result.passed() ? 0 : 1;
     }
 
     private static int check(List<Path> files) throws Exception {

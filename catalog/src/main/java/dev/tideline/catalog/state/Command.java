@@ -52,6 +52,22 @@ public sealed interface Command {
     /** The first command of a cluster: its seeds. Later ones change nothing. */
     record Found(List<Member> members) implements Command {}
 
+    /** A change to where a member stands or what it is for. {@link Roster} has the rules. */
+    sealed interface Repost extends Command {
+        int node();
+    }
+
+    record NameRack(int node, String rack) implements Repost {}
+
+    /** Refused if too few nodes would be left. */
+    record Drain(int node) implements Repost {}
+
+    /** Changes nothing unless the drain that began at that version is still going on, and the node has no vote. */
+    record FinishDrain(int node, long began) implements Repost {}
+
+    /** Takes a draining or drained node back into service. */
+    record Resume(int node) implements Repost {}
+
     /** Adds or removes one voter, if the voters are still as expected. */
     record ChangeVoter(List<Integer> expected, int node, boolean voter) implements Command {}
 

@@ -1,4 +1,58 @@
 package dev.tideline.catalog.state;
 
-/** A node of the cluster, with its transport's address. Numbers run from 0 and are never reused. */
-public record Member(int number, String host, int port, boolean voter) {}
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A node of the cluster, with its transport's address. Numbers run from 0 and are never reused.
+ *
+ * @param postings oldest first. Placement replays them, which is why a change moves little.
+ */
+public record Member(int number, String host, int port, boolean voter, List<Posting> postings) {
+    public static final String NO_RACK = "";
+
+    public enum Duty {
+        /** It is given copies, and may be given a vote. */
+        ACTIVE,
+        /** Its copies and its vote are moving to others. */
+        DRAINING,
+        /** It holds nothing that the cluster needs, and may be switched off. */
+        DRAINED
+    }
+
+    /** Where a node stood and what it was for, from a version of the catalog on. */
+    public record Posting(long version, String rack, Duty duty) {}
+
+    /** One of the cluster's seeds. */
+    public Member(int number, String host, int port, boolean voter) {
+        this(number, host, port, voter, List.of(new Posting(0, NO_RACK, Duty.ACTIVE)));
+    }
+
+    public String rack() {
+        return postings.getLast().rack();
+    }
+
+    public Duty duty() {
+        return postings.getLast().duty();
+    }
+
+    public boolean isActive() {
+        return duty() == Duty.ACTIVE;
+    }
+
+    boolean isSeed() {
+        return postings.getFirst().version() == 0;
+    }
+
+    Member withVote(boolean votes) {
+        return new Member(number, host, port, votes, postings);
+    }
+
+    Member posted(long version, String rack, Duty duty) {
+        if (rack.equals(rack()) && duty == duty()) {
+            return this;
+        }
+        Stream<Posting> all = Stream.concat(postings.stream(), Stream.of(new Posting(version, rack, duty)));
+        return new Member(number, host, port, voter, all.toList());
+    }
+}

@@ -85,6 +85,10 @@ final class Rules {
             case ChangeReplicas change -> changeReplicas(change);
             case Join(String host, int port) -> join(host, port);
             case Found(List<Member> seeds) -> found(seeds);
+            case Command.Repost repost -> {
+                members = new Roster(members, version).after(repost);
+                yield saved(repost.node());
+            }
             case ChangeVoter change -> changeVoter(change);
             case CreateAggregate(String name, byte[] definition) -> createAggregate(name, definition);
             case DropAggregate(String name, boolean ifExists) -> dropAggregate(name, ifExists);
@@ -230,7 +234,8 @@ final class Rules {
             }
         }
         List<Member> grown = new ArrayList<>(members);
-        grown.add(new Member(members.size(), host, port, false));
+        var posting = new Member.Posting(version, Member.NO_RACK, Member.Duty.ACTIVE);
+        grown.add(new Member(members.size(), host, port, false, List.of(posting)));
         members = List.copyOf(grown);
         return saved(members.size() - 1);
     }
@@ -247,8 +252,7 @@ final class Rules {
                 members.stream().filter(Member::voter).map(Member::number).toList();
         require(voters.equals(change.expected()), "the voters have changed meanwhile");
         List<Member> changed = new ArrayList<>(members);
-        Member old = members.get(change.node());
-        changed.set(change.node(), new Member(old.number(), old.host(), old.port(), change.voter()));
+        changed.set(change.node(), members.get(change.node()).withVote(change.voter()));
         members = List.copyOf(changed);
         return saved(change.node());
     }

@@ -1,0 +1,239 @@
+package dev.tideline.drill.soak;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import dev.tideline.cli.Connections;
+import dev.tideline.cli.StreamingClient;
+import dev.tideline.drill.model.Load;
+import dev.tideline.drill.model.Query;
+import dev.tideline.drill.model.Row;
+import dev.tideline.drill.model.Shape;
+import java.io.IOException;
+import java.io.StringReader;
+import java.net.Socket;
+import java.net.URI;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+/** Clients that never let up, and are often rude. The rows that they keep are few, so that any growth is a leak. */
+final class Traffic {
+    private static final String ENDLESS = "SELECT x.b, y.b FROM events x JOIN events y ON x.n % 50 = y.n % 50";
+    private static final String CANCELLED = "57014";
+    private static final String OVERFLOW = "22003";
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    private interface Step {
+        void take(SplittableRandom random) throws SQLException, IOException, InterruptedException;
+    }
+
+    private final List<String> urls;
+    private final SplittableRandom seeds;
+    private final AtomicInteger nextWrite = new AtomicInteger(Load.BASE.size());
+    private final Map<String, Long> done = new ConcurrentSkipListMap<>();
+    private final Map<String, Long> failures = new ConcurrentSkipListMap<>();
+    private final List<Thread> clients = new ArrayList<>();
+    private final List<Connection> sessions = new ArrayList<>();
+    private volatile boolean stopping;
+
+    Traffic(List<String> urls, long seed) {
+        this.urls = urls;
+        this.seeds = new SplittableRandom(seed);
+    }
+
+    void start() throws SQLException, IOException {
+        create(seeds, Load.EVENTS, "PARTITION BY HASH (a) PARTITIONS 24");
+        create(seeds, Load.LINKS, "PARTITION BY HASH (a) PARTITIONS 8");
+        create(seeds, Load.NOTES, "");
+        for (Load load : Load.BASE) {
+            copy(seeds, load);
+        }
+        for (String url : urls) {
+            Connection session = Connections.open(url);
+            sessions.add(session);
+            repeat("queries", 300, this::query);
+            repeat("prepared queries", 300, random -> prepared(session, random));
+            repeat("inserts", 500, this::insert);
+        }
+        repeat("scratch tables", 1000, this::useScratchTable);
+        repeat("cancels", 1000, this::cancel);
+        repeat("dropped queries", 1000, this::dropQuery);
+        repeat("dropped loads", 1000, this::dropLoad);
+        repeat("dropped handshakes", 500, this::dropHandshake);
+    }
+
+    void stop() throws InterruptedException, SQLException {
+        stopping = true;
+        for (Thread client : clients) {
+            if (!client.join(PATIENCE)) {
+                failures.merge(client.getName() + ": never answered", 1L, Long::sum);
+            }
+        }
+        for (Connection session : sessions) {
+            session.abort(Runnable::run);
+        }
+    }
+
+    Map<String, Long> done() {
+        return done;
+    }
+
+    Map<String, Long> failures() {
+        return failures;
+    }
+
+    private void query(SplittableRandom random) throws SQLException {
+        Shape shape = Shape.values()[random.nextInt(1, Shape.values().length)];
+        int newest = nextWrite.get();
+        String sql = Query.of(shape, newest - 100, newest, random.nextInt(4) == 0, random.nextInt(20, 400))
+                .sql();
+        try {
+            run(random, "SET tideline.task_failure_rate = 0.01; " + sql);
+        } catch (SQLException e) {
+            allow(e, shape == Shape.HUGE_SUM ? OVERFLOW : "");
+        }
+    }
+
+    /** One session lasts the whole run, and never sees the same text twice. */
+    private void prepared(Connection session, SplittableRandom random) throws SQLException {
+        String sql = "SELECT COUNT(*) AS c%d FROM events WHERE amount < ?".formatted(random.nextLong() >>> 1);
+        try (PreparedStatement statement = session.prepareStatement(sql)) {
+            statement.setInt(1, random.nextInt(2000));
+            statement.executeQuery().close();
+        }
+    }
+
+    private void insert(SplittableRandom random) throws SQLException {
+        Load load = new Load(nextWrite.getAndIncrement(), random.nextBoolean() ? Load.EVENTS : Load.NOTES, 1);
+        run(
+                random,
+                "SET tideline.load_id = 'soak-%d'; INSERT INTO %s VALUES (%s)"
+                        .formatted(
+                                load.id(), load.table(), load.rows().getFirst().csv()));
+    }
+
+    private void useScratchTable(SplittableRandom random) throws SQLException, IOException {
+        int id = nextWrite.getAndIncrement();
+        Load load = new Load(id, "scratch_" + id, random.nextInt(1, 20_000));
+        create(random, load.table(), "PARTITION BY HASH (b) PARTITIONS " + random.nextInt(1, 9));
+        copy(random, load);
+        run(random, "SELECT b, SUM(amount) FROM " + load.table() + " GROUP BY b ORDER BY 2");
+        run(random, "SELECT COUNT(*) FROM system.queries; DROP TABLE " + load.table());
+    }
+
+    private void cancel(SplittableRandom random) throws SQLException, IOException, InterruptedException {
+        try (StreamingClient client = new StreamingClient(anyUrl(random))) {
+            Thread query = startEndless(client, CANCELLED);
+            Thread.sleep(random.nextInt(100));
+            // A request that comes before the statement has begun cancels nothing.
+            do {
+                client.cancel();
+            } while (!query.join(Duration.ofMillis(200)));
+        }
+    }
+
+    private void dropQuery(SplittableRandom random) throws SQLException, InterruptedException {
+        try (StreamingClient client = new StreamingClient(anyUrl(random))) {
+            startEndless(client, "08006");
+            Thread.sleep(random.nextInt(100));
+        }
+    }
+
+    private Thread startEndless(StreamingClient client, String expectedEnd) {
+        return Thread.startVirtualThread(() -> {
+            try {
+                client.run(ENDLESS);
+            } catch (SQLException e) {
+                if (!expectedEnd.equals(e.getSQLState())) {
+                    fail("interrupted queries", e);
+                }
+            }
+        });
+    }
+
+    private void dropLoad(SplittableRandom random) throws SQLException {
+        Connection connection = Connections.open(anyUrl(random));
+        try {
+            CopyIn copy =
+                    connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY notes FROM STDIN (FORMAT csv)");
+            byte[] rows =
+                    csv(new Load(0, Load.NOTES, random.nextInt(1, 20_000))).getBytes(UTF_8);
+            copy.writeToCopy(rows, 0, random.nextInt(rows.length));
+            copy.flushCopy();
+        } finally {
+            connection.abort(Runnable::run);
+        }
+    }
+
+    /** Any of a node's three ports. */
+    private void dropHandshake(SplittableRandom random) throws IOException {
+        URI node = URI.create(anyUrl(random));
+        try (Socket socket = new Socket(node.getHost(), node.getPort() + random.nextInt(3))) {
+            socket.setSoLinger(random.nextBoolean(), 0);
+            socket.getOutputStream().write(new byte[random.nextInt(3)]);
+        }
+    }
+
+    private void create(SplittableRandom random, String table, String partitioning) throws SQLException {
+        run(random, "CREATE TABLE %s (%s) %s".formatted(table, Row.COLUMNS, partitioning));
+    }
+
+    private void copy(SplittableRandom random, Load load) throws SQLException, IOException {
+        try (Connection connection = Connections.open(anyUrl(random))) {
+            connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY " + load.table() + " FROM STDIN (FORMAT csv)", new StringReader(csv(load)));
+        }
+    }
+
+    private void run(SplittableRandom random, String sql) throws SQLException {
+        try (StreamingClient client = new StreamingClient(anyUrl(random))) {
+            client.run(sql);
+        }
+    }
+
+    private void repeat(String name, int meanPauseMillis, Step step) {
+        SplittableRandom random = seeds.split();
+        done.put(name, 0L);
+        clients.add(Thread.ofVirtual().name(name).start(() -> {
+            while (!stopping) {
+                try {
+                    Thread.sleep(random.nextInt(2 * meanPauseMillis));
+                    step.take(random);
+                    done.merge(name, 1L, Long::sum);
+                } catch (SQLException | IOException | InterruptedException | RuntimeException e) {
+                    fail(name, e);
+                }
+            }
+        }));
+    }
+
+    private void fail(String name, Exception failure) {
+        failures.merge(name + ": " + failure.toString().replaceAll("\\d+", "N"), 1L, Long::sum);
+    }
+
+    private String anyUrl(SplittableRandom random) {
+        return urls.get(random.nextInt(urls.size()));
+    }
+
+    private static String csv(Load load) {
+        return load.rows().stream().map(Row::csv).collect(joining("\n", "", "\n"));
+    }
+
+    private static void allow(SQLException failure, String state) throws SQLException {
+        if (!state.equals(failure.getSQLState())) {
+            throw failure;
+        }
+    }
+}
