@@ -13,8 +13,8 @@ import org.pcollections.TreePMap;
 
 /** The whole catalog after some number of commands. Immutable, and shares most of itself with the state before. */
 public final class CatalogState {
-    public static final CatalogState EMPTY =
-            new CatalogState(0, 0, List.of(), Tables.EMPTY, TreePMap.empty(), TreePMap.empty(), Recent.empty());
+    public static final CatalogState EMPTY = new CatalogState(
+            0, 0, List.of(), Tables.EMPTY, TreePMap.empty(), TreePMap.empty(), Recent.empty(), Views.EMPTY);
 
     /** A state, and the outcome of the command that led to it. */
     public record Step(CatalogState state, Outcome outcome) {}
@@ -26,6 +26,7 @@ public final class CatalogState {
     private final PSortedMap<String, byte[]> aggregates;
     private final PSortedMap<Long, Upload> uploads;
     final Tables tables;
+    final Views views;
 
     /** The version that committed each load id. */
     final Recent<String, Long> loads;
@@ -39,7 +40,8 @@ public final class CatalogState {
             Tables tables,
             PSortedMap<String, byte[]> aggregates,
             PSortedMap<Long, Upload> uploads,
-            Recent<String, Long> loads) {
+            Recent<String, Long> loads,
+            Views views) {
         this.version = version;
         this.clockMillis = clockMillis;
         this.members = members;
@@ -48,6 +50,7 @@ public final class CatalogState {
         this.aggregates = aggregates;
         this.uploads = uploads;
         this.loads = loads;
+        this.views = views;
     }
 
     /** The next version. The same on every node, since it depends on nothing but its arguments. */
@@ -97,6 +100,10 @@ public final class CatalogState {
     /** What CREATE AGGREGATE has saved, by name. */
     public PSortedMap<String, byte[]> aggregates() {
         return aggregates;
+    }
+
+    public Map<String, StoredView> views() {
+        return views.byName();
     }
 
     /** The uploads that may still commit, by id. */

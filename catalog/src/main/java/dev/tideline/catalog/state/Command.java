@@ -13,9 +13,10 @@ public sealed interface Command {
     record CreateTable(String name, List<Column> columns, List<Integer> partitionKey, int partitions)
             implements Command {}
 
-    record DropTable(List<String> names, boolean ifExists) implements Command {
+    /** With {@code cascade}, the views that depend on them go too. */
+    record DropTable(List<String> names, boolean ifExists, boolean cascade) implements Command {
         public DropTable(String name) {
-            this(List.of(name), false);
+            this(List.of(name), false, false);
         }
     }
 
@@ -75,4 +76,9 @@ public sealed interface Command {
     record CreateAggregate(String name, byte[] definition) implements Command {}
 
     record DropAggregate(String name, boolean ifExists) implements Command {}
+
+    /** Refused with 40001 if anything was dropped after the version at which the query was checked. */
+    record CreateView(StoredView view, boolean replace, long checkedAt) implements Command {}
+
+    record DropView(List<String> names, boolean ifExists, boolean cascade) implements Command {}
 }

@@ -14,6 +14,7 @@ record Image(
         List<Member> members,
         List<TableImage> tables,
         Map<String, byte[]> aggregates,
+        Views views,
         Map<Long, Upload> uploads,
         List<Load> loads,
         List<Remembered> outcomes,
@@ -37,6 +38,7 @@ record Image(
                                 new TableImage(stored.table(), stored.snapshot().segments()))
                         .toList(),
                 state.aggregates(),
+                state.views,
                 state.uploads(),
                 state.loads.oldestFirst().stream()
                         .map(load -> new Load(load.key(), state.loads.get(load.key()), load.stamp()))
@@ -61,7 +63,7 @@ record Image(
             remembered = remembered.plus(old.id(), old.outcome(), old.version());
         }
         var state = new CatalogState(
-                version, clockMillis, members, all, TreePMap.from(aggregates), TreePMap.from(uploads), loadIds);
+                version, clockMillis, members, all, TreePMap.from(aggregates), TreePMap.from(uploads), loadIds, views);
         return new History(state, remembered, TreePMap.from(unfinished));
     }
 }

@@ -38,6 +38,7 @@ final class Rules {
     private final long clockMillis;
     private List<Member> members;
     private Tables tables;
+    private Views views;
     private PSortedMap<String, byte[]> aggregates;
     private PSortedMap<Long, Upload> uploads;
     private Recent<String, Long> loads;
@@ -47,6 +48,7 @@ final class Rules {
         this.clockMillis = Math.max(before.clockMillis(), clockMillis);
         this.members = before.members();
         this.tables = before.tables;
+        this.views = before.views;
         this.aggregates = before.aggregates();
         this.uploads = before.uploads();
         this.loads = before.loads.forgetBefore(this.clockMillis - LOAD_IDS_KEPT.toMillis());
@@ -67,14 +69,14 @@ final class Rules {
 
     private CatalogState.Step finish(Outcome outcome) {
         return new CatalogState.Step(
-                new CatalogState(version, clockMillis, members, tables, aggregates, uploads, loads), outcome);
+                new CatalogState(version, clockMillis, members, tables, aggregates, uploads, loads, views), outcome);
     }
 
     private Outcome run(Command command) {
         return switch (command) {
             case Nothing _ -> saved(0);
             case CreateTable create -> saved(create(create));
-            case DropTable(List<String> names, boolean ifExists) -> drop(names, ifExists);
+            case DropTable(List<String> names, boolean ifExists, boolean cascade) -> drop(names, ifExists, cascade);
             case BeginUpload(int owner) -> begin(owner);
             case AbortUpload(long upload) -> abort(upload);
             case CommitLoad load when isKnown(load.loadId()) -> repeat(load.upload());
@@ -92,11 +94,13 @@ final class Rules {
             case ChangeVoter change -> changeVoter(change);
             case CreateAggregate(String name, byte[] definition) -> createAggregate(name, definition);
             case DropAggregate(String name, boolean ifExists) -> dropAggregate(name, ifExists);
+            case Command.CreateView create -> createView(create);
+            case Command.DropView drop -> dropViews(drop);
         };
     }
 
     private long create(CreateTable create) {
-        if (tables.ids().containsKey(create.name())) {
+        if (tables.ids().containsKey(create.name()) || views.byName().containsKey(create.name())) {
             throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
         }
         tables = tables.create(
@@ -104,15 +108,42 @@ final class Rules {
         return version;
     }
 
-    private Outcome drop(List<String> names, boolean ifExists) {
+    private Outcome drop(List<String> names, boolean ifExists, boolean cascade) {
         for (String name : names.stream().distinct().toList()) {
             Long table = tables.ids().get(name);
             if (table != null) {
                 tables = tables.drop(table);
+            } else if (views.byName().containsKey(name)) {
+                throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table. Use DROP VIEW.");
             } else if (!ifExists) {
                 throw new SqlException(SqlState.UNDEFINED_TABLE, "table \"" + name + "\" does not exist");
             }
         }
+        views = views.dropRelations(names, cascade, version);
+        return saved(0);
+    }
+
+    private Outcome createView(Command.CreateView create) {
+        String name = create.view().name();
+        if (tables.ids().containsKey(name)) {
+            throw new SqlException(
+                    create.replace() ? SqlState.WRONG_OBJECT_TYPE : SqlState.DUPLICATE_TABLE,
+                    "table \"" + name + "\" already exists");
+        }
+        views = views.create(create, version);
+        return saved(0);
+    }
+
+    private Outcome dropViews(Command.DropView drop) {
+        for (String name : drop.names()) {
+            if (tables.ids().containsKey(name)) {
+                throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a view. Use DROP TABLE.");
+            }
+            if (!views.byName().containsKey(name) && !drop.ifExists()) {
+                throw new SqlException(SqlState.UNDEFINED_TABLE, "view \"" + name + "\" does not exist");
+            }
+        }
+        views = views.dropRelations(drop.names(), drop.cascade(), version);
         return saved(0);
     }
 
@@ -129,6 +160,7 @@ final class Rules {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, "aggregate \"" + name + "\" does not exist");
         }
         aggregates = aggregates.minus(name);
+        views = views.dropAggregate(name, version);
         return saved(0);
     }
 

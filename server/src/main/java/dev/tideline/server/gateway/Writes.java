@@ -61,7 +61,7 @@ final class Writes {
             case Statement.CreateTable create -> createTable(create);
             case Statement.CreateTableAs create -> createTableAs(create, request, view, loadId, caller);
             case Statement.DropTable(List<String> names, boolean ifExists) -> {
-                catalog.submit(new Command.DropTable(names, ifExists)).orThrow();
+                catalog.submit(new Command.DropTable(names, ifExists, false)).orThrow();
                 yield "DROP TABLE";
             }
             case Statement.CreateAggregate create -> createAggregate(create.definition(), request.text(), caller);

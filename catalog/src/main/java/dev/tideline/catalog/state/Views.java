@@ -1,0 +1,100 @@
+package dev.tideline.catalog.state;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/**
+ * Every view. Whatever a view names exists, with the columns that it had when the view was made. Immutable.
+ *
+ * @param lastLoss the version that last dropped or replaced anything that a view can name
+ */
+record Views(Map<String, StoredView> byName, long lastLoss) {
+    static final Views EMPTY = new Views(TreePMap.empty(), 0);
+
+    Views create(Command.CreateView command, long version) {
+        StoredView view = command.view();
+        if (lastLoss > command.checkedAt()) {
+            throw new SqlException(SqlState.CONCURRENT_CHANGE, "something was dropped while the view was checked");
+        }
+        StoredView old = byName.get(view.name());
+        if (old != null && !command.replace()) {
+            throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + view.name() + "\" already exists");
+        }
+        if (old != null) {
+            checkReplacement(old, view);
+        }
+        return new Views(sorted().plus(view.name(), view), old == null ? lastLoss : version);
+    }
+
+    private void checkReplacement(StoredView old, StoredView view) {
+        if (view.columns().size() < old.columns().size()) {
+            throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
+        }
+        for (int index = 0; index < old.columns().size(); index++) {
+            Column column = old.columns().get(index);
+            if (!column.orNull().equals(view.columns().get(index).orNull())) {
+                throw new SqlException(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "cannot change the name or the type of view column \"" + column.name() + "\"");
+            }
+        }
+        Views independent = withoutUsers(user -> user.relations().contains(old.name()), null, lastLoss);
+        if (view.relations().stream()
+                .anyMatch(name ->
+                        name.equals(old.name()) || byName.containsKey(name) && !independent.byName.containsKey(name))) {
+            throw new SqlException(SqlState.CIRCULAR_DEFINITION, "view \"" + view.name() + "\" would depend on itself");
+        }
+        // The others are kept as text, in which a star would come to mean more.
+        if (view.columns().size() > old.columns().size() && independent.byName.size() < byName.size()) {
+            throw SqlException.notSupported("Adding columns to a view that other views depend on");
+        }
+    }
+
+    /** Takes away tables or views of these names. */
+    Views dropRelations(List<String> names, boolean cascade, long version) {
+        return new Views(sorted().minusAll(names), lastLoss)
+                .withoutUsers(
+                        view -> view.relations().stream().anyMatch(names::contains),
+                        cascade ? null : String.join(", ", names),
+                        version);
+    }
+
+    Views dropAggregate(String name, long version) {
+        return withoutUsers(view -> view.aggregates().contains(name), "aggregate " + name, version);
+    }
+
+    /** @param refusedFor what is being dropped, if its users must stop that; null if they go too, and theirs */
+    private Views withoutUsers(Predicate<StoredView> uses, String refusedFor, long version) {
+        PSortedMap<String, StoredView> left = sorted();
+        Deque<StoredView> users =
+                new ArrayDeque<>(left.values().stream().filter(uses).toList());
+        if (refusedFor != null && !users.isEmpty()) {
+            throw new SqlException(
+                    SqlState.DEPENDENT_OBJECTS,
+                    "cannot drop %s because view %s depends on it. Drop the view first."
+                            .formatted(refusedFor, users.peek().name()));
+        }
+        while (!users.isEmpty()) {
+            String name = users.pop().name();
+            if (left.containsKey(name)) {
+                left = left.minus(name);
+                left.values().stream()
+                        .filter(view -> view.relations().contains(name))
+                        .forEach(users::add);
+            }
+        }
+        return new Views(left, version);
+    }
+
+    private PSortedMap<String, StoredView> sorted() {
+        return byName instanceof PSortedMap<String, StoredView> sorted ? sorted : TreePMap.from(byName);
+    }
+}
