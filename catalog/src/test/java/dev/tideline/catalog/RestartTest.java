@@ -167,7 +167,7 @@ class RestartTest {
     private static void fillSeveralLogFiles(CatalogCluster cluster, int node) {
         for (int i = 0; i < 40; i++) {
             cluster.node(node)
-                    .submit(new Command.DropTable(List.of("x".repeat(100_000)), true))
+                    .submit(new Command.DropTable(List.of("x".repeat(100_000)), true, false))
                     .orThrow();
         }
     }
