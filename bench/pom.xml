@@ -11,6 +11,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.trino.tpch</groupId>
+      <artifactId>tpch</artifactId>
+      <version>1.4</version>
+    </dependency>
+    <dependency>
       <groupId>dev.tideline</groupId>
       <artifactId>tideline-cli</artifactId>
       <version>${project.version}</version>

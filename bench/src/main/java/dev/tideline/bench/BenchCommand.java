@@ -12,6 +12,7 @@ import dev.tideline.bench.targets.Section;
 import dev.tideline.bench.targets.Study;
 import dev.tideline.bench.workload.Freight;
 import dev.tideline.bench.workload.Shop;
+import dev.tideline.bench.workload.Tpch;
 import dev.tideline.bench.workload.Workload;
 import dev.tideline.cli.LocalCluster;
 import java.nio.file.Files;
@@ -39,13 +40,17 @@ import picocli.CommandLine.Option;
 final class BenchCommand implements Callable<Integer> {
     private enum Schema {
         FREIGHT,
-        SHOP
+        SHOP,
+        TPCH
     }
 
     @Mixin
     private Venue venue = new Venue("2g");
 
-    @Option(names = "--workload", description = "freight, or shop: text keys, many groups and large joins.")
+    @Option(
+            names = "--workload",
+            description =
+                    "freight; shop: text keys, many groups and large joins; or tpch, at a scale factor of one for each six million rows.")
     private Schema schema = Schema.FREIGHT;
 
     @Option(names = "--rows", description = "Rows in each of the largest tables.")
@@ -121,7 +126,11 @@ final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        Workload whole = schema == Schema.FREIGHT ? Freight.workload(rows, seed) : Shop.workload(rows, seed);
+        Workload whole = switch (schema) {
+            case FREIGHT -> Freight.workload(rows, seed);
+            case SHOP -> Shop.workload(rows, seed);
+            case TPCH -> Tpch.workload(rows);
+        };
         Workload workload = only == null ? whole : whole.only(only);
         try (var _ = venue.open()) {
             if (slice != null) {

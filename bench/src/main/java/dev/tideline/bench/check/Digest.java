@@ -1,10 +1,17 @@
 package dev.tideline.bench.check;
 
+import dev.tideline.bench.workload.Template;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** A result boiled down to two numbers, so that thousands can be checked after the clock has stopped. */
 public final class Digest {
+    private static final Pattern LONG_FRACTION = Pattern.compile("-?\\d+\\.\\d{7,}");
+
     private final boolean ordered;
+    private final boolean rounded;
     private long rows;
     private long hash;
 
@@ -12,6 +19,7 @@ public final class Digest {
     public Digest(String sql) {
         String upper = sql.toUpperCase(Locale.ROOT);
         this.ordered = upper.lastIndexOf("ORDER BY") > upper.lastIndexOf(')');
+        this.rounded = sql.startsWith(Template.ROUNDED);
     }
 
     /** For a result whose values were not read. */
@@ -24,7 +32,14 @@ public final class Digest {
     /** Takes PostgreSQL's text forms. */
     public void add(String[] values) {
         long row = ordered ? rows : 0;
-        for (String value : values) {
+        for (String given : values) {
+            String value =
+                    rounded && given != null && LONG_FRACTION.matcher(given).matches()
+                            ? new BigDecimal(given)
+                                    .round(new MathContext(12))
+                                    .stripTrailingZeros()
+                                    .toPlainString()
+                            : given;
             for (int i = 0; value != null && i < value.length(); i++) {
                 row = (row ^ value.charAt(i)) * 0x100000001B3L;
             }

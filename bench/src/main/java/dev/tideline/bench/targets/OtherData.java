@@ -54,17 +54,29 @@ record OtherData(Study study) {
         }
         Workload shop = Shop.workload(study.workload().rows() / 10, study.seed());
         study.runner().prepare(shop);
+        compare("shop", "The shop workload: text keys, many groups and large joins", shop);
+    }
+
+    /** The same comparison, where the study's own workload is not the freight mix. */
+    void medians() throws Exception {
+        if (!study.isFreight()) {
+            compare("medians", "Each query: healthy, hindered, and on DuckDB", study.workload());
+        }
+    }
+
+    private void compare(String name, String title, Workload workload) throws Exception {
         int rounds = study.effort().rounds(20);
-        List<Template.Instance> queries = study.rounds(shop, rounds);
+        List<Template.Instance> queries = study.rounds(workload, rounds);
         study.run("warm-up", "healthy", queries);
         Map<String, Timings> runs = new LinkedHashMap<>();
-        runs.put("healthy", study.run("shop: healthy", "healthy", queries).timings());
-        runs.put(
-                "slow+failing",
-                study.run("shop: slow+failing", "slow+failing", queries).timings());
-        runs.put("DuckDB", new Rivals(study).onDuckDb("shop: DuckDB", shop, queries));
+        for (String condition : List.of("healthy", "slow+failing")) {
+            runs.put(
+                    condition,
+                    study.run(name + ": " + condition, condition, queries).timings());
+        }
+        runs.put("DuckDB", new Rivals(study).onDuckDb(name + ": DuckDB", workload, queries));
         Table table = new Table("query", "healthy", "slow+failing", "DuckDB");
-        for (Template query : shop.templates()) {
+        for (Template query : workload.templates()) {
             table.add(Stream.concat(
                             Stream.of(query.name()),
                             runs.values().stream()
@@ -76,13 +88,10 @@ record OtherData(Study study) {
                 .toArray());
         study.scorecard()
                 .note(
-                        "The shop workload: text keys, many groups and large joins",
+                        title,
                         "Milliseconds to final, medians of %d runs, with %,d rows in the largest tables."
-                                .formatted(rounds, shop.rows()),
+                                .formatted(rounds, workload.rows()),
                         table);
-        study.scorecard()
-                .plot(
-                        "shop",
-                        Plots.dots("The shop workload, median time to final", runs, Timings::byQuery, Timings::median));
+        study.scorecard().plot(name, Plots.dots("Median time to final", runs, Timings::byQuery, Timings::median));
     }
 }

@@ -19,6 +19,7 @@ public enum Section {
     SKEW(study -> new OtherData(study).evenlySpread()),
     CROWD(study -> new Crowd(study).measure()),
     SHOP(study -> new OtherData(study).shop()),
+    MEDIANS(study -> new OtherData(study).medians()),
     COST(study -> new Costs(study).measure()),
     LOST(study -> new LostNodes(study).measure()),
     DUCKDB(study -> new Rivals(study).duckDb()),

@@ -4,20 +4,30 @@ import dev.tideline.columns.Batch;
 import java.util.List;
 import java.util.function.Consumer;
 
-public record GeneratedTable(String name, long rows, List<Generator> columns) {
-    private static final int BATCH_ROWS = 1 << 15;
+public record GeneratedTable(String name, long rows, Slices slices) {
+    static final int BATCH_ROWS = 1 << 15;
 
-    /** Gives one of several equal runs of consecutive rows. */
-    public void generate(int slice, int slices, Consumer<Batch> out) {
-        long end = rows * (slice + 1) / slices;
-        for (long row = rows * slice / slices; row < end; row += BATCH_ROWS) {
-            long first = row;
-            int count = (int) Math.min(BATCH_ROWS, end - row);
-            out.accept(new Batch(
-                    count,
-                    columns.stream()
-                            .map(column -> column.generate(first, count))
-                            .toList()));
-        }
+    public interface Slices {
+        /** Gives one of several nearly equal runs of consecutive rows. */
+        void generate(int slice, int slices, Consumer<Batch> out);
+    }
+
+    public GeneratedTable(String name, long rows, List<Generator> columns) {
+        this(name, rows, (slice, slices, out) -> {
+            long end = rows * (slice + 1) / slices;
+            for (long row = rows * slice / slices; row < end; row += BATCH_ROWS) {
+                long first = row;
+                int count = (int) Math.min(BATCH_ROWS, end - row);
+                out.accept(new Batch(
+                        count,
+                        columns.stream()
+                                .map(column -> column.generate(first, count))
+                                .toList()));
+            }
+        });
+    }
+
+    public void generate(int slice, int outOf, Consumer<Batch> out) {
+        slices.generate(slice, outOf, out);
     }
 }

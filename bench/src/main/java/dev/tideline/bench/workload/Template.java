@@ -12,6 +12,9 @@ import java.util.regex.Pattern;
  * @param waits the most waiting that it may do: streams, sealed or barrier
  */
 public record Template(String name, int weight, String waits, String kind, String text) {
+    /** Begins a query that divides decimals, which DuckDB does only in doubles. */
+    public static final String ROUNDED = "/* Long fractions are compared to 12 digits. */ ";
+
     private static final Pattern PARAMETER = Pattern.compile("\\$\\{([^}]*)}");
 
     public record Instance(Template template, String sql) {}

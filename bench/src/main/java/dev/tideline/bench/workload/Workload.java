@@ -50,7 +50,7 @@ public record Workload(long rows, String schema, List<GeneratedTable> tables, Li
                 definition(table).replace(table, name),
                 tables.stream()
                         .filter(original -> original.name().equals(table))
-                        .map(original -> new GeneratedTable(name, original.rows(), original.columns()))
+                        .map(original -> new GeneratedTable(name, original.rows(), original.slices()))
                         .toList(),
                 templates.stream()
                         .filter(query -> query.reads(table))
