@@ -1,5 +1,6 @@
 package dev.tideline.bench;
 
+import dev.tideline.bench.scale.ScaleCommand;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
@@ -9,7 +10,7 @@ import picocli.CommandLine.Model.OptionSpec;
 
 @Command(
         name = "./tideline",
-        subcommands = {BenchCommand.class, DemoCommand.class})
+        subcommands = {BenchCommand.class, DemoCommand.class, ScaleCommand.class})
 public final class Main {
     private Main() {}
 

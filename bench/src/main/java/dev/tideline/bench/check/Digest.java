@@ -29,6 +29,14 @@ public final class Digest {
         return digest;
     }
 
+    /** The reverse of {@link #toString}. */
+    public static Digest parse(String text) {
+        String[] parts = text.split(":");
+        Digest digest = ofCount(Long.parseLong(parts[0]));
+        digest.hash = Long.parseUnsignedLong(parts[1], 16);
+        return digest;
+    }
+
     /** Takes PostgreSQL's text forms. */
     public void add(String[] values) {
         long row = ordered ? rows : 0;
@@ -55,5 +63,10 @@ public final class Digest {
 
     public boolean matches(Digest other) {
         return rows == other.rows && hash == other.hash;
+    }
+
+    @Override
+    public String toString() {
+        return "%d:%016x".formatted(rows, hash);
     }
 }

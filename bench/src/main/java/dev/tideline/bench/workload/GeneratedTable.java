@@ -13,18 +13,7 @@ public record GeneratedTable(String name, long rows, Slices slices) {
     }
 
     public GeneratedTable(String name, long rows, List<Generator> columns) {
-        this(name, rows, (slice, slices, out) -> {
-            long end = rows * (slice + 1) / slices;
-            for (long row = rows * slice / slices; row < end; row += BATCH_ROWS) {
-                long first = row;
-                int count = (int) Math.min(BATCH_ROWS, end - row);
-                out.accept(new Batch(
-                        count,
-                        columns.stream()
-                                .map(column -> column.generate(first, count))
-                                .toList()));
-            }
-        });
+        this(name, rows, new NumberedRows(rows, columns));
     }
 
     public void generate(int slice, int outOf, Consumer<Batch> out) {

@@ -13,50 +13,48 @@ import java.util.function.LongPredicate;
 import java.util.function.LongToDoubleFunction;
 import java.util.function.LongToIntFunction;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.LongStream;
 
 /** A column as a function of the row number, so that any machine can make any slice of it. */
 public interface Generator {
-    Vector generate(long firstRow, int count);
+    Vector generate(long[] rows, int count);
 
     static Generator longs(LongUnaryOperator value) {
-        return (first, count) -> {
+        return (rows, count) -> {
             long[] values = new long[count];
-            Arrays.setAll(values, row -> value.applyAsLong(first + row));
+            Arrays.setAll(values, row -> value.applyAsLong(rows[row]));
             return new LongVector(values, null, count);
         };
     }
 
     static Generator doubles(LongToDoubleFunction value) {
-        return (first, count) -> {
+        return (rows, count) -> {
             double[] values = new double[count];
-            Arrays.setAll(values, row -> value.applyAsDouble(first + row));
+            Arrays.setAll(values, row -> value.applyAsDouble(rows[row]));
             return new DoubleVector(values, null, count);
         };
     }
 
     static Generator texts(LongFunction<String> value) {
-        return (first, count) -> Vector.of(
-                Type.TEXT,
-                LongStream.range(first, first + count).mapToObj(value).toList());
+        return (rows, count) -> Vector.of(
+                Type.TEXT, Arrays.stream(rows, 0, count).mapToObj(value).toList());
     }
 
     static Generator oneOf(List<String> choices, LongToIntFunction choice) {
         Dictionary dictionary = ((TextVector) Vector.of(Type.TEXT, choices)).dictionary();
-        return (first, count) -> {
+        return (rows, count) -> {
             int[] codes = new int[count];
-            Arrays.setAll(codes, row -> choice.applyAsInt(first + row));
+            Arrays.setAll(codes, row -> choice.applyAsInt(rows[row]));
             return new TextVector(codes, dictionary, null, count);
         };
     }
 
     default Generator nullWhere(LongPredicate isNull) {
-        return (first, count) -> {
+        return (rows, count) -> {
             boolean[] nulls = new boolean[count];
             for (int row = 0; row < count; row++) {
-                nulls[row] = isNull.test(first + row);
+                nulls[row] = isNull.test(rows[row]);
             }
-            return switch (generate(first, count)) {
+            return switch (generate(rows, count)) {
                 case LongVector vector -> new LongVector(vector.values(), nulls, count);
                 case DoubleVector vector -> new DoubleVector(vector.values(), nulls, count);
                 case TextVector vector -> new TextVector(vector.codes(), vector.dictionary(), nulls, count);

@@ -1,10 +1,15 @@
 package dev.tideline.bench.workload;
 
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A query of the mix, whose parameters are drawn afresh for every run.
@@ -46,6 +51,19 @@ public record Template(String name, int weight, String waits, String kind, Strin
                         .matcher(text)
                         .replaceAll(match ->
                                 drawn.computeIfAbsent(match.group(1), parameter -> value(parameter, random, rows))));
+    }
+
+    /** The values that were drawn for one of this query's instances, in the order of the text. */
+    public List<String> parameters(String sql) {
+        String pattern =
+                Arrays.stream(PARAMETER.split(text, -1)).map(Pattern::quote).collect(Collectors.joining("([0-9-]+)"));
+        Matcher match = Pattern.compile(pattern).matcher(sql);
+        if (!match.matches()) {
+            throw new IllegalArgumentException("This is not an instance of " + name + ": " + sql);
+        }
+        return IntStream.rangeClosed(1, match.groupCount())
+                .mapToObj(match::group)
+                .toList();
     }
 
     private static String value(String parameter, RandomGenerator random, long rows) {

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -103,7 +104,7 @@ public final class Tpch {
             case DOUBLE -> Generator.longs(row -> Math.round(100 * column.getDouble(rows.get((int) row))));
             case VARCHAR -> Generator.texts(row -> column.getString(rows.get((int) row)));
         };
-        return values.generate(0, rows.size());
+        return values.generate(LongStream.range(0, rows.size()).toArray(), rows.size());
     }
 
     private long rows(String table) {

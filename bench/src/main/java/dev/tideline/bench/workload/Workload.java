@@ -66,6 +66,13 @@ public record Workload(long rows, String schema, List<GeneratedTable> tables, Li
         return with(templates.stream().filter(wanted).toList());
     }
 
+    public GeneratedTable table(String name) {
+        return tables.stream()
+                .filter(table -> table.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
     public Template template(String name) {
         return templates.stream()
                 .filter(template -> template.name().equals(name))
