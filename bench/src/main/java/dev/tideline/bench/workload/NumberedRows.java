@@ -1,6 +1,7 @@
 package dev.tideline.bench.workload;
 
 import static dev.tideline.bench.workload.GeneratedTable.BATCH_ROWS;
+
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RowHash;
 import java.util.List;
