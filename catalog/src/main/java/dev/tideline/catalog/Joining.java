@@ -4,12 +4,14 @@ import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Stranger;
+import dev.tideline.transport.tls.Credentials;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +25,7 @@ final class Joining {
     private Joining() {}
 
     /** A node that is not a seed asks the seeds in turn, for as long as it takes. */
-    static int number(CatalogSettings settings) throws InterruptedIOException {
+    static int number(CatalogSettings settings, Optional<Credentials> credentials) throws InterruptedIOException {
         int index = settings.seeds().indexOf(settings.address());
         if (index >= 0) {
             return index;
@@ -36,7 +38,7 @@ final class Joining {
         for (int turn = 0; ; turn++) {
             Address seed = settings.seeds().get(turn % settings.seeds().size());
             try {
-                byte[] answer = Stranger.ask(settings.clusterName(), seed, question, TIMEOUT);
+                byte[] answer = Stranger.ask(settings.clusterName(), credentials, seed, question, TIMEOUT);
                 return remember(settings, Integer.parseInt(new String(answer, StandardCharsets.UTF_8)));
             } catch (IOException e) {
                 LOG.info("Could not join through {}: {}", seed, e.toString());

@@ -19,9 +19,11 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Transport;
+import dev.tideline.transport.tls.Credentials;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -62,8 +64,15 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
 
     /** Returns at once on a seed. Any other node first waits to be given a number. */
     public static ReplicatedCatalog start(CatalogSettings settings) throws IOException {
-        int self = Joining.number(settings);
-        return new ReplicatedCatalog(settings, new Transport(settings.clusterName(), self, settings.address()));
+        return start(settings, Optional.empty());
+    }
+
+    /** With credentials, Raft and all else between nodes goes through TLS. */
+    public static ReplicatedCatalog start(CatalogSettings settings, Optional<Credentials> credentials)
+            throws IOException {
+        int self = Joining.number(settings, credentials);
+        return new ReplicatedCatalog(
+                settings, new Transport(settings.clusterName(), self, settings.address(), credentials));
     }
 
     private ReplicatedCatalog(CatalogSettings settings, Transport transport) {

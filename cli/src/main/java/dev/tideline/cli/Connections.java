@@ -1,15 +1,20 @@
 package dev.tideline.cli;
 
+import dev.tideline.server.access.Protection;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
+import java.util.stream.Stream;
 
 /** JDBC connections from Tideline's URLs. A password comes from the URL or from TIDELINE_PASSWORD. */
 public final class Connections {
     public static final int DEFAULT_PORT = 5439;
     static final String DEFAULT_URL = "postgresql://tideline@127.0.0.1:" + DEFAULT_PORT + "/tideline";
+    private static final List<String> SSL_MODES = List.of("disable", "prefer", "require", "verify-ca", "verify-full");
 
     private Connections() {}
 
@@ -19,10 +24,40 @@ public final class Connections {
         Properties properties = new Properties();
         properties.setProperty("user", user(uri));
         properties.setProperty("password", password(uri));
-        properties.setProperty("sslmode", "disable");
+        properties.setProperty("sslmode", sslMode(uri));
+        properties.setProperty("channelBinding", needsBinding(uri) ? "require" : "prefer");
         String options = uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery();
         return DriverManager.getConnection(
                 "jdbc:postgresql://" + uri.getHost() + ":" + port(uri) + "/tideline" + options, properties);
+    }
+
+    /** For showing. */
+    public static String withoutPassword(String url) {
+        return url.replaceFirst("(://[^:/@]*):[^/]*@", "$1@");
+    }
+
+    /** Unless the URL says otherwise, a password leaves this machine only under TLS. */
+    static String sslMode(URI uri) {
+        boolean exposed = !password(uri).isEmpty() && !Protection.isLoopback(uri.getHost());
+        String usual = option(uri, "sslrootcert").isPresent() ? "verify-full" : exposed ? "require" : "prefer";
+        String mode = option(uri, "sslmode").orElse(usual);
+        if (!SSL_MODES.contains(mode)) {
+            throw new IllegalArgumentException("sslmode must be one of " + SSL_MODES + ".");
+        }
+        return mode;
+    }
+
+    /** With no certificate to check, the node must prove that it knows the password, on this very connection. */
+    static boolean needsBinding(URI uri) {
+        return sslMode(uri).equals("require") && !password(uri).isEmpty();
+    }
+
+    static Optional<String> option(URI uri, String name) {
+        return Stream.ofNullable(uri.getQuery())
+                .flatMap(query -> Stream.of(query.split("&")))
+                .filter(pair -> pair.startsWith(name + "="))
+                .map(pair -> pair.substring(name.length() + 1))
+                .findFirst();
     }
 
     static URI parse(String url) {

@@ -1,6 +1,7 @@
 package dev.tideline.cli;
 
 import dev.tideline.server.NodeOptions;
+import dev.tideline.server.access.Protection;
 import dev.tideline.server.system.Ports;
 import java.io.File;
 import java.io.IOException;
@@ -10,6 +11,8 @@ import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -20,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import javax.net.ssl.HttpsURLConnection;
 
 /** Node processes on this machine. They outlive whoever starts them; the folder alone says who they are. */
 public final class LocalCluster {
@@ -53,6 +57,7 @@ public final class LocalCluster {
     private final Settings settings;
     private final int seeds;
     private final NodeResources resources;
+    private final LocalSecrets secrets;
 
     private LocalCluster(Path directory, ClusterFile file) {
         try {
@@ -61,6 +66,7 @@ public final class LocalCluster {
             throw new UncheckedIOException(e);
         }
         this.settings = file.settings();
+        this.secrets = new LocalSecrets(this.directory);
         this.seeds = file.seeds();
         this.resources = new NodeResources(NodeResources.parseBytes(settings.memory()), settings.cores());
     }
@@ -99,8 +105,27 @@ public final class LocalCluster {
         return settings.port() + PORTS_PER_NODE * node;
     }
 
+    /** It includes the password, if the cluster is secured. */
     public String url(int node) {
-        return "postgresql://tideline@" + HOST + ":" + sqlPort(node) + "/tideline";
+        String password = secrets.password()
+                .map(text ->
+                        ":" + URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20"))
+                .orElse("");
+        return "postgresql://tideline" + password + "@" + HOST + ":" + sqlPort(node) + "/tideline";
+    }
+
+    /** From now on nodes start with TLS, and ask clients for a password. */
+    public LocalCluster secure() {
+        if (!secrets.exist() && nodes().stream().anyMatch(node -> process(node).isPresent())) {
+            throw new IllegalStateException("Secured nodes cannot talk to open ones. Stop the cluster first.");
+        }
+        secrets.create();
+        return this;
+    }
+
+    /** Present if the cluster is secured. */
+    public Optional<Path> passwordFile() {
+        return secrets.exist() ? Optional.of(secrets.passwordFile()) : Optional.empty();
     }
 
     public Path dataDirectory(int node) {
@@ -228,10 +253,17 @@ public final class LocalCluster {
             command.addAll(List.of("taskset", "-c", first + "-" + (first + settings.cores() - 1)));
         }
         command.addAll(resources.command(new NodeOptions(
-                dataDirectory(node), HOST, sqlPort(node), addresses, resources.cacheBytes(), false, trustDisk)));
+                dataDirectory(node),
+                HOST,
+                sqlPort(node),
+                addresses,
+                resources.cacheBytes(),
+                secrets.protection(),
+                trustDisk)));
         try {
-            Process process = new ProcessBuilder(command)
-                    .redirectInput(new File("/dev/null"))
+            ProcessBuilder builder = new ProcessBuilder(command);
+            builder.environment().remove(Protection.SECRET_VARIABLE);
+            Process process = builder.redirectInput(new File("/dev/null"))
                     .redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(log(node).toFile()))
                     .start();
@@ -253,8 +285,13 @@ public final class LocalCluster {
 
     private boolean answers(int node, String question) {
         try {
-            URI uri = URI.create("http://" + HOST + ":" + (sqlPort(node) + Ports.HTTP_OFFSET) + "/" + question);
+            URI uri = URI.create((secrets.exist() ? "https://" : "http://") + HOST + ":"
+                    + (sqlPort(node) + Ports.HTTP_OFFSET) + "/" + question);
             HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+            if (connection instanceof HttpsURLConnection secured) {
+                secured.setSSLSocketFactory(ClientSockets.unverified());
+                secured.setHostnameVerifier((_, _) -> true);
+            }
             connection.setConnectTimeout(1000);
             connection.setReadTimeout(2000);
             int status = connection.getResponseCode();

@@ -2,6 +2,7 @@ package dev.tideline.cli;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.server.NodeOptions;
+import dev.tideline.server.access.Protection;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Writes the node's JVM command to a file. {@code ./tideline} then replaces itself with that command. */
@@ -17,7 +19,7 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         description = {
             "Runs one node in the foreground. The same command on every machine forms the cluster.",
-            "Clients on other machines need the password that is in TIDELINE_PASSWORD."
+            "Off loopback it needs a secret or certificates, and a password: see docs/security.md."
         })
 final class NodeCommand implements Callable<Integer> {
     static final String TRUST_DISK =
@@ -49,8 +51,8 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--cores", paramLabel = "C", description = "The default is all of the machine's.")
     private int cores = Runtime.getRuntime().availableProcessors();
 
-    @Option(names = "--insecure", description = "Without a password set, lets anyone in.")
-    private boolean insecure;
+    @Mixin
+    private ProtectionOptions protectionOptions;
 
     @Option(names = "--trust-disk", description = TRUST_DISK)
     private boolean trustDisk;
@@ -64,12 +66,15 @@ final class NodeCommand implements Callable<Integer> {
                 || addresses.stream().distinct().count() < addresses.size()) {
             throw new IllegalArgumentException("Give at least five seeds, all different.");
         }
+        Protection protection = protectionOptions.protection();
+        // The node checks this too, but would say it less kindly.
+        protection.load(host, System.getenv());
         long machineBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         NodeResources resources =
                 new NodeResources(memory == null ? machineBytes / 2 : NodeResources.parseBytes(memory), cores);
         List<String> command = resources.command(new NodeOptions(
-                directory.toAbsolutePath(), host, port, addresses, resources.cacheBytes(), insecure, trustDisk));
+                directory.toAbsolutePath(), host, port, addresses, resources.cacheBytes(), protection, trustDisk));
         Files.writeString(Path.of(System.getProperty("tideline.commandFile")), String.join("\0", command));
         return 0;
     }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.client.ScramClient;
 import com.ongres.scram.common.exception.ScramException;
+import com.ongres.scram.common.util.TlsServerEndpoint;
+import dev.tideline.server.wire.ClientTls;
 import dev.tideline.server.wire.Message;
 import dev.tideline.server.wire.MessageReader;
 import dev.tideline.server.wire.MessageWriter;
@@ -12,11 +14,13 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.security.cert.X509Certificate;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLSocket;
 
 /**
  * A small client that hands over each row as it arrives. The JDBC driver cannot: it either holds all
@@ -54,9 +58,10 @@ public final class StreamingClient implements AutoCloseable {
             socket.connect(new InetSocketAddress(uri.getHost(), Connections.port(uri)), CONNECT_MILLIS);
             socket.setTcpNoDelay(true);
             socket.setKeepAlive(true);
-            in = new MessageReader(socket);
-            out = new MessageWriter(socket.getOutputStream());
-            logIn(uri);
+            Socket speaking = ClientSockets.negotiate(socket, uri);
+            in = new MessageReader(speaking);
+            out = new MessageWriter(speaking.getOutputStream());
+            logIn(uri, speaking);
         } catch (IOException | UncheckedIOException | ScramException e) {
             close();
             throw new SQLException(
@@ -141,7 +146,7 @@ public final class StreamingClient implements AutoCloseable {
         }
     }
 
-    private void logIn(URI uri) throws IOException, SQLException, ScramException {
+    private void logIn(URI uri, Socket speaking) throws IOException, SQLException, ScramException {
         out.beginUntyped()
                 .int32(VERSION_3)
                 .string("user")
@@ -149,24 +154,40 @@ public final class StreamingClient implements AutoCloseable {
                 .int8(0)
                 .end()
                 .flush();
+        boolean bound = false;
         for (Message message = expect(); message.type() != 'Z'; message = expect()) {
             if (message.type() == 'K') {
                 cancelKey = message.rest();
             } else if (message.type() == 'R' && message.int32() != 0) {
-                provePassword(message.string(), Connections.password(uri));
+                bound = provePassword(message, Connections.password(uri), speaking);
             }
+        }
+        if (!bound && Connections.needsBinding(uri)) {
+            throw new IOException("it did not prove that it knows the password");
         }
     }
 
-    private void provePassword(String mechanism, String password) throws IOException, SQLException, ScramException {
+    /** Says whether the node's own proof was bound to its certificate. */
+    private boolean provePassword(Message offer, String password, Socket speaking)
+            throws IOException, SQLException, ScramException {
         if (password.isEmpty()) {
             throw new SQLException("This node needs a password. Set TIDELINE_PASSWORD.", "28P01");
         }
-        ScramClient scram = ScramClient.builder()
-                .advertisedMechanisms(List.of(mechanism))
+        List<String> mechanisms = new ArrayList<>();
+        for (String name = offer.string(); !name.isEmpty(); name = offer.string()) {
+            mechanisms.add(name);
+        }
+        var builder = ScramClient.builder()
+                .advertisedMechanisms(mechanisms)
                 .username("*")
-                .password(password.toCharArray())
-                .build();
+                .password(password.toCharArray());
+        if (speaking instanceof SSLSocket secured) {
+            var certificate = (X509Certificate) secured.getSession().getPeerCertificates()[0];
+            ClientTls.hash(certificate)
+                    .ifPresent(hash -> builder.channelBinding(TlsServerEndpoint.TLS_SERVER_END_POINT, hash));
+        }
+        ScramClient scram = builder.build();
+        String mechanism = scram.getScramMechanism().getName();
         byte[] first = scram.clientFirstMessage().toString().getBytes(UTF_8);
         out.begin('p').string(mechanism).int32(first.length).bytes(first).end().flush();
         scram.serverFirstMessage(saslText());
@@ -175,6 +196,7 @@ public final class StreamingClient implements AutoCloseable {
                 .end()
                 .flush();
         scram.serverFinalMessage(saslText());
+        return scram.getScramMechanism().isPlus();
     }
 
     private String saslText() throws IOException, SQLException {

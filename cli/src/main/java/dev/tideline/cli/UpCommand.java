@@ -41,19 +41,29 @@ final class UpCommand implements Runnable {
     @Option(names = "--only", paramLabel = "K", split = ",", description = "Starts only this node.")
     private List<Integer> only;
 
+    @Option(names = "--secure", description = "Uses TLS and passwords from now on. Writes DIR/secret and DIR/password.")
+    private boolean secure;
+
     @Option(names = "--trust-disk", description = NodeCommand.TRUST_DISK)
     private boolean trustDisk;
 
     @Override
     public void run() {
         LocalCluster cluster = LocalCluster.create(directory, settings());
+        if (secure) {
+            cluster.secure();
+        }
         List<Integer> chosen = requireNonNullElse(only, cluster.nodes());
         if (!cluster.nodes().containsAll(chosen)) {
             throw new IllegalArgumentException(
                     "The nodes are numbered from 0 to " + cluster.nodes().getLast() + ".");
         }
         if (cluster.start(chosen, trustDisk)) {
-            System.out.println("Up. Connect with: ./tideline sql --url " + cluster.url(chosen.getFirst()));
+            String password = cluster.passwordFile()
+                    .map(file -> "TIDELINE_PASSWORD=$(cat " + file + ") ")
+                    .orElse("");
+            System.out.println("Up. Connect with: " + password + "./tideline sql --url "
+                    + Connections.withoutPassword(cluster.url(chosen.getFirst())));
         } else {
             System.out.println("Started, but waiting for more of the voters (nodes 0 to 4) before it answers.");
         }

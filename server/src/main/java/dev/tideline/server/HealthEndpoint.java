@@ -2,10 +2,14 @@ package dev.tideline.server;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import dev.tideline.transport.tls.Identity;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 
@@ -13,8 +17,10 @@ import java.util.function.BooleanSupplier;
 final class HealthEndpoint {
     private HealthEndpoint() {}
 
-    static void start(InetSocketAddress address, BooleanSupplier ready) throws IOException {
-        HttpServer server = HttpServer.create(address, 0);
+    static void start(InetSocketAddress address, Optional<Identity> identity, BooleanSupplier ready)
+            throws IOException {
+        HttpServer server = identity.isPresent() ? HttpsServer.create(address, 0) : HttpServer.create(address, 0);
+        identity.ifPresent(own -> ((HttpsServer) server).setHttpsConfigurator(new HttpsConfigurator(own.context())));
         server.createContext("/", exchange -> {
             switch (exchange.getRequestURI().getPath()) {
                 case "/", "/health" -> reply(exchange, HttpURLConnection.HTTP_OK, "alive");

@@ -10,17 +10,22 @@ import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.host.ThreadedHost;
+import dev.tideline.server.access.Logins;
+import dev.tideline.server.access.Protection;
 import dev.tideline.server.gateway.Gateway;
 import dev.tideline.server.gateway.WarmUp;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.SystemTables;
-import dev.tideline.server.wire.Admission;
 import dev.tideline.server.wire.SqlListener;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.StorageOptions;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.ShortTurns;
 import dev.tideline.transport.Transport;
+import dev.tideline.transport.tls.Credentials;
+import dev.tideline.transport.tls.Identity;
+import dev.tideline.transport.tls.Pem;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -48,18 +53,24 @@ public final class Node {
 
     private static void start(NodeOptions options) throws Exception {
         long workingBytes = Runtime.getRuntime().maxMemory() - options.cacheBytes();
+        Protection.Keys keys = options.protection().load(options.host(), System.getenv());
+        Optional<Identity> toClients = keys.credentials().map(Credentials::toClients);
+        Logins logins = new Logins(keys);
         // Both ports open first, so that a second copy of this node fails before it touches the folder.
-        Optional<String> password =
-                Optional.ofNullable(System.getenv("TIDELINE_PASSWORD")).filter(text -> !text.isEmpty());
-        SqlListener listener =
-                new SqlListener(options.sqlAddress(), new Admission(password, options.insecure()), workingBytes);
-        HealthEndpoint.start(options.httpAddress(), listener::isServing);
+        SqlListener listener = new SqlListener(options.sqlAddress(), logins, toClients, workingBytes);
+        HealthEndpoint.start(options.httpAddress(), toClients, listener::isServing);
+        if (keys.credentials().isPresent()) {
+            Path file = Files.createDirectories(options.directory()).resolve("authority.pem");
+            Pem.write(file, keys.credentials().get().authorities());
+        }
 
-        ReplicatedCatalog catalog = ReplicatedCatalog.start(new CatalogSettings(
-                options.directory().resolve("catalog"),
-                options.transportAddress(),
-                options.seedTransportAddresses(),
-                options.trustDisk()));
+        ReplicatedCatalog catalog = ReplicatedCatalog.start(
+                new CatalogSettings(
+                        options.directory().resolve("catalog"),
+                        options.transportAddress(),
+                        options.seedTransportAddresses(),
+                        options.trustDisk()),
+                keys.credentials());
         Transport transport = catalog.transport();
         Storage storage = new Storage(
                 options.directory().resolve("storage"),

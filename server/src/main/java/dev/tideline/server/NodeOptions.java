@@ -1,5 +1,6 @@
 package dev.tideline.server;
 
+import dev.tideline.server.access.Protection;
 import dev.tideline.server.system.Ports;
 import dev.tideline.transport.Address;
 import java.net.InetSocketAddress;
@@ -11,7 +12,6 @@ import java.util.List;
  *
  * @param port for SQL; the next is for HTTP, and the one after for other nodes
  * @param seeds {@code host:port} of the cluster's first nodes, the same list on every node
- * @param insecure lets clients on other machines in without a password, if none is set
  * @param trustDisk the operator's override: vote without first hearing from other voters
  */
 public record NodeOptions(
@@ -20,7 +20,7 @@ public record NodeOptions(
         int port,
         List<String> seeds,
         long cacheBytes,
-        boolean insecure,
+        Protection protection,
         boolean trustDisk) {
 
     InetSocketAddress sqlAddress() {
@@ -44,8 +44,7 @@ public record NodeOptions(
 
     /** A node on loopback is for this machine alone. Any other listens everywhere, so that loopback still reaches it. */
     private InetSocketAddress listening(int number) {
-        boolean isLocal = host.startsWith("127.") || host.equals("localhost");
-        return isLocal ? new InetSocketAddress(host, number) : new InetSocketAddress(number);
+        return Protection.isLoopback(host) ? new InetSocketAddress(host, number) : new InetSocketAddress(number);
     }
 
     public List<String> toArguments() {
@@ -55,7 +54,7 @@ public record NodeOptions(
                 Integer.toString(port),
                 String.join(",", seeds),
                 Long.toString(cacheBytes),
-                Boolean.toString(insecure),
+                protection.encode(),
                 Boolean.toString(trustDisk));
     }
 
@@ -66,7 +65,7 @@ public record NodeOptions(
                 Integer.parseInt(arguments[2]),
                 List.of(arguments[3].split(",")),
                 Long.parseLong(arguments[4]),
-                Boolean.parseBoolean(arguments[5]),
+                Protection.decode(arguments[5]),
                 Boolean.parseBoolean(arguments[6]));
     }
 }

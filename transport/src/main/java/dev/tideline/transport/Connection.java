@@ -4,12 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One socket. A frame is a four-byte length, a channel number and the message, which is read
- * straight into the array that the receiver gets. TLS would be a handler in front of this one.
+ * straight into the array that the receiver gets. TLS, if any, is a handler in front of this one.
  */
 final class Connection extends ChannelInboundHandlerAdapter {
     static final int HEADER_BYTES = 5;
@@ -158,6 +159,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof Hello.RefusedException) {
             LOG.warn("Hung up on {}: {}", context.channel().remoteAddress(), cause.getMessage());
+        } else if (cause.getCause() instanceof SSLException refusal) {
+            transport.handshakeFailed(context.channel().remoteAddress(), refusal);
         } else if (!(cause instanceof IOException)) {
             LOG.warn("The connection to {} failed", context.channel().remoteAddress(), cause);
         }

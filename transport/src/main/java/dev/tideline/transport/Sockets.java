@@ -1,5 +1,6 @@
 package dev.tideline.transport;
 
+import dev.tideline.transport.tls.Handshakes;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
@@ -22,6 +23,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -39,6 +41,12 @@ final class Sockets implements AutoCloseable {
             new DefaultThreadFactory("network", true),
             EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
 
+    private final Optional<Handshakes> tls;
+
+    Sockets(Optional<Handshakes> tls) {
+        this.tls = tls;
+    }
+
     EventLoop loop() {
         return group.next();
     }
@@ -48,7 +56,7 @@ final class Sockets implements AutoCloseable {
                 .group(group)
                 .channelFactory(() -> EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(initializer(connections))
+                .childHandler(initializer(connections, false))
                 .bind(address)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -62,11 +70,11 @@ final class Sockets implements AutoCloseable {
                 .channelFactory(() -> EPOLL ? new EpollSocketChannel() : new NioSocketChannel())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis())
                 .disableResolver()
-                .handler(initializer(() -> connection))
+                .handler(initializer(() -> connection, true))
                 .connect(address);
     }
 
-    private static ChannelInitializer<SocketChannel> initializer(Supplier<Connection> connections) {
+    private ChannelInitializer<SocketChannel> initializer(Supplier<Connection> connections, boolean dials) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(SocketChannel socket) {
@@ -76,6 +84,7 @@ final class Sockets implements AutoCloseable {
                     socket.config()
                             .setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int) UNACKNOWLEDGED_TIMEOUT.toMillis());
                 }
+                tls.ifPresent(handshakes -> socket.pipeline().addLast(handshakes.handler(socket.alloc(), dials)));
                 socket.pipeline().addLast(connections.get());
             }
         };

@@ -1,5 +1,6 @@
 package dev.tideline.transport;
 
+import dev.tideline.transport.tls.Credentials;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -7,13 +8,16 @@ import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** How a node that has no number yet, and so no transport, asks a member one short question. */
 public final class Stranger {
     private Stranger() {}
 
-    public static byte[] ask(String cluster, Address member, byte[] question, Duration timeout) throws IOException {
-        try (Socket socket = new Socket()) {
+    public static byte[] ask(
+            String cluster, Optional<Credentials> credentials, Address member, byte[] question, Duration timeout)
+            throws IOException {
+        try (Socket socket = credentials.isPresent() ? secured(credentials.get()) : new Socket()) {
             socket.connect(member.resolve(), (int) Sockets.CONNECT_TIMEOUT.toMillis());
             socket.setSoTimeout((int) timeout.toMillis());
             var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
@@ -34,5 +38,13 @@ public final class Stranger {
             in.readFully(answer);
             return answer;
         }
+    }
+
+    private static Socket secured(Credentials credentials) throws IOException {
+        return credentials
+                .toNodes()
+                .context(credentials.peers())
+                .getSocketFactory()
+                .createSocket();
     }
 }

@@ -1,10 +1,15 @@
 package dev.tideline.transport;
 
+import dev.tideline.transport.tls.Credentials;
+import dev.tideline.transport.tls.Handshakes;
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -19,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +39,8 @@ public final class Transport implements AutoCloseable {
     private final String cluster;
     private final int self;
     private final long incarnation = ThreadLocalRandom.current().nextLong();
-    private final Sockets sockets = new Sockets();
-    private final EventLoop loop = sockets.loop();
+    private final Sockets sockets;
+    private final EventLoop loop;
     private final ExecutorService resolver = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("resolver").daemon().factory());
     private final Map<Integer, Address> addresses = new ConcurrentHashMap<>();
@@ -44,12 +50,21 @@ public final class Transport implements AutoCloseable {
     private final AtomicReferenceArray<Receiver> receivers = new AtomicReferenceArray<>(Channel.COUNT);
     private final List<IntConsumer> urgentLossListeners = new CopyOnWriteArrayList<>();
     private final List<IntConsumer> bulkLossListeners = new CopyOnWriteArrayList<>();
+    private long quietUntilNanos = System.nanoTime();
     private volatile IntPredicate deafTo = _ -> false;
     private volatile Function<byte[], CompletableFuture<byte[]>> strangers =
             _ -> CompletableFuture.completedFuture(null);
 
     /** Starts listening. Only nodes that give the same cluster name are heard. */
     public Transport(String cluster, int self, Address address) throws IOException {
+        this(cluster, self, address, Optional.empty());
+    }
+
+    /** With credentials, all is encrypted, and not a byte is read from anyone who lacks them. */
+    public Transport(String cluster, int self, Address address, Optional<Credentials> credentials) throws IOException {
+        this.sockets = new Sockets(
+                credentials.isPresent() ? Optional.of(new Handshakes(credentials.get())) : Optional.empty());
+        this.loop = sockets.loop();
         this.cluster = cluster;
         this.self = self;
         try {
@@ -170,6 +185,15 @@ public final class Transport implements AutoCloseable {
         }
         if (hello.from() != Hello.STRANGER && (hello.from() < 0 || hello.to() != self)) {
             throw new Hello.RefusedException("it wants node " + hello.to() + ", and this is node " + self);
+        }
+    }
+
+    /** A node with the wrong secret tries many times a second, and must not fill the log. */
+    void handshakeFailed(SocketAddress peer, SSLException refusal) {
+        if (System.nanoTime() - quietUntilNanos >= 0) {
+            quietUntilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(10);
+            String reason = refusal instanceof NotSslRecordException ? "it does not speak TLS" : refusal.getMessage();
+            LOG.warn("No TLS connection with {}, which may not have this node's secret or authority: {}", peer, reason);
         }
     }
 

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -175,9 +176,9 @@ class TransportTest {
     @Test
     void aStrangerGetsOneAnswer() throws Exception {
         open("c", 0).onStranger(question -> CompletableFuture.completedFuture(new byte[] {(byte) question.length}));
-        assertThat(Stranger.ask("c", addresses.getFirst(), new byte[3], FOR_EVER))
+        assertThat(Stranger.ask("c", Optional.empty(), addresses.getFirst(), new byte[3], FOR_EVER))
                 .containsExactly(3);
-        assertThatThrownBy(() -> Stranger.ask("other", addresses.getFirst(), new byte[3], FOR_EVER))
+        assertThatThrownBy(() -> Stranger.ask("other", Optional.empty(), addresses.getFirst(), new byte[3], FOR_EVER))
                 .isInstanceOf(IOException.class);
     }
 }

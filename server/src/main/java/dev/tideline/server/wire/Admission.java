@@ -1,61 +1,62 @@
 package dev.tideline.server.wire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.server.access.Logins;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.nio.charset.StandardCharsets;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Who may connect: user {@code tideline}, freely from this machine and with the password from any other. */
-public final class Admission {
-    private static final String USER = "tideline";
+/** The login, in the PostgreSQL protocol. */
+final class Admission {
+    private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
     private static final int OK = 0;
     private static final int SASL = 10;
     private static final int SASL_CONTINUE = 11;
     private static final int SASL_FINAL = 12;
 
-    private final Optional<Scram> scram;
-    private final boolean insecure;
+    private final Logins logins;
+    private final Optional<byte[]> certificateHash;
 
-    /** Without a password other machines are refused, unless {@code insecure} lets them all in. */
-    public Admission(Optional<String> password, boolean insecure) {
-        this.scram = password.map(Scram::new);
-        this.insecure = insecure;
+    Admission(Logins logins, Optional<byte[]> certificateHash) {
+        this.logins = logins;
+        this.certificateHash = certificateHash;
     }
 
     void admit(String user, InetAddress from, MessageReader in, MessageWriter out) throws IOException {
-        if (!USER.equals(user)) {
-            throw new SqlException(SqlState.INVALID_AUTHORIZATION, "There is no user \"" + user + "\". Use tideline.");
+        if (user == null || user.isEmpty()) {
+            throw new SqlException(SqlState.INVALID_AUTHORIZATION, "no user name was given");
         }
-        if (!from.isLoopbackAddress()) {
-            if (scram.isPresent()) {
-                checkPassword(scram.get(), in, out);
-            } else if (!insecure) {
-                throw new SqlException(
-                        SqlState.INVALID_AUTHORIZATION,
-                        "Clients on other machines need a password, and this node has none."
-                                + " Start it with TIDELINE_PASSWORD set.");
-            }
+        if (!logins.needsNoPassword(user, from) && !provesPassword(user, in, out)) {
+            // The name is left out, since people type passwords there.
+            LOG.info("Refused a login from {}", from.getHostAddress());
+            throw new SqlException(
+                    SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
         }
         out.begin('R').int32(OK).end();
     }
 
-    private static void checkPassword(Scram scram, MessageReader in, MessageWriter out) throws IOException {
-        out.begin('R').int32(SASL).string(Scram.MECHANISM).int8(0).end().flush();
+    private boolean provesPassword(String user, MessageReader in, MessageWriter out) throws IOException {
+        out.begin('R').int32(SASL);
+        Scram.mechanisms(certificateHash).forEach(out::string);
+        out.int8(0).end().flush();
         Message first = response(in);
-        byte[] greeting = first.string().equals(Scram.MECHANISM) ? first.value() : null;
-        Scram.Exchange exchange = scram.new Exchange(greeting == null ? "" : Message.utf8(greeting));
+        String mechanism = first.string();
+        String greeting = first.value() instanceof byte[] bytes ? Message.utf8(bytes) : "";
+        Scram scram = new Scram(logins.verifier(user), certificateHash, mechanism, greeting);
         out.begin('R')
                 .int32(SASL_CONTINUE)
-                .bytes(exchange.challenge().getBytes(StandardCharsets.UTF_8))
+                .bytes(scram.challenge().getBytes(UTF_8))
                 .end()
                 .flush();
-        String proof = exchange.verify(Message.utf8(response(in).rest()));
-        out.begin('R')
-                .int32(SASL_FINAL)
-                .bytes(proof.getBytes(StandardCharsets.UTF_8))
-                .end();
+        Optional<String> proof = scram.verify(Message.utf8(response(in).rest()));
+        proof.ifPresent(ours ->
+                out.begin('R').int32(SASL_FINAL).bytes(ours.getBytes(UTF_8)).end());
+        return proof.isPresent();
     }
 
     private static Message response(MessageReader in) throws IOException {

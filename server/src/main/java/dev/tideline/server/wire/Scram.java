@@ -1,85 +1,77 @@
 package dev.tideline.server.wire;
 
+import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.ongres.scram.common.ScramFunctions;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
+import dev.tideline.server.access.Verifier;
+import java.io.ByteArrayOutputStream;
 import java.security.SecureRandom;
-import java.text.Normalizer;
 import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.crypto.Mac;
-import javax.crypto.SecretKeyFactory;
-import javax.crypto.spec.PBEKeySpec;
-import javax.crypto.spec.SecretKeySpec;
 
-/** The server's half of SCRAM-SHA-256 (RFC 5802 and 7677), in which the password never crosses the network. */
+/**
+ * The server's half of one SCRAM-SHA-256 login (RFC 5802 and 7677), in which the password never crosses the network.
+ * Under TLS a client may bind its proof to our certificate, so that nobody in between can pass it on.
+ */
 final class Scram {
-    static final String MECHANISM = "SCRAM-SHA-256";
+    private static final String UNBOUND = "SCRAM-SHA-256";
+    private static final String BOUND = "SCRAM-SHA-256-PLUS";
+    private static final int NONCE_BYTES = 18;
+    private static final Pattern CLIENT_FIRST =
+            Pattern.compile("((?:[ny]|p=tls-server-end-point),,)(n=[^,]*,r=([^,]+).*)");
+    private static final Pattern CLIENT_FINAL = Pattern.compile("(c=([^,]++),r=([^,]++).*),p=([A-Za-z0-9+/]{43}=)");
+    private static final SecureRandom RANDOM = new SecureRandom();
 
-    private static final int ITERATIONS = 4096;
-    private static final int KEY_BYTES = 32;
-    private static final Pattern CLIENT_FIRST = Pattern.compile("([ny],,)(n=[^,]*,r=([^,]+).*)");
-    private static final Pattern CLIENT_FINAL = Pattern.compile("(c=([^,]+),r=([^,]+).*),p=([A-Za-z0-9+/]{43}=)");
+    private final Verifier verifier;
+    private final String expectedBinding;
+    private final String clientFirst;
+    private final String nonce;
 
-    private final SecureRandom random = new SecureRandom();
-    private final byte[] salt = randomBytes();
-    private final byte[] storedKey;
-    private final byte[] serverKey;
-
-    Scram(String password) {
-        char[] normalized = Normalizer.normalize(password, Normalizer.Form.NFKC).toCharArray();
-        try {
-            byte[] salted = SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
-                    .generateSecret(new PBEKeySpec(normalized, salt, ITERATIONS, KEY_BYTES * Byte.SIZE))
-                    .getEncoded();
-            storedKey = digest(sign(salted, "Client Key"));
-            serverKey = sign(salted, "Server Key");
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
+    /** @param certificateHash present under TLS */
+    Scram(Verifier verifier, Optional<byte[]> certificateHash, String mechanism, String firstMessage) {
+        Matcher first = match(CLIENT_FIRST, firstMessage);
+        String header = first.group(1);
+        boolean binds = header.startsWith("p");
+        // "y" says that the client could bind but was told that we cannot. Someone has changed our offer.
+        boolean wasMisled = header.startsWith("y") && certificateHash.isPresent();
+        if (!mechanisms(certificateHash).contains(mechanism) || binds != mechanism.equals(BOUND) || wasMisled) {
+            throw new SqlException(SqlState.PROTOCOL_VIOLATION, "the SCRAM mechanism is not one that was offered");
         }
+        var binding = new ByteArrayOutputStream();
+        binding.writeBytes(header.getBytes(UTF_8));
+        binding.writeBytes(binds ? certificateHash.orElseThrow() : new byte[0]);
+        this.verifier = verifier;
+        this.expectedBinding = base64(binding.toByteArray());
+        this.clientFirst = first.group(2);
+        this.nonce = first.group(3) + base64(ScramFunctions.salt(NONCE_BYTES, RANDOM));
     }
 
-    /** One client's attempt. */
-    final class Exchange {
-        private final String header;
-        private final String clientFirst;
-        private final String nonce;
+    static List<String> mechanisms(Optional<byte[]> certificateHash) {
+        return certificateHash.isPresent() ? List.of(BOUND, UNBOUND) : List.of(UNBOUND);
+    }
 
-        Exchange(String firstMessage) {
-            Matcher first = match(CLIENT_FIRST, firstMessage);
-            header = first.group(1);
-            clientFirst = first.group(2);
-            nonce = first.group(3) + base64(randomBytes());
-        }
+    String challenge() {
+        return "r=" + nonce + ",s=" + base64(verifier.salt()) + ",i=" + verifier.iterations();
+    }
 
-        String challenge() {
-            return "r=" + nonce + ",s=" + base64(salt) + ",i=" + ITERATIONS;
+    /** Our proof, if the client's is good. */
+    Optional<String> verify(String finalMessage) {
+        Matcher last = match(CLIENT_FINAL, finalMessage);
+        String transcript = clientFirst + "," + challenge() + "," + last.group(1);
+        byte[] proof = Base64.getDecoder().decode(last.group(4));
+        if (!ScramFunctions.verifyClientProof(SCRAM_SHA_256, proof, verifier.storedKey(), transcript)
+                || !last.group(2).equals(expectedBinding)
+                || !last.group(3).equals(nonce)) {
+            return Optional.empty();
         }
-
-        /** Checks the client's proof, and returns ours. */
-        String verify(String finalMessage) {
-            Matcher last = match(CLIENT_FINAL, finalMessage);
-            String transcript = clientFirst + "," + challenge() + "," + last.group(1);
-            try {
-                byte[] clientKey = Base64.getDecoder().decode(last.group(4));
-                byte[] signature = sign(storedKey, transcript);
-                for (int i = 0; i < KEY_BYTES; i++) {
-                    clientKey[i] ^= signature[i];
-                }
-                if (!MessageDigest.isEqual(digest(clientKey), storedKey)
-                        || !last.group(2).equals(base64(header.getBytes(UTF_8)))
-                        || !last.group(3).equals(nonce)) {
-                    throw new SqlException(SqlState.INVALID_PASSWORD, "password authentication failed");
-                }
-                return "v=" + base64(sign(serverKey, transcript));
-            } catch (GeneralSecurityException e) {
-                throw new IllegalStateException(e);
-            }
-        }
+        return Optional.of(
+                "v=" + base64(ScramFunctions.serverSignature(SCRAM_SHA_256, verifier.serverKey(), transcript)));
     }
 
     private static Matcher match(Pattern pattern, String message) {
@@ -88,22 +80,6 @@ final class Scram {
             throw new SqlException(SqlState.PROTOCOL_VIOLATION, "malformed SCRAM message");
         }
         return matcher;
-    }
-
-    private byte[] randomBytes() {
-        byte[] bytes = new byte[18];
-        random.nextBytes(bytes);
-        return bytes;
-    }
-
-    private static byte[] sign(byte[] key, String text) throws GeneralSecurityException {
-        Mac mac = Mac.getInstance("HmacSHA256");
-        mac.init(new SecretKeySpec(key, "HmacSHA256"));
-        return mac.doFinal(text.getBytes(UTF_8));
-    }
-
-    private static byte[] digest(byte[] bytes) throws GeneralSecurityException {
-        return MessageDigest.getInstance("SHA-256").digest(bytes);
     }
 
     private static String base64(byte[] bytes) {

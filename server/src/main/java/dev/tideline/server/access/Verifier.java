@@ -1,0 +1,81 @@
+package dev.tideline.server.access;
+
+import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.ongres.scram.common.ScramFunctions;
+import com.ongres.scram.common.StringPreparation;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** What is kept in place of a password. It can check a login, but not make one. Its text form is PostgreSQL's. */
+public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] serverKey) {
+    private static final int ITERATIONS = 4096;
+    private static final int MOST_ITERATIONS = 1_000_000;
+    private static final int SALT_BYTES = 16;
+    private static final String PREFIX = "SCRAM-SHA-256$";
+    private static final String KEY = "([A-Za-z0-9+/]{43}=)";
+    private static final Pattern TEXT = Pattern.compile(
+            "SCRAM-SHA-256\\$(\\d{1,7}):((?:[A-Za-z0-9+/]{4}){2,32}(?:[A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?)\\$" + KEY
+                    + ":" + KEY);
+    private static final SecureRandom RANDOM = new SecureRandom();
+    private static final byte[] DECOY_KEY = ScramFunctions.salt(32, RANDOM);
+
+    /** From a password, or from the text form, which psql's {@code \password} sends so that no server sees the password. */
+    public static Verifier of(String password) {
+        return password.startsWith(PREFIX)
+                ? parse(password)
+                : of(password, ScramFunctions.salt(SALT_BYTES, RANDOM), ITERATIONS);
+    }
+
+    /** For a name that is no user's. It asks the same questions, always with the same salt, and accepts nothing. */
+    static Verifier decoy(String name) {
+        byte[] noise = ScramFunctions.hmac(SCRAM_SHA_256, DECOY_KEY, name.getBytes(UTF_8));
+        return new Verifier(ITERATIONS, Arrays.copyOf(noise, SALT_BYTES), DECOY_KEY, DECOY_KEY);
+    }
+
+    /** For HTTP, where the password itself arrives. */
+    public boolean accepts(String password) {
+        return !password.isEmpty() && MessageDigest.isEqual(of(password, salt, iterations).storedKey, storedKey);
+    }
+
+    public String encode() {
+        Base64.Encoder base64 = Base64.getEncoder();
+        return PREFIX + iterations + ":" + base64.encodeToString(salt) + "$" + base64.encodeToString(storedKey) + ":"
+                + base64.encodeToString(serverKey);
+    }
+
+    private static Verifier of(String password, byte[] salt, int iterations) {
+        if (password.isEmpty()) {
+            throw new SqlException(SqlState.INVALID_PARAMETER, "A password cannot be empty.");
+        }
+        byte[] salted = ScramFunctions.saltedPassword(
+                SCRAM_SHA_256, StringPreparation.POSTGRESQL_PREPARATION, password.toCharArray(), salt, iterations);
+        return new Verifier(
+                iterations,
+                salt,
+                ScramFunctions.storedKey(SCRAM_SHA_256, ScramFunctions.clientKey(SCRAM_SHA_256, salted)),
+                ScramFunctions.serverKey(SCRAM_SHA_256, salted));
+    }
+
+    private static Verifier parse(String text) {
+        Matcher parts = TEXT.matcher(text);
+        int iterations = parts.matches() ? Integer.parseInt(parts.group(1)) : 0;
+        if (iterations < ITERATIONS || iterations > MOST_ITERATIONS) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER, "This is not a SCRAM verifier of 4,096 to 1,000,000 iterations.");
+        }
+        Base64.Decoder base64 = Base64.getDecoder();
+        return new Verifier(
+                iterations,
+                base64.decode(parts.group(2)),
+                base64.decode(parts.group(3)),
+                base64.decode(parts.group(4)));
+    }
+}
