@@ -68,6 +68,9 @@ public final class Main implements Callable<Integer> {
             description = "Imposes no faults on five nodes, and checks that memory, disk, files and the log level off.")
     private Integer soakMinutes;
 
+    @Option(names = "--secure", description = "With TLS between nodes and to clients, and passwords.")
+    private boolean secure;
+
     @Option(names = "--help", usageHelp = true, description = "Shows this text.")
     private boolean help;
 
@@ -98,9 +101,7 @@ public final class Main implements Callable<Integer> {
             return check(List.of(drill.historyFile()));
         }
         Path data = folder.resolve("cluster");
-        drill.runOn(
-                LocalCluster.create(data, new LocalCluster.Settings(nodes, port, "1g", 2, LocalCluster.NOT_PINNED)),
-                faults);
+        drill.runOn(cluster(data, new LocalCluster.Settings(nodes, port, "1g", 2, LocalCluster.NOT_PINNED)), faults);
         int status = check(List.of(drill.historyFile()));
         if (status == 0) {
             Disks.wipe(data);
@@ -112,13 +113,17 @@ public final class Main implements Callable<Integer> {
         System.out.println("Seed " + seed + ". The readings go to " + folder + ".");
         Path data = folder.resolve("cluster");
         var settings = new LocalCluster.Settings(LocalCluster.VOTERS, port, "1g", 2, LocalCluster.NOT_PINNED);
-        Soak.Result result =
-                new Soak(folder, Duration.ofMinutes(soakMinutes), seed).runOn(LocalCluster.create(data, settings));
+        Soak.Result result = new Soak(folder, Duration.ofMinutes(soakMinutes), seed).runOn(cluster(data, settings));
         System.out.println(result.report());
         if (result.passed()) {
             Disks.wipe(data);
         }
         return result.passed() ? 0 : 1;
+    }
+
+    private LocalCluster cluster(Path data, LocalCluster.Settings settings) {
+        LocalCluster cluster = LocalCluster.create(data, settings);
+        return secure ? cluster.secure() : cluster;
     }
 
     private static int check(List<Path> files) throws Exception {

@@ -38,6 +38,9 @@ public final class Venue {
             description = "Pin each node to cores of its own, from this one up.")
     private int firstCpu = LocalCluster.NOT_PINNED;
 
+    @Option(names = "--secure", description = "With TLS between nodes and to clients, and passwords.")
+    private boolean secure;
+
     private LocalCluster cluster;
     private boolean ours;
 
@@ -65,6 +68,9 @@ public final class Venue {
             cluster = LocalCluster.open(directory)
                     .orElseGet(() -> LocalCluster.create(
                             directory, new LocalCluster.Settings(nodes, port, memory, cores, firstCpu)));
+            if (secure) {
+                cluster.secure();
+            }
             cluster.start();
             urls = cluster.nodes().stream().map(cluster::url).toList();
         }

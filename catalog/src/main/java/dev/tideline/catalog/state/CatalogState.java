@@ -14,7 +14,7 @@ import org.pcollections.TreePMap;
 /** The whole catalog after some number of commands. Immutable, and shares most of itself with the state before. */
 public final class CatalogState {
     public static final CatalogState EMPTY = new CatalogState(
-            0, 0, List.of(), Tables.EMPTY, TreePMap.empty(), TreePMap.empty(), Recent.empty(), Views.EMPTY);
+            0, 0, List.of(), Tables.EMPTY, TreePMap.empty(), TreePMap.empty(), Recent.empty(), Views.EMPTY, Users.NONE);
 
     /** A state, and the outcome of the command that led to it. */
     public record Step(CatalogState state, Outcome outcome) {}
@@ -27,6 +27,7 @@ public final class CatalogState {
     private final PSortedMap<Long, Upload> uploads;
     final Tables tables;
     final Views views;
+    private final Users users;
 
     /** The version that committed each load id. */
     final Recent<String, Long> loads;
@@ -41,7 +42,8 @@ public final class CatalogState {
             PSortedMap<String, byte[]> aggregates,
             PSortedMap<Long, Upload> uploads,
             Recent<String, Long> loads,
-            Views views) {
+            Views views,
+            Users users) {
         this.version = version;
         this.clockMillis = clockMillis;
         this.members = members;
@@ -51,6 +53,7 @@ public final class CatalogState {
         this.uploads = uploads;
         this.loads = loads;
         this.views = views;
+        this.users = users;
     }
 
     /** The next version. The same on every node, since it depends on nothing but its arguments. */
@@ -104,6 +107,10 @@ public final class CatalogState {
 
     public Map<String, StoredView> views() {
         return views.byName();
+    }
+
+    public Users users() {
+        return users;
     }
 
     /** The uploads that may still commit, by id. */

@@ -81,4 +81,6 @@ public sealed interface Command {
     record CreateView(StoredView view, boolean replace, long checkedAt) implements Command {}
 
     record DropView(List<String> names, boolean ifExists, boolean cascade) implements Command {}
+
+    record ChangeUsers(Users.Change change) implements Command {}
 }

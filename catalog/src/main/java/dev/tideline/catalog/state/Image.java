@@ -15,6 +15,7 @@ record Image(
         List<TableImage> tables,
         Map<String, byte[]> aggregates,
         Views views,
+        Users users,
         Map<Long, Upload> uploads,
         List<Load> loads,
         List<Remembered> outcomes,
@@ -39,6 +40,7 @@ record Image(
                         .toList(),
                 state.aggregates(),
                 state.views,
+                state.users(),
                 state.uploads(),
                 state.loads.oldestFirst().stream()
                         .map(load -> new Load(load.key(), state.loads.get(load.key()), load.stamp()))
@@ -63,7 +65,15 @@ record Image(
             remembered = remembered.plus(old.id(), old.outcome(), old.version());
         }
         var state = new CatalogState(
-                version, clockMillis, members, all, TreePMap.from(aggregates), TreePMap.from(uploads), loadIds, views);
+                version,
+                clockMillis,
+                members,
+                all,
+                TreePMap.from(aggregates),
+                TreePMap.from(uploads),
+                loadIds,
+                views,
+                users);
         return new History(state, remembered, TreePMap.from(unfinished));
     }
 }

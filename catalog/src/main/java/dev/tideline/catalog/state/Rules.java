@@ -39,6 +39,7 @@ final class Rules {
     private List<Member> members;
     private Tables tables;
     private Views views;
+    private Users users;
     private PSortedMap<String, byte[]> aggregates;
     private PSortedMap<Long, Upload> uploads;
     private Recent<String, Long> loads;
@@ -49,6 +50,7 @@ final class Rules {
         this.members = before.members();
         this.tables = before.tables;
         this.views = before.views;
+        this.users = before.users();
         this.aggregates = before.aggregates();
         this.uploads = before.uploads();
         this.loads = before.loads.forgetBefore(this.clockMillis - LOAD_IDS_KEPT.toMillis());
@@ -69,7 +71,8 @@ final class Rules {
 
     private CatalogState.Step finish(Outcome outcome) {
         return new CatalogState.Step(
-                new CatalogState(version, clockMillis, members, tables, aggregates, uploads, loads, views), outcome);
+                new CatalogState(version, clockMillis, members, tables, aggregates, uploads, loads, views, users),
+                outcome);
     }
 
     private Outcome run(Command command) {
@@ -93,6 +96,10 @@ final class Rules {
             }
             case ChangeVoter change -> changeVoter(change);
             case CreateAggregate(String name, byte[] definition) -> createAggregate(name, definition);
+            case Command.ChangeUsers(Users.Change change) -> {
+                users = users.apply(change, version);
+                yield saved(0);
+            }
             case DropAggregate(String name, boolean ifExists) -> dropAggregate(name, ifExists);
             case Command.CreateView create -> createView(create);
             case Command.DropView drop -> dropViews(drop);
