@@ -57,6 +57,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private final Liveness liveness;
     private final Voter voter;
     private final Proposals proposals;
+    private final Succession succession;
     private final Thread upkeep =
             Thread.ofPlatform().name("catalog-upkeep").daemon().unstarted(this::keepUp);
     private int addressesKnown;
@@ -95,6 +96,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         voter = new Voter(forVoter, transport, copy, liveness);
         reads = new QuorumReads(transport, copy, catchUp, FOUNDERS);
         proposals = new Proposals(transport, copy, catchUp, liveness, voter, FOUNDERS);
+        succession = new Succession(voter, copy, liveness, settings.replaceVoterAfter(), this::submit);
         transport.onStranger(question -> Joining.admit(this, question));
         upkeep.start();
     }
@@ -120,6 +122,19 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
             checkOpen();
         }
         liveness.startServing().join();
+    }
+
+    /** Records this node's rack, if that is news. Blocks, however long it takes. */
+    public void nameRack(String rack) throws InterruptedException {
+        while (!local().members().get(self()).rack().equals(rack)) {
+            submit(new Command.NameRack(self(), rack));
+            checkOpen();
+        }
+    }
+
+    /** Before a planned stop: spares the cluster an election, if this node leads. Blocks. */
+    public void handOverLead() throws IOException {
+        succession.handOverLead();
     }
 
     private void checkOpen() throws InterruptedException {
@@ -243,7 +258,6 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     }
 
     private void keepUp() {
-        var succession = new Succession(voter, copy, liveness, settings.replaceVoterAfter(), this::submit);
         var slowLeaders = new SlowLeaders(self(), voter, liveness);
         while (!closed) {
             try {

@@ -39,6 +39,9 @@ public sealed interface Statement {
 
     record DropAggregate(String name, boolean ifExists) implements Statement {}
 
+    /** {@code ALTER NODE 3 DRAIN}, or {@code RESUME} to take it back into service. */
+    record AlterNode(int node, boolean drain) implements Statement {}
+
     /** An empty list of columns means all of them. */
     record Insert(String table, List<String> columns, Query source) implements Statement {}
 

@@ -80,6 +80,9 @@ public final class Statements {
         if (tokens.accept("drop", "aggregate")) {
             return AggregateStatements.drop(tokens);
         }
+        if (tokens.accept("alter", "node")) {
+            return alterNode();
+        }
         Token first = tokens.next();
         return switch (first.kind() == Token.Kind.WORD ? first.text() : "") {
             case "insert" -> TableStatements.insert(tokens);
@@ -110,6 +113,18 @@ public final class Statements {
         boolean needsObject = command.is("create") || command.is("drop");
         String words = needsObject ? command.text() + " " + tokens.peek().text() : command.text();
         return SqlException.notSupported(words.toUpperCase(Locale.ROOT));
+    }
+
+    private Statement alterNode() {
+        Token number = tokens.next();
+        if (!number.text().matches("\\d{1,9}")) {
+            throw number.syntaxError();
+        }
+        boolean drain = tokens.accept("drain");
+        if (!drain) {
+            tokens.expect("resume");
+        }
+        return new Statement.AlterNode(Integer.parseInt(number.text()), drain);
     }
 
     private Statement explain() {

@@ -3,6 +3,7 @@ package dev.tideline.storage;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSource;
@@ -20,6 +21,7 @@ import dev.tideline.storage.shipping.Replicas;
 import dev.tideline.storage.shipping.Shipper;
 import dev.tideline.storage.upkeep.CompactionPolicy;
 import dev.tideline.storage.upkeep.Compactor;
+import dev.tideline.storage.upkeep.Drains;
 import dev.tideline.storage.upkeep.Mover;
 import dev.tideline.storage.upkeep.Preloader;
 import dev.tideline.storage.upkeep.Reconciler;
@@ -83,6 +85,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("preload", new Preloader(store, cache)::preload);
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
         background.everyBeat("sweep", whenServing(sweeper::sweep), pins::pollIfWanted);
+        background.everyBeat("drains", whenServing(new Drains(catalog, pins)::finish));
         background.everyBeat("steward", whenServing(steward::tend));
     }
 
@@ -128,7 +131,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     public List<TableHealth> health() {
         CatalogState state = catalog.read();
         return state.snapshot().tables().values().stream()
-                .map(table -> health(table, state.members().size()))
+                .map(table -> health(table, state.members()))
                 .sorted(Comparator.comparing(TableHealth::table))
                 .toList();
     }
@@ -143,8 +146,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
         return new Write(table, catalog, commit, staging, memory, scratch);
     }
 
-    private TableHealth health(TableSnapshot table, int nodes) {
-        Survey survey = new Survey(table, nodes, peers, CompactionPolicy.AT_REST, memory.segmentBytes(), _ -> true);
+    private TableHealth health(TableSnapshot table, List<Member> members) {
+        Survey survey = new Survey(table, members, peers, CompactionPolicy.AT_REST, memory.segmentBytes(), _ -> true);
         long underReplicated = table.segments().stream()
                 .filter(segment ->
                         segment.replicas().stream().filter(peers::isUp).count() < Placement.COPIES)

@@ -20,7 +20,9 @@ import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -32,6 +34,7 @@ import org.slf4j.LoggerFactory;
 /** One life of this node's Ratis server, from reading the disk to its first failure, behind its own fence. */
 final class RaftRun implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftRun.class);
+    private static final long HANDOVER_MILLIS = 2000;
 
     final Fence fence = new Fence();
     final Tokens tokens = new Tokens();
@@ -92,6 +95,12 @@ final class RaftRun implements AutoCloseable {
 
     boolean leads() {
         return division.getInfo().isLeaderReady();
+    }
+
+    /** Blocks until the heir has been elected, or for two seconds. */
+    void handLeadTo(int heir) throws IOException {
+        server.transferLeadership(new TransferLeadershipRequest(
+                ClientId.randomId(), Peers.id(self), Peers.GROUP, 0, Peers.id(heir), HANDOVER_MILLIS));
     }
 
     Position last() {

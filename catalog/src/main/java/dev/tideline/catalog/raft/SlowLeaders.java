@@ -10,8 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,9 +84,7 @@ public final class SlowLeaders {
                     .orElseThrow();
             LOG.warn("Voters {} find node {} slow, so it hands the lead to node {}", complainers, self, heir);
             yieldedNanos = System.nanoTime();
-            run.server()
-                    .transferLeadership(new TransferLeadershipRequest(
-                            ClientId.randomId(), Peers.id(self), Peers.GROUP, 0, Peers.id(heir), TIMEOUT.toMillis()));
+            run.handLeadTo(heir);
         }
     }
 

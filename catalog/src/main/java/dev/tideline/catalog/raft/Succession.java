@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +23,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leader replaces a voter that has long been useless: first in Raft, then in the catalog's list,
+ * The leader replaces a voter that has long been useless, or that {@link Seats} finds misplaced: first in Raft, then in the catalog's list,
  * which reads go by. That list loses the old voter before it gains the new, so three always make a majority.
  */
 public final class Succession {
     private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+    private static final Duration LATELY = Duration.ofSeconds(1);
 
     private final Voter voter;
     private final Copy copy;
@@ -58,7 +58,7 @@ public final class Succession {
         }
         Set<Integer> actual = groups.getFirst().keySet();
         if (actual.equals(Set.copyOf(listed))) {
-            replaceUseless(run, groups.getFirst());
+            replaceUnfit(run, groups.getFirst());
         } else if (listed.size() < actual.size()) {
             submit.accept(new Command.ChangeVoter(listed, firstOutside(actual, listed), true));
         } else {
@@ -70,7 +70,7 @@ public final class Succession {
         return nodes.stream().filter(node -> !others.contains(node)).findFirst().orElseThrow();
     }
 
-    private void replaceUseless(RaftRun run, Map<Integer, Address> voters) throws IOException {
+    private void replaceUnfit(RaftRun run, Map<Integer, Address> voters) throws IOException {
         int self = Peers.node(run.server().getId());
         int condemned = voters.keySet().stream()
                 .filter(node ->
@@ -80,10 +80,49 @@ public final class Succession {
         // Twice in a row, since after a long pause of this process every voter looks useless for a moment.
         boolean confirmed = condemned >= 0 && condemned == lastCondemned;
         lastCondemned = condemned;
-        if (confirmed && successor(voters).orElse(null) instanceof Member successor) {
-            LOG.warn("Replacing voter {} with node {}", condemned, successor.number());
+        Seats seats = new Seats(copy.state().members(), voters.keySet(), liveness::isUp);
+        if (confirmed) {
+            replace(run, voters, seats.members().get(condemned), seats);
+        } else if (seats.misplaced().orElse(null) instanceof Member leaver) {
+            // A change that can wait is made only while all the other voters are well.
+            List<Integer> staying = voters.keySet().stream()
+                    .filter(node -> node != leaver.number())
+                    .toList();
+            if (staying.stream().allMatch(node -> node == self || isWell(run, node))) {
+                if (leaver.number() == self) {
+                    handOverLead();
+                } else {
+                    replace(run, voters, leaver, seats);
+                }
+            }
+        }
+    }
+
+    /** If this node leads, another does soon after this returns, with no wait for an election's timeout. */
+    public void handOverLead() throws IOException {
+        if (!(voter.run() instanceof RaftRun run) || !run.leads()) {
+            return;
+        }
+        List<Member> members = copy.state().members();
+        Optional<Integer> heir = run.groups().getFirst().keySet().stream()
+                .filter(node -> isWell(run, node))
+                .min(Comparator.comparing(node -> !members.get(node).isActive()));
+        if (heir.isPresent()) {
+            run.handLeadTo(heir.get());
+        }
+    }
+
+    private boolean isWell(RaftRun run, int node) {
+        return liveness.isUp(node)
+                && run.appenders.get(node) instanceof Appender appender
+                && appender.uselessFor().compareTo(LATELY) < 0;
+    }
+
+    private void replace(RaftRun run, Map<Integer, Address> voters, Member leaver, Seats seats) throws IOException {
+        if (seats.successor(leaver).orElse(null) instanceof Member successor) {
+            LOG.warn("Replacing voter {} with node {}", leaver.number(), successor.number());
             Map<Integer, Address> changed = new TreeMap<>(voters);
-            changed.remove(condemned);
+            changed.remove(leaver.number());
             changed.put(successor.number(), new Address(successor.host(), successor.port()));
             List<RaftPeer> peers = new ArrayList<>();
             changed.forEach((node, address) -> peers.add(Peers.peer(node, address)));
@@ -91,15 +130,5 @@ public final class Succession {
                     .setConfiguration(new SetConfigurationRequest(
                             ClientId.randomId(), run.server().getId(), Peers.GROUP, 0, peers));
         }
-    }
-
-    /** On a host with no voter, if there is one. Otherwise at random, so that a bad choice is not repeated for ever. */
-    private Optional<Member> successor(Map<Integer, Address> voters) {
-        List<Member> candidates = new ArrayList<>(copy.state().members());
-        Collections.shuffle(candidates);
-        return candidates.stream()
-                .filter(member -> !voters.containsKey(member.number()) && liveness.isUp(member.number()))
-                .min(Comparator.comparing(member -> voters.values().stream()
-                        .anyMatch(address -> address.host().equals(member.host()))));
     }
 }

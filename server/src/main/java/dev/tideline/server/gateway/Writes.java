@@ -4,6 +4,7 @@ import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
@@ -68,6 +69,11 @@ final class Writes {
             case Statement.DropAggregate(String name, boolean ifExists) -> {
                 catalog.submit(new Command.DropAggregate(name, ifExists)).orThrow();
                 yield "DROP AGGREGATE";
+            }
+            case Statement.AlterNode(int node, boolean drain) -> {
+                catalog.submit(drain ? new Command.Drain(node) : new Command.Resume(node))
+                        .orThrow();
+                yield "ALTER NODE";
             }
             case Statement.Insert insert -> {
                 Table table = target(insert.table(), view);
@@ -142,7 +148,9 @@ final class Writes {
         if (name.contains(".")) {
             throw SqlException.notSupported("A table outside the schema public, or with a dot in its name,");
         }
-        int spread = KEYLESS_PARTITIONS_PER_NODE * catalog.local().members().size();
+        int nodes = (int)
+                catalog.local().members().stream().filter(Member::isActive).count();
+        int spread = KEYLESS_PARTITIONS_PER_NODE * nodes;
         return new Command.CreateTable(name, columns, key, key.isEmpty() ? spread : partitions);
     }
 

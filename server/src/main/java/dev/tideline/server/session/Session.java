@@ -124,7 +124,8 @@ public final class Session implements AutoCloseable {
             case Statement.CreateTable _,
                     Statement.DropTable _,
                     Statement.CreateAggregate _,
-                    Statement.DropAggregate _ -> {
+                    Statement.DropAggregate _,
+                    Statement.AlterNode _ -> {
                 return write(request, Optional.empty());
             }
             default -> {

@@ -21,6 +21,7 @@ import dev.tideline.storage.TableHealth;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -44,7 +45,12 @@ public final class SystemTables {
                             .column("port", INTEGER, node -> node.member().port() - Ports.TRANSPORT_OFFSET)
                             .column("state", TEXT, node -> node.up() ? "up" : "down")
                             .column("voter", BOOLEAN, node -> node.member().voter())
-                            .column("leader", BOOLEAN, Node::leader),
+                            .column("leader", BOOLEAN, Node::leader)
+                            .column(
+                                    "duty",
+                                    TEXT,
+                                    node -> node.member().duty().name().toLowerCase(Locale.ROOT))
+                            .column("rack", TEXT, node -> node.member().rack()),
                     new SystemTable<QuerySummary>("system.queries", (system, _) -> system.log.everywhere().stream())
                             .column("node", INTEGER, QuerySummary::node)
                             .column("query_id", BIGINT, QuerySummary::id)

@@ -64,9 +64,18 @@ public final class Peers {
         return isDownFor(node, GONE_BEATS);
     }
 
-    /** Down for so long that its snapshots and uploads are no longer kept. */
+    /** Down for so long that its snapshots and uploads are no longer kept. One that was sent away is not waited for. */
     public boolean isAbandoned(int node) {
-        return isDownFor(node, ABANDONED_BEATS);
+        return switch (catalog.local().members().get(node).duty()) {
+            case ACTIVE -> isDownFor(node, ABANDONED_BEATS);
+            case DRAINING -> isGone(node);
+            case DRAINED -> !isUp(node);
+        };
+    }
+
+    /** Neither draining nor drained. */
+    public boolean isActive(int node) {
+        return catalog.local().members().get(node).isActive();
     }
 
     /** Up, and not lately slow to store files or unable to. */

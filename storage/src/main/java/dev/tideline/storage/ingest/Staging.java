@@ -53,10 +53,10 @@ public final class Staging implements AutoCloseable {
     /** Takes a segment that follows {@code rowsBefore} rows in its partition, of a table that has {@code tableRows}. */
     public void add(int partition, long rowsBefore, long tableRows, EncodedSegment file) {
         long id = ticket().nextSegmentId();
-        int nodes = catalog.local().members().size();
-        int shard = Shards.of(rowsBefore, file.rows(), Shards.count(rowsBefore + file.rows(), tableRows, nodes));
-        Placement placement = Placement.of(table.partitions(), nodes);
-        targets.put(id, (count, usable) -> placement.choose(partition, shard, count, usable));
+        Placement placement = Placement.of(table.partitions(), catalog.local().members());
+        int shard = Shards.of(
+                rowsBefore, file.rows(), Shards.count(rowsBefore + file.rows(), tableRows, placement.nodes()));
+        targets.put(id, (count, holders, usable) -> placement.choose(partition, shard, count, holders, usable));
         enqueue(Cargo.of(id, partition, file, COPIES, targets.get(id)));
     }
 

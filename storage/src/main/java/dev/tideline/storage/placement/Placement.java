@@ -55,9 +55,13 @@ public final class Placement {
 
     /** For a cluster that has named no racks and drained no node. */
     public static Placement of(int partitions, int nodes) {
-        return of(partitions, PLAIN_CLUSTERS.computeIfAbsent(nodes, _ -> IntStream.range(0, nodes)
-                .mapToObj(node -> new Member(node, "", 0, false))
-                .toList()));
+        return of(
+                partitions,
+                PLAIN_CLUSTERS.computeIfAbsent(
+                        nodes,
+                        _ -> IntStream.range(0, nodes)
+                                .mapToObj(node -> new Member(node, "", 0, false))
+                                .toList()));
     }
 
     private Placement(Layout layout) {

@@ -14,8 +14,8 @@ import java.util.function.IntPredicate;
 public record Cargo(Segment segment, byte[] bytes, int wanted, Targets targets) {
     /** Where a file may go. */
     public interface Targets {
-        /** Up to {@code count} usable nodes, the best first. */
-        List<Integer> choose(int count, IntPredicate usable);
+        /** Up to {@code count} usable nodes to join those that hold it, the best first. */
+        List<Integer> choose(int count, List<Integer> holders, IntPredicate usable);
     }
 
     /** A new segment, which no node holds yet. */

@@ -116,15 +116,15 @@ final class Shipment {
     }
 
     private void addTargets(File file, IntPredicate usable) {
-        int missing = file.cargo.wanted() - file.holders.size();
-        for (Lane lane : file.lanes) {
-            missing -= lane.stalled ? 0 : 1;
-        }
+        List<Integer> counted = new ArrayList<>(file.holders);
+        file.lanes.stream().filter(lane -> !lane.stalled).forEach(lane -> counted.add(lane.node));
+        int missing = file.cargo.wanted() - counted.size();
         if (missing <= 0) {
             return;
         }
-        IntPredicate fresh = node -> !file.holders.contains(node) && !file.lanes.contains(lanes.get(node));
-        for (int node : file.cargo.targets().choose(missing, fresh.and(usable))) {
+        // The targets may have been worked out before a drain began, and its end relies on our knowing of it.
+        IntPredicate fresh = node -> peers.isActive(node) && !file.lanes.contains(lanes.get(node));
+        for (int node : file.cargo.targets().choose(missing, counted, fresh.and(usable))) {
             Lane lane = lanes.computeIfAbsent(node, Lane::new);
             lane.waiting.add(file);
             file.lanes.add(lane);

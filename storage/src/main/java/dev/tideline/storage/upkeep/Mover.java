@@ -43,9 +43,7 @@ public final class Mover {
     boolean canStart(Survey.Move move) {
         List<Integer> kept = kept(move);
         return move.urgent()
-                ? !move.targets()
-                        .choose(1, node -> !kept.contains(node) && peers.isGoodTarget(node))
-                        .isEmpty()
+                ? !move.targets().choose(1, kept, peers::isGoodTarget).isEmpty()
                 : move.home().stream().allMatch(node -> kept.contains(node) || peers.isGoodTarget(node));
     }
 
@@ -84,9 +82,10 @@ public final class Mover {
 
     private Optional<Cargo> cargo(Survey.Move move) {
         Segment segment = move.segment();
-        Cargo.Targets targets = (count, usable) -> move.targets()
+        Cargo.Targets targets = (count, holders, usable) -> move.targets()
                 .choose(
                         count,
+                        holders,
                         usable.and(peers::isUp)
                                 .and(node -> move.urgent() || move.home().contains(node)));
         return store.read(segment.id(), segment.checksum())

@@ -2,6 +2,7 @@ package dev.tideline.storage.upkeep;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -32,7 +33,8 @@ public final class Steward {
     private static final int SURVEY_SHARE = 20;
 
     /** All that a survey depends on. Table snapshots compare by identity. */
-    private record Circumstances(TableSnapshot content, int nodes, long peerChanges, CompactionPolicy policy) {}
+    private record Circumstances(
+            TableSnapshot content, List<Member> members, long peerChanges, CompactionPolicy policy) {}
 
     private static final class Watch {
         TableSnapshot content;
@@ -76,7 +78,7 @@ public final class Steward {
             return false;
         }
         Watch watch = watches.computeIfAbsent(table, _ -> new Watch());
-        var now = new Circumstances(content, state.members().size(), peers.changes(), policy(watch, content));
+        var now = new Circumstances(content, state.members(), peers.changes(), policy(watch, content));
         if (now.equals(watch.surveyed) && peers.beats() < watch.retryAtBeat) {
             return false;
         }
@@ -87,7 +89,7 @@ public final class Steward {
         long startNanos = System.nanoTime();
         Survey survey = new Survey(
                 content,
-                now.nodes(),
+                now.members(),
                 peers,
                 now.policy(),
                 mergeBytes,

@@ -2,6 +2,7 @@ package dev.tideline.storage.upkeep;
 
 import static dev.tideline.storage.placement.Placement.COPIES;
 
+import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -34,7 +35,7 @@ public final class Survey {
     public record Move(int worker, Segment segment, List<Integer> home, boolean urgent, Cargo.Targets targets) {}
 
     private final Table table;
-    private final int nodes;
+    private final Placement placement;
     private final Peers peers;
     private final long mergeBytes;
     private final List<Merge> merges = new ArrayList<>();
@@ -44,13 +45,13 @@ public final class Survey {
     /** Looks at the partitions that have a segment of interest. */
     public Survey(
             TableSnapshot content,
-            int nodes,
+            List<Member> members,
             Peers peers,
             CompactionPolicy policy,
             long mergeBytes,
             Predicate<Segment> ofInterest) {
         this.table = content.table();
-        this.nodes = nodes;
+        this.placement = Placement.of(table.partitions(), members);
         this.peers = peers;
         this.mergeBytes = mergeBytes;
         Map<Integer, List<Segment>> partitions = new TreeMap<>();
@@ -76,7 +77,7 @@ public final class Survey {
     }
 
     private void survey(int partition, List<Segment> segments, CompactionPolicy policy) {
-        int shards = Shards.count(rows(segments), tableRows, nodes);
+        int shards = Shards.count(rows(segments), tableRows, placement.nodes());
         List<CompactionPolicy.Run> runs = new ArrayList<>(policy.runs(segments, mergeBytes, peers::isUp));
         Set<Long> merging = new HashSet<>();
         long rowsBefore = 0;
@@ -96,7 +97,7 @@ public final class Survey {
     private void considerMove(Segment segment, Cargo.Targets targets, boolean aboutToMerge) {
         List<Integer> replicas = segment.replicas();
         List<Integer> sources = replicas.stream().filter(peers::isUp).toList();
-        List<Integer> home = targets.choose(COPIES, node -> !peers.isGone(node));
+        List<Integer> home = targets.choose(COPIES, List.of(), node -> !peers.isGone(node));
         boolean urgent = replicas.stream().filter(node -> !peers.isGone(node)).count() < COPIES;
         boolean astray = !home.containsAll(replicas) && home.stream().allMatch(peers::isUp) && !aboutToMerge;
         if (!sources.isEmpty() && (urgent || astray)) {
@@ -105,7 +106,7 @@ public final class Survey {
     }
 
     private Cargo.Targets targets(int partition, int shard) {
-        return (count, usable) -> Placement.of(table.partitions(), nodes).choose(partition, shard, count, usable);
+        return (count, holders, usable) -> placement.choose(partition, shard, count, holders, usable);
     }
 
     private static int pick(List<Integer> candidates, int partition) {

@@ -62,11 +62,11 @@ class PlacementTest {
         List<Integer> home = placement.home(7, 0);
         int cell = Cells.of(home.getFirst(), 64);
 
-        assertThat(placement.choose(7, 0, 3, node -> node != home.getFirst()))
+        assertThat(placement.choose(7, 0, 3, List.of(), node -> node != home.getFirst()))
                 .hasSize(3)
                 .containsAll(home.subList(1, 3))
                 .allMatch(node -> Cells.of(node, 64) == cell);
-        assertThat(placement.choose(7, 0, 3, node -> Cells.of(node, 64) != cell))
+        assertThat(placement.choose(7, 0, 3, List.of(), node -> Cells.of(node, 64) != cell))
                 .hasSize(3);
     }
 
