@@ -14,6 +14,7 @@ import dev.tideline.server.access.Logins;
 import dev.tideline.server.access.Protection;
 import dev.tideline.server.gateway.Gateway;
 import dev.tideline.server.gateway.WarmUp;
+import dev.tideline.server.system.Activity;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.server.wire.SqlListener;
@@ -78,10 +79,12 @@ public final class Node {
                 catalog,
                 new ChunkCache(options.cacheBytes()),
                 StorageOptions.forHeap(workingBytes));
+        Activity activity = new Activity(catalog, transport);
         Engine engine = startEngine(
                 catalog,
                 transport,
                 storage,
+                activity,
                 workingBytes / 2,
                 options.directory().resolve("spill"));
         QueryLog log = new QueryLog(catalog, transport);
@@ -95,12 +98,17 @@ public final class Node {
         } catch (SqlException e) {
             LOG.warn("The catalog will hear later what this disk holds: {}", e.getMessage());
         }
-        listener.serve(new Gateway(catalog, storage, engine, new SystemTables(catalog, storage, log), log));
+        listener.serve(new Gateway(catalog, storage, engine, new SystemTables(catalog, storage, log, activity), log));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());
     }
 
     private static Engine startEngine(
-            Catalog catalog, Transport transport, Storage storage, long budgetBytes, Path spillFolder) {
+            Catalog catalog,
+            Transport transport,
+            Storage storage,
+            Activity activity,
+            long budgetBytes,
+            Path spillFolder) {
         int cores = Runtime.getRuntime().availableProcessors();
         Engine engine = new Engine(
                 new ThreadedHost(
@@ -108,7 +116,10 @@ public final class Node {
                 storage,
                 new MemoryBudget(budgetBytes));
         transport.execute(ShortTurns::forThisThread);
-        transport.listen(DATAFLOW, engine::receive);
+        transport.listen(DATAFLOW, (from, message) -> {
+            activity.received(message);
+            engine.receive(from, message);
+        });
         transport.onPeerLost(engine::peerLost);
         return engine;
     }

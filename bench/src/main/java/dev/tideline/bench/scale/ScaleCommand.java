@@ -2,6 +2,7 @@ package dev.tideline.bench.scale;
 
 import dev.tideline.bench.tally.Answers;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,5 +28,36 @@ public final class ScaleCommand {
             @Parameters(paramLabel = "FILE") Path file)
             throws Exception {
         Answers.workOut(rows, seed, rounds, new Random()).write(file);
+    }
+
+    @Command(
+            mixinStandardHelpOptions = true,
+            description = "Generates one machine's share, and loads it through that machine's node.")
+    void share(
+            @Option(names = "--hosts", required = true, split = ",") List<String> hosts,
+            @Option(names = "--answers", required = true) Path answers,
+            @Option(names = "--index", required = true) int index)
+            throws Exception {
+        new Loads(new Machines(hosts), Answers.read(answers).workload()).loadShare(index);
+    }
+
+    @Command(
+            mixinStandardHelpOptions = true,
+            showDefaultValues = true,
+            description = "Runs phases from the client machine.")
+    void drive(
+            @Option(names = "--hosts", required = true, split = ",") List<String> hosts,
+            @Option(names = "--answers", required = true) Path answers,
+            @Option(names = "--out", required = true, description = "The folder for the records.") Path out,
+            @Option(names = "--per-kind", defaultValue = "200") int perKind,
+            @Option(names = "--seconds", defaultValue = "240", description = "The most that each phase may take.")
+                    int seconds,
+            @Parameters(paramLabel = "PHASE", arity = "1..*", description = "${COMPLETION-CANDIDATES}")
+                    List<Phase> phases)
+            throws Exception {
+        Driver driver = new Driver(new Machines(hosts), Answers.read(answers), new Records(out), perKind, seconds);
+        for (Phase phase : phases) {
+            driver.run(phase);
+        }
     }
 }

@@ -70,6 +70,14 @@ public final class SystemTables {
                                     BIGINT,
                                     query -> query.counts().duplicatesDropped())
                             .column("error", TEXT, QuerySummary::error),
+                    new SystemTable<Activity.Usage>("system.activity", (system, _) -> system.activity.everywhere())
+                            .column("node", INTEGER, Activity.Usage::node)
+                            .column("messages", BIGINT, Activity.Usage::messages)
+                            .column("message_bytes", BIGINT, Activity.Usage::messageBytes)
+                            .column("compute_ms", BIGINT, Activity.Usage::computeMillis)
+                            .column("process_ms", BIGINT, Activity.Usage::processMillis)
+                            .column("collector_ms", BIGINT, Activity.Usage::collectorMillis)
+                            .column("disk_read_bytes", BIGINT, Activity.Usage::diskReadBytes),
                     new SystemTable<Replica>("system.replicas", (_, snapshot) -> replicas(snapshot.get()))
                             .column(
                                     "table_name",
@@ -154,11 +162,13 @@ public final class SystemTables {
     private final Catalog catalog;
     private final Storage storage;
     private final QueryLog log;
+    private final Activity activity;
 
-    public SystemTables(Catalog catalog, Storage storage, QueryLog log) {
+    public SystemTables(Catalog catalog, Storage storage, QueryLog log, Activity activity) {
         this.catalog = catalog;
         this.storage = storage;
         this.log = log;
+        this.activity = activity;
     }
 
     public static Optional<Table> find(String name) {

@@ -1,0 +1,29 @@
+package dev.tideline.bench.scale;
+
+import java.util.Locale;
+
+/** What the driver can measure. It slows and kills nothing: the machines do that to themselves, or the operator does. */
+enum Phase {
+    LOAD,
+    WARM,
+    HEALTHY,
+    /** In this and the next three, 1% of tasks fail too. */
+    CPU,
+    NETWORK,
+    MOVING,
+    KILLED,
+    /** A sum with few groups, and the least that it could take. */
+    FLOOR,
+    /** Which nodes a lookup by the partition key touches. */
+    LOOKUP,
+    /** Forty clients while data loads, and machines lose power. */
+    CROWD,
+    /** Four hundred clients. */
+    THRONG,
+    DISK,
+    SLOW_DISK;
+
+    String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,105 @@
+package dev.tideline.server.system;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.Member;
+import dev.tideline.columns.wire.Codec;
+import dev.tideline.transport.Calls;
+import dev.tideline.transport.Channel;
+import dev.tideline.transport.Transport;
+import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+
+/** What each node has done since it started. The difference between two readings shows where a query's work falls. */
+public final class Activity {
+    private static final Channel CHANNEL = Channel.bulk(37);
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final Codec<Usage> CODEC = Codec.of(Usage.class);
+
+    /**
+     * A row of {@code system.activity}.
+     *
+     * @param messages about queries, from other nodes
+     * @param computeMillis the processor time of the threads that work on rows
+     */
+    public record Usage(
+            int node,
+            long messages,
+            long messageBytes,
+            long computeMillis,
+            long processMillis,
+            long collectorMillis,
+            long diskReadBytes) {}
+
+    private final Catalog catalog;
+    private final Calls calls;
+    private final LongAdder messages = new LongAdder();
+    private final LongAdder messageBytes = new LongAdder();
+
+    public Activity(Catalog catalog, Transport transport) {
+        this.catalog = catalog;
+        this.calls =
+                new Calls(transport, CHANNEL, (_, _) -> CompletableFuture.supplyAsync(() -> CODEC.encode(local())));
+    }
+
+    public void received(byte[] message) {
+        messages.increment();
+        messageBytes.add(message.length);
+    }
+
+    /** A node that does not answer is left out. */
+    Stream<Usage> everywhere() {
+        List<CompletableFuture<byte[]>> answers = catalog.local().members().stream()
+                .map(Member::number)
+                .filter(node -> node != catalog.self() && catalog.isUp(node))
+                .map(node -> calls.call(node, new byte[0], PATIENCE).exceptionally(_ -> null))
+                .toList();
+        return Stream.concat(
+                Stream.of(local()),
+                answers.stream()
+                        .map(CompletableFuture::join)
+                        .filter(Objects::nonNull)
+                        .map(CODEC::decode));
+    }
+
+    private Usage local() {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long computeNanos = Arrays.stream(threads.getThreadInfo(threads.getAllThreadIds()))
+                .filter(thread -> thread != null && thread.getThreadName().equals("compute"))
+                .mapToLong(thread -> Math.max(0, threads.getThreadCpuTime(thread.getThreadId())))
+                .sum();
+        return new Usage(
+                catalog.self(),
+                messages.sum(),
+                messageBytes.sum(),
+                computeNanos / 1_000_000,
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime() / 1_000_000,
+                ManagementFactory.getGarbageCollectorMXBeans().stream()
+                        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                        .sum(),
+                diskReadBytes());
+    }
+
+    /** Only Linux says; elsewhere it stays 0. */
+    private static long diskReadBytes() {
+        try {
+            return Files.readAllLines(Path.of("/proc/self/io")).stream()
+                    .filter(line -> line.startsWith("read_bytes: "))
+                    .mapToLong(line -> Long.parseLong(line.split(" ")[1]))
+                    .sum();
+        } catch (IOException _) {
+            return 0;
+        }
+    }
+}
