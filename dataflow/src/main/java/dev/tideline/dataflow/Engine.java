@@ -61,6 +61,7 @@ public final class Engine {
         host.control(() -> {
             running.add(id);
             switchboard.open(id);
+            vouchLater(id);
         });
         Query query = new Query(id, switchboard, options, budget, results, () -> {
             running.remove(id);
@@ -88,11 +89,23 @@ public final class Engine {
             case Message.ToCoordinator report -> switchboard.receive(from, report);
             case Message.Close(QueryId query) -> forget(query);
             case Message.Inquire(QueryId query) ->
-                post.send(from, running.contains(query) ? new Message.Running(query) : new Message.Close(query));
-            case Message.Running(QueryId query) -> worker.stillRunning(query);
+                post.send(
+                        from,
+                        running.contains(query) ? new Message.Running(query, host.nanos()) : new Message.Close(query));
+            case Message.Running news -> worker.stillRunning(news);
             case Message.Ping(long sentAt) -> post.send(from, new Message.Pong(sentAt));
             case Message.Pong pong -> suspicion.answered(from, pong);
         }
+    }
+
+    /** Sent down the tree, this spares the gateway a question from every worker. */
+    private void vouchLater(QueryId query) {
+        host.controlAfter(Worker.INQUIRY_INTERVAL / 2, () -> {
+            if (running.contains(query)) {
+                switchboard.passOn(new Message.Running(query, host.nanos()));
+                vouchLater(query);
+            }
+        });
     }
 
     private void forget(QueryId query) {

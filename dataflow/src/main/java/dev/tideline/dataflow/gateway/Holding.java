@@ -4,6 +4,7 @@ import dev.tideline.dataflow.protocol.Piece;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -31,12 +32,11 @@ final class Holding {
     }
 
     /** Where all these rows are best fetched now. */
-    static List<Piece.Location> locate(List<Holding> lots) {
+    static List<Piece.Location> locate(List<Holding> holdings, IntUnaryOperator lotOf) {
         List<Piece.Location> located = new ArrayList<>();
-        for (int lot = 0; lot < lots.size(); lot++) {
-            for (Holding part : lots.get(lot).current().toList()) {
-                located.add(new Piece.Location(part.held.node(), part.held.id(), lot));
-            }
+        for (int index = 0; index < holdings.size(); index++) {
+            int lot = lotOf.applyAsInt(index);
+            holdings.get(index).current().forEach(part -> located.add(part.held.located(lot)));
         }
         return located;
     }

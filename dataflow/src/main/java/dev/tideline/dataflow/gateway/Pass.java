@@ -5,9 +5,9 @@ import dev.tideline.columns.Batches;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Job;
-import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.dataflow.protocol.Piece;
+import dev.tideline.dataflow.protocol.Shuffled;
 import dev.tideline.dataflow.protocol.Unit;
 import dev.tideline.dataflow.schedule.Coordinator;
 import dev.tideline.plan.Plan;
@@ -16,20 +16,29 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A pipeline over fixed ranges of its inputs. Nothing about it can change, so any of its units can be done again. */
 public final class Pass {
     private final Query query;
     private final Job job;
-    private final List<Unit> units;
+    private final Map<Integer, Output> madeAs = new TreeMap<>();
     private final Map<Integer, List<Holding>> shuffled = new TreeMap<>();
     private final ArrayDeque<Runnable> waitingRedos = new ArrayDeque<>();
+    private final IntUnaryOperator lotOf;
+    private final Supplier<List<Unit>> chooseUnits;
+    private List<Unit> units;
     private long freeRedos;
+    private int stripes = 1;
+    private int beingCombined;
+    private boolean rollCall;
     private Attempt main;
 
     Pass(Query query, Pipeline pipeline, Output output, int[] from, int[] to) {
@@ -51,20 +60,36 @@ public final class Pass {
                 .mapToLong(Batches::bytes)
                 .sum();
         this.freeRedos = 1 + query.sizes().mostBytesUnasked() / (1 + broadcastBytes);
-        this.units = pipeline.source() instanceof Job.Source.Table
+        this.lotOf = index -> index;
+        this.chooseUnits = () -> pipeline.source() instanceof Job.Source.Table
                 ? pipeline.scanUnits()
-                : new Reducers(query, shuffled, pipeline.divisibleInputs()).units(output);
+                : new Reducers(query, shuffled, pipeline.divisibleInputs()).units(output, stripes);
     }
 
-    void start(Outlet outlet, boolean rollCall, Runnable whenDone) {
-        main = new Attempt(units, Set.of(), (piece, counted) -> outlet.accept(this, piece, counted), whenDone);
-        if (rollCall) {
-            rollCall();
-        }
-        main.coordinator.start();
+    /** A pass that only combines another's input. */
+    private Pass(Query query, List<Holding> holdings, Output madeAs, Combiners combiners) {
+        this.query = query;
+        this.job = Combiners.job(madeAs, query.policy());
+        this.shuffled.put(Job.SOURCE, holdings);
+        this.freeRedos = Integer.MAX_VALUE;
+        this.lotOf = index -> combiners.districtOf(holdings.get(index), query);
+        this.chooseUnits = combiners::units;
+    }
+
+    void start(Outlet outlet, boolean asRollCall, Runnable whenDone) {
+        rollCall |= asRollCall;
+        Runnable oneLess = () -> {
+            if (--beingCombined == 0) {
+                run(outlet, whenDone);
+            }
+        };
+        beingCombined = madeAs.size() + 1;
+        madeAs.keySet().forEach(input -> combineIfWide(input, oneLess));
+        oneLess.run();
     }
 
     void rollCall() {
+        rollCall = true;
         if (main != null) {
             main.coordinator.rollCall();
         }
@@ -85,6 +110,31 @@ public final class Pass {
         startRedos();
     }
 
+    private void combineIfWide(int input, Runnable whenDone) {
+        List<Holding> holdings = shuffled.get(input);
+        Optional<Combiners> combiners =
+                Combiners.of(query, holdings, madeAs.get(input).form());
+        if (combiners.isEmpty()) {
+            whenDone.run();
+            return;
+        }
+        stripes = Math.max(stripes, combiners.get().stripes());
+        Shuffle combined = new Shuffle(1, madeAs.get(input));
+        new Pass(query, holdings, madeAs.get(input), combiners.get()).run(combined, () -> {
+            shuffled.put(input, combined.holdings(0, combined.entries()));
+            whenDone.run();
+        });
+    }
+
+    private void run(Outlet outlet, Runnable whenDone) {
+        units = chooseUnits.get();
+        main = new Attempt(units, Set.of(), (piece, counted) -> outlet.accept(this, piece, counted), whenDone);
+        if (rollCall) {
+            main.coordinator.rollCall();
+        }
+        main.coordinator.start();
+    }
+
     private void startRedos() {
         while (freeRedos > 0 && !waitingRedos.isEmpty()) {
             freeRedos--;
@@ -95,7 +145,10 @@ public final class Pass {
     private void take(int input, Side side, int from, int to, Map<Integer, List<Batch>> broadcasts) {
         switch (side) {
             case Broadcast broadcast -> broadcasts.put(input, broadcast.batches(from, to));
-            case Shuffle shuffle -> shuffled.put(input, shuffle.holdings(from, to));
+            case Shuffle shuffle -> {
+                shuffled.put(input, shuffle.holdings(from, to));
+                madeAs.put(input, shuffle.output());
+            }
         }
     }
 
@@ -109,14 +162,14 @@ public final class Pass {
         private final Set<Integer> shunned;
         private final BiConsumer<Piece, int[]> onPiece;
         private final Runnable whenDone;
-        private final Stalls stalls;
+        private final Remakes remakes;
 
         Attempt(List<Unit> units, Set<Integer> shunned, BiConsumer<Piece, int[]> onPiece, Runnable whenDone) {
             this.coordinator = query.coordinate(job, units, this);
             this.shunned = shunned;
             this.onPiece = onPiece;
             this.whenDone = whenDone;
-            this.stalls = new Stalls(query, Pass.this::holdings, coordinator::rerouted);
+            this.remakes = new Remakes(query, Pass.this::holdings, coordinator::rerouted);
         }
 
         @Override
@@ -156,15 +209,25 @@ public final class Pass {
         }
 
         @Override
-        public Map<Integer, List<Piece.Location>> shuffled() {
+        public Shuffled shuffled() {
             Map<Integer, List<Piece.Location>> located = new TreeMap<>();
-            shuffled.forEach((input, holdings) -> located.put(input, Holding.locate(holdings)));
-            return located;
+            shuffled.forEach((input, holdings) -> located.put(input, Holding.locate(holdings, lotOf)));
+            return new Shuffled(located);
         }
 
         @Override
-        public boolean stalled(Message.Stalled stall) {
-            return stalls.report(stall);
+        public void unserved(List<Long> pieces, boolean lost) {
+            remakes.remake(pieces, lost);
+        }
+
+        @Override
+        public void outdated() {
+            remakes.resendList();
+        }
+
+        @Override
+        public long queryAgeNanos() {
+            return query.ageNanos();
         }
     }
 }

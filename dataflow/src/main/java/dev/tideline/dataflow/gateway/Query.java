@@ -8,6 +8,7 @@ import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.Post;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.Unit;
 import dev.tideline.dataflow.schedule.Coordinator;
@@ -168,7 +169,7 @@ public final class Query {
     }
 
     Coordinator coordinate(Job job, List<Unit> units, Coordinator.Client client) {
-        Coordinator coordinator = switchboard.coordinate(id, job, units, client);
+        Coordinator coordinator = switchboard.coordinate(id, job, Post.JOBS.encode(job), units, client);
         coordinators.add(coordinator);
         return coordinator;
     }

@@ -2,11 +2,9 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Output;
-import dev.tideline.dataflow.protocol.Piece;
 import dev.tideline.dataflow.protocol.Unit;
 import dev.tideline.dataflow.protocol.Work;
 import dev.tideline.dataflow.protocol.Work.Buckets;
-import dev.tideline.dataflow.schedule.Suspicion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,12 +12,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Chooses a shuffle's reducers from its actual size: enough that each one's input fits, and more for a hot key. */
 final class Reducers {
     /** Fetching and hashing a row costs about as much as scanning this many. */
-    private static final long WEIGHT_PER_ROW = 8;
+    static final long WEIGHT_PER_ROW = 8;
 
     private final Query query;
     private final Map<Integer, List<Holding>> inputs;
@@ -32,44 +29,47 @@ final class Reducers {
         this.query = query;
         this.inputs = inputs;
         this.divisible = divisible;
-        inputs.forEach((input, holdings) -> bytesByBucket.put(input, measure(holdings)));
+        inputs.forEach((input, holdings) -> {
+            Volume volume = Volume.of(holdings);
+            rows += volume.rows();
+            bytes += volume.bytes();
+            bytesByBucket.put(input, volume.bytesByBucket());
+        });
     }
 
-    List<Unit> units(Output output) {
-        List<Integer> nodes = healthyNodes(query);
-        int self = query.host().self();
+    /** @param stripes how the inputs are already cut, so that no reducer need lie across two stripes */
+    List<Unit> units(Output output, int stripes) {
+        Seats seats = Seats.inCluster(query);
         long mostBytes = query.sizes().memory().mostReducerBytes();
         // Every node's result may reach the gateway at the same moment.
         boolean sendsRows = output.route() instanceof Output.Route.Send && output.form() instanceof Output.Form.Rows;
-        List<Buckets> work = cut(nodes.size() * query.host().cores(), sendsRows ? mostBytes / 3 : mostBytes);
+        List<Buckets> work = cut(seats.size() * query.host().cores(), stripes, sendsRows ? mostBytes / 3 : mostBytes);
         int count = work.size();
         List<Unit> units = new ArrayList<>();
         for (int reducer = 0; reducer < count; reducer++) {
-            // A lone reducer's rows are best left on the gateway, which is also every reducer's last resort.
-            int first = count == 1 ? self : nodes.get(reducer % nodes.size());
-            List<Integer> replicas = Stream.of(
-                            first,
-                            nodes.get((reducer + count) % nodes.size()),
-                            nodes.get((reducer + count + 1) % nodes.size()),
-                            self)
-                    .distinct()
-                    .toList();
-            units.add(new Unit(work.get(reducer), replicas));
+            // A lone reducer's rows are best left on the gateway.
+            List<Integer> replicas = new ArrayList<>(seats.replicas(reducer, count));
+            if (count == 1) {
+                replicas.set(0, query.host().self());
+            }
+            units.add(new Unit(work.get(reducer), replicas.stream().distinct().toList()));
         }
         return units;
     }
 
-    private List<Buckets> cut(int cores, long mostBytes) {
+    private List<Buckets> cut(int cores, int stripes, long mostBytes) {
         long needed = Math.ceilDiv(bytes, mostBytes);
         long wanted = needed > cores
                 ? Math.ceilDiv(needed, cores) * cores
                 : Math.clamp(rows / query.sizes().leastReducerRows(), Math.max(1, needed), cores);
+        wanted -= wanted > stripes && wanted - wanted % stripes >= needed ? wanted % stripes : 0;
         double fairBytes = (double) bytes / wanted;
         double usualBucket = IntStream.range(0, Buckets.COUNT)
                 .mapToDouble(this::bytesIn)
                 .sorted()
                 .toArray()[Buckets.COUNT / 2];
-        int parts = Math.clamp((long) Math.ceil(usualBucket / mostBytes), 1, Buckets.WIDTH);
+        int parts = Math.clamp(
+                Math.max((long) Math.ceil(usualBucket / mostBytes), wanted / Buckets.COUNT), 1, Buckets.WIDTH);
         long weight = WEIGHT_PER_ROW * rows / wanted;
         List<Buckets> work = new ArrayList<>();
         int from = 0;
@@ -117,37 +117,5 @@ final class Reducers {
             sum += input[bucket];
         }
         return sum;
-    }
-
-    private double[] measure(List<Holding> holdings) {
-        double[] buckets = new double[Buckets.COUNT];
-        double evenlySpread = 0;
-        for (Holding holding : holdings) {
-            Piece.Held piece = holding.held();
-            rows += piece.rows();
-            bytes += piece.bytes();
-            evenlySpread += piece.rowsByBucket().length == 0 ? piece.bytes() : 0;
-            for (int bucket = 0; bucket < piece.rowsByBucket().length; bucket++) {
-                buckets[bucket] += (double) piece.bytes() * piece.rowsByBucket()[bucket] / piece.rows();
-            }
-        }
-        for (int bucket = 0; bucket < buckets.length; bucket++) {
-            buckets[bucket] += evenlySpread / Buckets.COUNT;
-        }
-        return buckets;
-    }
-
-    /** Starting after the gateway, so that different gateways use different reducers. */
-    private static List<Integer> healthyNodes(Query query) {
-        Suspicion suspicion = query.suspicion();
-        int nodeCount = query.host().nodeCount();
-        List<Integer> nodes = new ArrayList<>();
-        for (int offset = 1; offset < nodeCount; offset++) {
-            int node = (query.host().self() + offset) % nodeCount;
-            if (!suspicion.isDown(node) && !(query.options().hedging() && suspicion.isSlow(node))) {
-                nodes.add(node);
-            }
-        }
-        return nodes.isEmpty() ? List.of(query.host().self()) : nodes;
     }
 }

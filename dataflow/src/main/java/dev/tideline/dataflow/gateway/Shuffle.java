@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.dataflow.protocol.Piece;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,9 +8,11 @@ import java.util.List;
 /** The accepted pieces that workers hold, in buckets, for the next stage's reducers to fetch. */
 public final class Shuffle extends Side implements Outlet {
     private final List<Holding> holdings = new ArrayList<>();
+    private final Output output;
     private int openStages;
 
-    public Shuffle(int stages) {
+    public Shuffle(int stages, Output output) {
+        this.output = output;
         this.openStages = stages;
     }
 
@@ -28,6 +31,11 @@ public final class Shuffle extends Side implements Outlet {
     @Override
     int entries() {
         return holdings.size();
+    }
+
+    /** How its pieces were made. */
+    Output output() {
+        return output;
     }
 
     List<Holding> holdings(int from, int to) {

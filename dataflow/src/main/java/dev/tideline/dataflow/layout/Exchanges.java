@@ -34,9 +34,9 @@ record Exchanges(Query query) {
     }
 
     Shuffle shuffle(List<Pipeline> pipelines, Output.Form form, List<Integer> keys) {
-        Shuffle shuffle = new Shuffle(pipelines.size());
-        pipelines.forEach(
-                pipeline -> new Stage(query, pipeline, new Output(form, new Output.Route.Hold(keys)), shuffle));
+        Output output = new Output(form, new Output.Route.Hold(keys));
+        Shuffle shuffle = new Shuffle(pipelines.size(), output);
+        pipelines.forEach(pipeline -> new Stage(query, pipeline, output, shuffle));
         return shuffle;
     }
 

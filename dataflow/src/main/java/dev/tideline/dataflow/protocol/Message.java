@@ -22,7 +22,7 @@ public sealed interface Message {
      *
      * @param definition the encoded {@link Job}, or empty if the worker should have it already
      * @param apart the units may be done twice, so they must not share a piece with first attempts
-     * @param shuffled for each shuffled input, the pieces that make it up, as now located
+     * @param shuffled the pieces that these units need, and all that the worker was given before
      * @param rollCall enough rows have been found: only confirm that each unit's data is there
      */
     record Assign(
@@ -32,7 +32,7 @@ public sealed interface Message {
             int[] units,
             List<Work> work,
             boolean apart,
-            Map<Integer, List<Piece.Location>> shuffled,
+            Shuffled shuffled,
             boolean rollCall)
             implements ToWorker {}
 
@@ -72,8 +72,13 @@ public sealed interface Message {
     /** An error that any attempt would meet, so the query fails. */
     record Failed(JobId job, SqlState state, String message) implements ToCoordinator {}
 
-    /** Asks a relay to coordinate one cell's units, and to merge their pieces on the way up. */
-    record Delegate(JobId job, byte[] definition, List<Unit> units, boolean rollCall) implements ToRelay {}
+    /** Asks a relay to coordinate the units of one cell, or of a few, and to merge their pieces on the way up. */
+    record Delegate(
+            JobId job, byte[] definition, List<Unit> units, Shuffled shuffled, boolean rollCall, long queryAgeNanos)
+            implements ToRelay {}
+
+    /** Some pieces have been made again elsewhere. */
+    record Reroute(JobId job, Shuffled shuffled) implements ToRelay {}
 
     /** The gateway has room for more rows. */
     record Proceed(JobId job, boolean rollCall) implements ToRelay {}
@@ -87,13 +92,17 @@ public sealed interface Message {
     /** A relay can reach no copy of any unit that it has left, which may be its own fault. */
     record Stranded(JobId job) implements ToCoordinator {}
 
+    /** Neither a relay nor its reducers hear from these pieces' holders.  */
+    record Unserved(JobId job, List<Long> pieces, boolean lost) implements ToCoordinator {}
+
     /** The query is over: forget it. */
     record Close(QueryId query) implements Message {}
 
     /** Asks the gateway whether the query still runs, in case its {@link Close} was lost. */
     record Inquire(QueryId query) implements Message {}
 
-    record Running(QueryId query) implements Message {}
+    /** The gateway's word that the query still ran at this time of its own. Relays pass each one on, once. */
+    record Running(QueryId query, long at) implements Message {}
 
     record Ping(long sentAt) implements Message {}
 

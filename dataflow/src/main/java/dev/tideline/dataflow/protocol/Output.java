@@ -15,6 +15,9 @@ public record Output(Form form, Route route) {
 
         record Partials(Plan.Grouped grouping) implements Form {}
 
+        /** Partial states that are already made, and only need merging. */
+        record States(Plan.Grouped grouping) implements Form {}
+
         record Top(Plan.Sort sort) implements Form {}
     }
 

@@ -14,11 +14,19 @@ public record Piece(int[] units, Content content) {
         }
     }
 
-    /** @param rowsByBucket empty unless some bucket has far more than its share, as a hot key's does */
-    public record Held(int node, long id, long rows, long bytes, int[] rowsByBucket) implements Content {}
+    /**
+     * @param fromBucket where its rows begin; they end before {@code toBucket}
+     * @param rowsByBucket over that range; empty unless some bucket has far more than its share, as a hot key's does
+     */
+    public record Held(int node, long id, long rows, long bytes, int fromBucket, int toBucket, int[] rowsByBucket)
+            implements Content {
+        public Location located(int lot) {
+            return new Location(node, id, lot, fromBucket, toBucket);
+        }
+    }
 
     /** Where a held piece is. A piece and all that are made again in its place have the same lot number. */
-    public record Location(int node, long id, int lot) {}
+    public record Location(int node, long id, int lot, int fromBucket, int toBucket) {}
 
     /** The same piece, where unit {@code i} goes by the number {@code numbers[i]}. */
     public Piece renumbered(int[] numbers) {

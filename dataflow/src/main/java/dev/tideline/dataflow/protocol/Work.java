@@ -48,6 +48,10 @@ public sealed interface Work {
         public static int position(long hash) {
             return (int) (hash >>> 48);
         }
+
+        public boolean needs(int input, Piece.Location piece) {
+            return share.includes(input, piece) && from < piece.toBucket() * WIDTH && to > piece.fromBucket() * WIDTH;
+        }
     }
 
     /** No hash can split a hot key, so several reducers each take some lots of one input, and all of the others. */

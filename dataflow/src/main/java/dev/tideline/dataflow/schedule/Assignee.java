@@ -9,6 +9,9 @@ final class Assignee {
     /** The units that it was given, and has neither delivered nor returned. */
     final BitSet owed = new BitSet();
 
+    /** All that it was ever given. It may still be at work on any, whatever was written off. */
+    final BitSet given = new BitSet();
+
     int sequence;
     boolean knowsJob;
 

@@ -4,8 +4,8 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Piece;
+import dev.tideline.dataflow.protocol.Shuffled;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Gets every unit of a job counted exactly once, or fails. Lives on the control thread. */
@@ -36,13 +36,18 @@ public interface Coordinator {
         }
 
         /** Where the pieces of each shuffled input are now. */
-        default Map<Integer, List<Piece.Location>> shuffled() {
-            return Map.of();
+        default Shuffled shuffled() {
+            return Shuffled.NOTHING;
         }
 
-        /** A reducer is waiting for pieces. Returns whether that may be their holders' fault rather than its own. */
-        default boolean stalled(Message.Stalled stall) {
-            return false;
+        /** The holders of these pieces are slow, or else {@code lost}. */
+        default void unserved(List<Long> pieces, boolean lost) {}
+
+        /** Someone waits for a piece that is no longer among the {@link #shuffled}. */
+        default void outdated() {}
+
+        default long queryAgeNanos() {
+            return 0;
         }
     }
 

@@ -12,6 +12,7 @@ import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Piece;
 import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.dataflow.protocol.Shuffled;
 import dev.tideline.dataflow.protocol.Unit;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,15 +20,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 
 /**
- * The merge tree. Each cell's units go to a relay in that cell, which schedules them and merges their
- * pieces, so the gateway talks to one node in each cell. A relay that falls silent is doubled by another.
+ * The merge tree. Each cell's units go to a relay in that cell, which schedules them and merges their pieces. If the
+ * cells are many, there is a further level of relays, each for a few cells. A relay that falls silent is doubled.
  */
 public final class RelayTree implements Coordinator {
     /** A job this small touches too few nodes to repay the extra hop. */
     private static final int MOST_DIRECT_UNITS = 32;
 
+    private static final int MOST_BRANCHES = 16;
     private static final int MOST_RELAYS_TRIED = 3;
     private static final long SLACK = 10 * MILLISECOND;
 
@@ -61,6 +64,7 @@ public final class RelayTree implements Coordinator {
     private final AwakeClock clock;
     private final int nodeCount;
     private final Map<JobId, Branch> branches = new LinkedHashMap<>();
+    private int cellsPerBranch;
     private boolean rollCall;
     private boolean stopped;
 
@@ -76,10 +80,15 @@ public final class RelayTree implements Coordinator {
         this.nodeCount = switchboard.host().nodeCount();
     }
 
-    static boolean suits(Job job, List<Unit> units, int nodeCount) {
+    static boolean suits(List<Unit> units, int nodeCount) {
         return Cells.count(nodeCount) > 1
-                && job.source() instanceof Job.Source.Table
-                && units.size() > MOST_DIRECT_UNITS;
+                && units.size() > MOST_DIRECT_UNITS
+                && units.stream().anyMatch(unit -> cellOf(unit, nodeCount) != cellOf(units.getFirst(), nodeCount));
+    }
+
+    /** A gateway keeps to the same relays, whose connections are warm. */
+    public static int usualRelay(int cell, int gateway) {
+        return cell * Cells.NODES_PER_CELL + (gateway + 1) % Cells.NODES_PER_CELL;
     }
 
     /** How often a relay of this age speaks, if only to show that it is awake. */
@@ -89,14 +98,22 @@ public final class RelayTree implements Coordinator {
 
     @Override
     public void start() {
-        Map<Integer, List<Integer>> byCell = new TreeMap<>();
+        TreeMap<Integer, List<Integer>> byCell = new TreeMap<>();
         for (int unit = 0; unit < units.size(); unit++) {
-            List<Integer> replicas = units.get(unit).replicas();
-            int cell = replicas.isEmpty() ? 0 : Cells.of(replicas.getFirst(), nodeCount);
-            byCell.computeIfAbsent(cell, _ -> new ArrayList<>()).add(unit);
+            byCell.computeIfAbsent(cellOf(units.get(unit), nodeCount), _ -> new ArrayList<>())
+                    .add(unit);
         }
-        byCell.forEach((cell, numbers) ->
-                delegate(cell, 0, numbers.stream().mapToInt(Integer::intValue).toArray()));
+        cellsPerBranch = byCell.size() <= MOST_BRANCHES ? 1 : (int) Math.ceil(Math.sqrt(byCell.size()));
+        Shuffled shuffled = client.shuffled();
+        for (List<Integer> cells : byCell.keySet().stream()
+                .gather(Gatherers.windowFixed(cellsPerBranch))
+                .toList()) {
+            int[] numbers = cells.stream()
+                    .flatMap(cell -> byCell.get(cell).stream())
+                    .mapToInt(Integer::intValue)
+                    .toArray();
+            delegate(cells.get(query.gateway() % cells.size()), 0, numbers, shuffled);
+        }
         clock.scheduleTick(this::tick);
     }
 
@@ -104,6 +121,7 @@ public final class RelayTree implements Coordinator {
     public void receive(int from, Message.ToCoordinator message) {
         switch (message) {
             case Message.Relayed relayed -> receive(branches.get(message.job()), relayed);
+            case Message.Unserved unserved -> client.unserved(unserved.pieces(), unserved.lost());
             case Message.Stranded _ -> stranded(branches.get(message.job()));
             case Message.Failed failed
             when failed.state() == SqlState.UNREACHABLE && hasHopefulRival(branches.get(failed.job())) ->
@@ -125,7 +143,9 @@ public final class RelayTree implements Coordinator {
 
     @Override
     public void rerouted() {
-        // Only scans go through relays, and they read no shuffle.
+        Shuffled shuffled = client.shuffled();
+        branches.forEach((id, branch) ->
+                switchboard.post().send(branch.relay, new Message.Reroute(id, neededBy(branch.units, shuffled))));
     }
 
     @Override
@@ -163,6 +183,8 @@ public final class RelayTree implements Coordinator {
         branch.stranded = true;
         if (!branch.replaced && branch.relay != switchboard.host().self()) {
             replace(branch);
+        } else if (branches.values().stream().allMatch(other -> other.stranded || other.replaced)) {
+            client.stranded();
         }
     }
 
@@ -214,24 +236,41 @@ public final class RelayTree implements Coordinator {
         if (missing.length > 0) {
             boolean hedge = job.policy().hedging() && branches.containsValue(branch);
             client.attempted(new Counts(0, hedge ? 0 : 1, hedge ? 1 : 0, 0));
-            delegate(branch.cell, Math.max(branch.attempt + 1, branch.stranded ? MOST_RELAYS_TRIED : 0), missing);
+            delegate(
+                    branch.cell,
+                    Math.max(branch.attempt + 1, branch.stranded ? MOST_RELAYS_TRIED : 0),
+                    missing,
+                    client.shuffled());
         }
     }
 
-    private void delegate(int cell, int attempt, int[] numbers) {
+    private void delegate(int cell, int attempt, int[] numbers, Shuffled shuffled) {
         int relay = chooseRelay(cell, attempt);
         JobId id = switchboard.register(query, this);
         branches.put(id, new Branch(cell, relay, attempt, numbers, clock.now()));
         List<Unit> delegated = Arrays.stream(numbers).mapToObj(units::get).toList();
-        switchboard.involve(relay, query, new Message.Delegate(id, definition, delegated, rollCall));
+        switchboard.involve(
+                relay,
+                query,
+                new Message.Delegate(
+                        id, definition, delegated, neededBy(numbers, shuffled), rollCall, client.queryAgeNanos()));
     }
 
-    /** A gateway keeps to the same relays, whose connections are warm. If three fail it, it does the job itself. */
+    private Shuffled neededBy(int[] numbers, Shuffled shuffled) {
+        return shuffled.neededBy(
+                Arrays.stream(numbers).mapToObj(unit -> units.get(unit).work()));
+    }
+
+    private static int cellOf(Unit unit, int nodeCount) {
+        return unit.replicas().isEmpty() ? 0 : Cells.of(unit.replicas().getFirst(), nodeCount);
+    }
+
+    /** If three fail it, this node does the job itself. A relay for several cells is not also its own cell's. */
     private int chooseRelay(int cell, int attempt) {
         Suspicion suspicion = switchboard.suspicion();
         int self = switchboard.host().self();
         for (int offset = 0; attempt < MOST_RELAYS_TRIED && offset < Cells.NODES_PER_CELL; offset++) {
-            int node = cell * Cells.NODES_PER_CELL + (self + 1 + 5 * attempt + offset) % Cells.NODES_PER_CELL;
+            int node = usualRelay(cell, query.gateway() + 5 * attempt + offset + (cellsPerBranch > 1 ? 15 : 0));
             if (!suspicion.isDown(node)
                     && !suspicion.isSlow(node)
                     && !client.shunned().contains(node)) {

@@ -44,6 +44,7 @@ public final class Scheduler implements Coordinator {
     private final Backlog backlog;
     private final Reachability reachability;
     private final Stragglers stragglers;
+    private final Stalls stalls;
     private final AwakeClock clock;
     private final TreeMap<Integer, Assignee> assignees = new TreeMap<>();
     private final BitSet uncovered = new BitSet();
@@ -60,6 +61,7 @@ public final class Scheduler implements Coordinator {
         this.job = job;
         this.definition = definition;
         this.units = new ArrayList<>(units);
+        this.units.replaceAll(unit -> unit.asScheduledBy(switchboard.host().self(), query));
         this.weights = units.stream()
                 .mapToLong(unit -> Math.max(1, unit.work().weight()))
                 .toArray();
@@ -69,6 +71,7 @@ public final class Scheduler implements Coordinator {
         this.backlog = new Backlog(this.units, weights, switchboard.host());
         this.reachability = new Reachability(switchboard, job);
         this.stragglers = new Stragglers(switchboard);
+        this.stalls = new Stalls(suspicion, job.policy().hedging(), client);
         this.clock = new AwakeClock(switchboard.host());
     }
 
@@ -106,12 +109,13 @@ public final class Scheduler implements Coordinator {
                 }
             }
             case Message.Stalled stalled -> {
-                if (client.stalled(stalled)) {
+                if (stalls.report(stalled)) {
                     assignee.restartTimer(clock.now());
                 }
             }
             case Message.Failed failed -> fail(new SqlException(failed.state(), failed.message()));
-            case Message.Relayed _, Message.Stranded _ -> throw new IllegalStateException("This job has no relays");
+            case Message.Relayed _, Message.Stranded _, Message.Unserved _ ->
+                throw new IllegalStateException("This job has no relays");
         }
         cover(assignee);
     }
@@ -138,6 +142,7 @@ public final class Scheduler implements Coordinator {
         }
         stopped = true;
         encodedDefine = null;
+        stalls.stop();
         switchboard.unregister(id);
         // A shuffle's query goes on, and should not have to carry this job's join tables.
         boolean freeTables = !job.broadcasts().isEmpty() && job.output().route() instanceof Output.Route.Hold;
@@ -256,6 +261,7 @@ public final class Scheduler implements Coordinator {
             work.add(units.get(unit).work());
             weight += weights[unit];
             assignee.owed.set(unit);
+            assignee.given.set(unit);
         }
         assignee.assigned(weight, clock.now());
         client.attempted(new Counts(portion.size(), 0, 0, 0));
@@ -270,7 +276,9 @@ public final class Scheduler implements Coordinator {
                         numbers,
                         work,
                         apart,
-                        client.shuffled(),
+                        client.shuffled()
+                                .neededBy(assignee.given.stream()
+                                        .mapToObj(unit -> units.get(unit).work())),
                         rollCall));
         assignee.knowsJob = true;
     }

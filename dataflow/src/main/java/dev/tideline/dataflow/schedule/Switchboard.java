@@ -40,9 +40,9 @@ public final class Switchboard {
     }
 
     /** A coordinator, not yet started, that goes through relays if the units span several cells. */
-    public Coordinator coordinate(QueryId query, Job job, List<Unit> units, Coordinator.Client client) {
-        byte[] definition = Post.JOBS.encode(job);
-        return RelayTree.suits(job, units, host().nodeCount())
+    public Coordinator coordinate(
+            QueryId query, Job job, byte[] definition, List<Unit> units, Coordinator.Client client) {
+        return RelayTree.suits(units, host().nodeCount())
                 ? new RelayTree(this, query, job, definition, units, client)
                 : new Scheduler(this, query, job, definition, units, client);
     }
@@ -66,6 +66,11 @@ public final class Switchboard {
         if (nodes != null) {
             nodes.stream().forEach(node -> post.send(node, new Message.Close(query)));
         }
+    }
+
+    /** Tells every node that this one involved that the query still runs. */
+    public void passOn(Message.Running news) {
+        involved.getOrDefault(news.query(), new BitSet()).stream().forEach(node -> post.send(node, news));
     }
 
     JobId register(QueryId query, Coordinator coordinator) {

@@ -28,7 +28,8 @@ sealed interface Collector {
     static Collector of(Output.Form form, MemoryBudget budget) {
         return switch (form) {
             case Output.Form.Rows(long limit) -> new Rows(limit, budget);
-            case Output.Form.Partials(var grouping) -> new Partials(new PartialGrouping(grouping, budget));
+            case Output.Form.Partials(var grouping) -> new Partials(new PartialGrouping(grouping, budget), false);
+            case Output.Form.States(var grouping) -> new Partials(new PartialGrouping(grouping, budget), true);
             case Output.Form.Top(var sort) -> new Top(sort, budget);
         };
     }
@@ -77,10 +78,14 @@ sealed interface Collector {
         public void finish() {}
     }
 
-    record Partials(PartialGrouping groups) implements Collector {
+    record Partials(PartialGrouping groups, boolean takesStates) implements Collector {
         @Override
         public void add(Batch rows) {
-            groups.addRows(rows);
+            if (takesStates) {
+                groups.addPartials(rows);
+            } else {
+                groups.addRows(rows);
+            }
         }
 
         @Override

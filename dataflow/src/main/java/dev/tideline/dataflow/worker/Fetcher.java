@@ -10,6 +10,7 @@ import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Piece;
 import dev.tideline.dataflow.protocol.Post;
+import dev.tideline.dataflow.protocol.Shuffled;
 import dev.tideline.dataflow.protocol.Work;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -62,16 +63,17 @@ final class Fetcher {
     }
 
     /** Starts, or carries on with a new list of the pieces that make up each input. */
-    void need(Map<Integer, List<Piece.Location>> pieces) {
+    void need(Shuffled pieces) {
         if (needed == null) {
             checkAfter(FIRST_PATIENCE);
         }
         needed = new TreeMap<>();
-        pieces.forEach((input, all) -> needed.put(
-                input,
-                all.stream()
-                        .filter(piece -> buckets.share().includes(input, piece))
-                        .toList()));
+        pieces.inputs()
+                .forEach((input, all) -> needed.put(
+                        input,
+                        all.stream()
+                                .filter(piece -> buckets.needs(input, piece))
+                                .toList()));
         outstanding.clear();
         needed.values().forEach(input -> input.forEach(piece -> outstanding.put(piece.id(), piece)));
         arrived.keySet().forEach(outstanding::remove);

@@ -3,8 +3,8 @@ package dev.tideline.dataflow.worker;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
-import dev.tideline.dataflow.protocol.Piece;
 import dev.tideline.dataflow.protocol.Post;
+import dev.tideline.dataflow.protocol.Shuffled;
 import dev.tideline.dataflow.protocol.Work;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
@@ -27,7 +27,7 @@ final class Fetches {
     private final ArrayDeque<Wanted> waiting = new ArrayDeque<>();
     private final Map<Long, Fetcher> fetching = new LinkedHashMap<>();
     private final Map<Task, MemoryBudget> ready = new IdentityHashMap<>();
-    private Map<Integer, List<Piece.Location>> pieces = Map.of();
+    private Shuffled pieces = Shuffled.NOTHING;
 
     Fetches(Post post, JobId job, MemoryBudget budget, Consumer<Task> whenReady) {
         this.post = post;
@@ -36,7 +36,7 @@ final class Fetches {
         this.whenReady = whenReady;
     }
 
-    void relocate(Map<Integer, List<Piece.Location>> located) {
+    void relocate(Shuffled located) {
         pieces = located;
         List.copyOf(fetching.values()).forEach(fetcher -> fetcher.need(located));
     }

@@ -2,6 +2,7 @@ package dev.tideline.dataflow.worker;
 
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
+import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Errors;
@@ -11,26 +12,34 @@ import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.dataflow.protocol.Piece;
 import dev.tideline.dataflow.protocol.Post;
+import dev.tideline.dataflow.protocol.Shuffled;
 import dev.tideline.dataflow.schedule.Coordinator;
 import dev.tideline.dataflow.schedule.RelayTree;
-import dev.tideline.dataflow.schedule.Scheduler;
 import dev.tideline.dataflow.schedule.Switchboard;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
-/** The middle of the merge tree: schedules one cell's units under a ledger of its own, and passes them up merged. */
+/** The middle of the merge tree: has the units of a cell, or of a few, done under a ledger of its own, and passes them up merged. */
 final class Relay implements Coordinator.Client {
+
+    private static final long COMPLAIN_AGAIN = 100 * Durations.MILLISECOND;
 
     private final Post post;
     private final Host host;
     private final JobId id;
     private final Job job;
     private final MemoryBudget budget;
-    private final Scheduler scheduler;
+    private final Coordinator coordinator;
     private final long startedAt;
+    private final long queryStartedAt;
+    private final Map<Long, Long> complainedAt = new HashMap<>();
+    private Shuffled shuffled;
     private List<Piece> gathered = new ArrayList<>();
     private Counts counts = Counts.NONE;
+    private long reroutedAt;
     private long bytesSinceAsked;
     private boolean sentRows;
     private boolean merging;
@@ -43,26 +52,35 @@ final class Relay implements Coordinator.Client {
         this.id = delegate.job();
         this.job = Post.JOBS.decode(delegate.definition());
         this.budget = budget;
-        this.scheduler = new Scheduler(switchboard, id.query(), job, delegate.definition(), delegate.units(), this);
+        this.shuffled = delegate.shuffled();
+        this.coordinator = switchboard.coordinate(id.query(), job, delegate.definition(), delegate.units(), this);
         this.startedAt = host.nanos();
+        this.reroutedAt = startedAt;
+        this.queryStartedAt = startedAt - delegate.queryAgeNanos();
     }
 
     void start(boolean rollCall) {
         proceed(rollCall);
-        scheduler.start();
+        coordinator.start();
         host.controlAfter(RelayTree.reportInterval(0), this::tick);
     }
 
     void proceed(boolean rollCall) {
         bytesSinceAsked = 0;
         if (rollCall) {
-            scheduler.rollCall();
+            coordinator.rollCall();
         }
+    }
+
+    void reroute(Shuffled located) {
+        shuffled = located;
+        reroutedAt = host.nanos();
+        coordinator.rerouted();
     }
 
     void stop() {
         stopped = true;
-        scheduler.stop();
+        coordinator.stop();
     }
 
     @Override
@@ -104,6 +122,36 @@ final class Relay implements Coordinator.Client {
     @Override
     public boolean congested() {
         return bytesSinceAsked > host.sizes().mostBytesUnasked();
+    }
+
+    @Override
+    public Shuffled shuffled() {
+        return shuffled;
+    }
+
+    /** Each reducer reports the same pieces, and the gateway need not hear it from all. */
+    @Override
+    public void unserved(List<Long> pieces, boolean lost) {
+        long now = host.nanos();
+        List<Long> news = pieces.stream()
+                .filter(piece -> now - complainedAt.getOrDefault(piece, now - COMPLAIN_AGAIN) >= COMPLAIN_AGAIN)
+                .toList();
+        news.forEach(piece -> complainedAt.put(piece, now));
+        if (!news.isEmpty()) {
+            post.reply(new Message.Unserved(id, news, lost));
+        }
+    }
+
+    @Override
+    public void outdated() {
+        if (host.nanos() - reroutedAt > COMPLAIN_AGAIN) {
+            reroute(shuffled);
+        }
+    }
+
+    @Override
+    public long queryAgeNanos() {
+        return host.nanos() - queryStartedAt;
     }
 
     private void tick() {

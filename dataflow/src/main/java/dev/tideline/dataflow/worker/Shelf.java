@@ -43,6 +43,7 @@ final class Shelf {
 
     private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
     private static final int CROWDED_TIMES_SHARE = 4;
+    private static final int LEAST_SHARE_ROWS = 2;
     private static final int BYTES_PER_BLOCK = 32;
     private static final int MOST_QUICK_ROWS = 100_000;
     private static final int LEAST_BLOCK_ROWS = 64;
@@ -64,12 +65,21 @@ final class Shelf {
     Piece.Held hold(List<Batch> batches, List<Integer> keys) {
         long id = host.random();
         if (batches.isEmpty()) {
-            return new Piece.Held(host.self(), id, 0, 0, Room.NO_INTS);
+            return new Piece.Held(host.self(), id, 0, 0, 0, 0, Room.NO_INTS);
         }
         InMemory piece = bucket(Batches.concatenate(batches), keys);
         long bytes = Batches.bytes(piece.rows());
         pieces.put(id, keep(piece, bytes + (long) Integer.BYTES * piece.rows().size()));
-        return new Piece.Held(host.self(), id, piece.rows().size(), bytes, rowsByBucketIfUneven(piece));
+        int from = 0;
+        int to = Buckets.COUNT;
+        while (from < to && piece.starts()[from + 1] == 0) {
+            from++;
+        }
+        while (from < to && piece.starts()[to - 1] == piece.rows().size()) {
+            to--;
+        }
+        return new Piece.Held(
+                host.self(), id, piece.rows().size(), bytes, from, to, rowsByBucketIfUneven(piece, from, to));
     }
 
     /** Call on the control thread, which must not wait for a disk or a long copy, or this node would look silent. */
@@ -197,10 +207,10 @@ final class Shelf {
         return new InMemory(keys, rows, order, starts);
     }
 
-    private static int[] rowsByBucketIfUneven(InMemory piece) {
-        int[] rows = new int[Buckets.COUNT];
-        Arrays.setAll(rows, bucket -> piece.starts()[bucket + 1] - piece.starts()[bucket]);
-        int most = CROWDED_TIMES_SHARE * Math.ceilDiv(piece.rows().size(), Buckets.COUNT);
+    private static int[] rowsByBucketIfUneven(InMemory piece, int from, int to) {
+        int[] rows = new int[to - from];
+        Arrays.setAll(rows, bucket -> piece.starts()[from + bucket + 1] - piece.starts()[from + bucket]);
+        int most = CROWDED_TIMES_SHARE * Math.max(LEAST_SHARE_ROWS, piece.rows().size() / Math.max(1, to - from));
         return Arrays.stream(rows).anyMatch(count -> count > most) ? rows : Room.NO_INTS;
     }
 

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 
 /** The work that this node does for other nodes' queries. All of it can be redone, so any of it may be forgotten. */
 public final class Worker {
-    private static final long INQUIRY_INTERVAL = SECOND;
+    public static final long INQUIRY_INTERVAL = SECOND;
     private static final int MOST_UNANSWERED = 5;
 
     private final class Visit {
@@ -24,6 +24,7 @@ public final class Worker {
         final Shelf shelf = new Shelf(post, budget.child());
         final Map<JobId, Assignment> assignments = new LinkedHashMap<>();
         final Map<JobId, Relay> relays = new LinkedHashMap<>();
+        long vouchedAt = Long.MIN_VALUE;
         int unanswered;
     }
 
@@ -77,6 +78,7 @@ public final class Worker {
         switch (message) {
             case Message.Delegate delegate when relay == null -> startRelay(delegate);
             case Message.Proceed proceed when relay != null -> relay.proceed(proceed.rollCall());
+            case Message.Reroute reroute when relay != null -> relay.reroute(reroute.shuffled());
             case Message.Dismiss _ when relay != null -> relay.stop();
             default -> {
                 // A repeat, or news for a relay that is gone.
@@ -84,10 +86,14 @@ public final class Worker {
         }
     }
 
-    public void stillRunning(QueryId query) {
-        Visit visit = visits.get(query);
-        if (visit != null) {
+    public void stillRunning(Message.Running news) {
+        Visit visit = visits.get(news.query());
+        if (visit != null && news.at() > visit.vouchedAt) {
+            visit.vouchedAt = news.at();
             visit.unanswered = 0;
+            if (news.query().gateway() != post.host().self()) {
+                switchboard.passOn(news);
+            }
         }
     }
 
@@ -162,7 +168,9 @@ public final class Worker {
                 whenAbandoned.accept(query);
                 return;
             }
-            post.send(query.gateway(), new Message.Inquire(query));
+            if (visit.unanswered > 1) {
+                post.send(query.gateway(), new Message.Inquire(query));
+            }
             inquireLater(query);
         });
     }
