@@ -59,10 +59,15 @@ public final class Batches {
 
     /** Roughly the memory that the rows need. A dictionary larger than the batch counts in part, as it is shared. */
     public static long bytes(Batch batch) {
-        long bytes = 64;
+        return 64L * (1 + batch.columns().size()) + rowBytes(batch);
+    }
+
+    /** Like {@link #bytes}, without what the batch would need even if it were empty. */
+    public static long rowBytes(Batch batch) {
+        long bytes = 0;
         for (Vector column : batch.columns()) {
             long size = column.size();
-            bytes += 64 + (column.nulls() == null ? 0 : size);
+            bytes += column.nulls() == null ? 0 : size;
             bytes += switch (column) {
                 case LongVector _, DoubleVector _ -> size * Long.BYTES;
                 case WideVector _ -> size * 2 * Long.BYTES;

@@ -171,6 +171,36 @@ class LargeStateTest {
         assertThat(disk.damagedReads()).isPositive();
     }
 
+    /** Half the rows tie, and the order of their arrival differs the second time. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aSortResumesWhereItsSpillWasDamaged(int damages) {
+        Client client = start("SELECT x, hot FROM t ORDER BY hot", segment -> replicas(segment, NODES));
+        for (int damage = 1; damage <= damages; damage++) {
+            long rows = damage * ROWS / 7;
+            cluster.runUntil(() -> client.rows().size() > rows, 60 * SECOND);
+            cluster.node(0).spills().damage();
+        }
+        List<List<Object>> rows = finish(client);
+        assertThat(rows.stream().map(row -> (Long) row.getLast())).isSorted();
+        assertThat(column(rows).sorted().toArray())
+                .isEqualTo(LongStream.range(0, ROWS).toArray());
+        assertThat(cluster.node(0).spills().damagedReads()).isEqualTo(damages);
+    }
+
+    @Test
+    void aSortOnAFullDiskSaysSo() {
+        Client client = start("SELECT y FROM t ORDER BY y", segment -> replicas(segment, NODES));
+        SimulatedDisk disk = cluster.node(0).spills();
+        cluster.runUntil(() -> disk.writtenBytes() > BUDGET / 4, 60 * SECOND);
+        disk.fill();
+        cluster.runUntil(() -> false, 10 * SECOND);
+        assertThat(client.error().state()).isEqualTo(SqlState.RESOURCE_LIMIT);
+        assertThat(client.error()).hasMessageContaining("the disk is full");
+        assertThat(cluster.nodes())
+                .allMatch(node -> node.reservedBytes() == 0 && node.spills().isEmpty());
+    }
+
     @Test
     void withFullDisksItFailsAndFreesEverything() {
         Client client = start("SELECT count(*) FROM t a JOIN t b ON a.x = b.y", segment -> replicas(segment, NODES));

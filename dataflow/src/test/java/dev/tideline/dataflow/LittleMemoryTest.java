@@ -37,6 +37,11 @@ class LittleMemoryTest {
         assertThat(damagedReads).isGreaterThanOrEqualTo(SEEDS / 100);
     }
 
+    @Test
+    void aSortWhoseSpillWasDamagedAfterRowsHadLeftStillAnswers() {
+        play(7003405);
+    }
+
     private static long play(long seed) {
         SplittableRandom random = new SplittableRandom(~seed);
         Memory memory = new Memory(

@@ -1,7 +1,9 @@
 package dev.tideline.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.protocol.Counts;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -34,6 +36,20 @@ class SimulationTest {
             assertThat(List.of(counts.retries(), counts.hedges(), counts.duplicatesDropped()))
                     .allMatch(count -> count > SEEDS);
         }
+    }
+
+    /** The first three seeds once passed the cap on messages, and the fourth came near it. */
+    @Test
+    void manyShortJobsMakeNoStormOfMessages() {
+        LongStream.of(29, 55, 266, 1814)
+                .parallel()
+                .forEach(seed -> new Scenario(seed, Memory.USUAL, List.of(Workload.FANNING_BACKWARDS)).play());
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 20)
+                .parallel()
+                .filter(seed -> seed % 50 != 0)
+                .forEach(seed -> assertThatCode(new Scenario(seed, Memory.USUAL, Workload.CHATTY)::play)
+                        .as("seed %d", seed)
+                        .doesNotThrowAnyException());
     }
 
     @Test

@@ -36,6 +36,10 @@ final class Workload {
             WITH RECURSIVE reach(n) AS (SELECT CAST(1 AS BIGINT) UNION SELECT dst FROM reach JOIN edges ON src = n)
             """;
 
+    private static final String BACKWARDS = """
+            WITH RECURSIVE reach(n) AS (SELECT CAST(1 AS BIGINT) UNION SELECT src FROM reach JOIN edges ON dst = n)
+            """;
+
     /** No row of these waits for any partition but its own. */
     static final List<String> STREAMING = List.of(
             "SELECT k, v FROM facts WHERE v > 10",
@@ -90,6 +94,22 @@ final class Workload {
             "SELECT a.v, d.w FROM (SELECT DISTINCT g, v FROM facts) a JOIN dimensions d ON d.g = a.g",
             "SELECT g FROM facts GROUP BY g HAVING max(v) * 100000000000000000 > 0 AND count(*) > 2",
             "SELECT DISTINCT v / 2 FROM (SELECT DISTINCT g, v FROM facts) a");
+
+    static final String FANNING_BACKWARDS =
+            "WITH RECURSIVE r(n) AS (SELECT CAST(1 AS BIGINT) UNION SELECT k FROM r JOIN facts ON g = n) SELECT n FROM r";
+
+    /** Many short jobs: waves that go to every partition, and passes over several joins at once. */
+    static final List<String> CHATTY = List.of(
+            BACKWARDS + "SELECT n FROM reach",
+            BACKWARDS + "SELECT k, v FROM facts JOIN reach ON n = g",
+            FANNING_BACKWARDS,
+            "WITH RECURSIVE r(n) AS (SELECT CAST(1 AS BIGINT) UNION SELECT b FROM r JOIN"
+                    + " (SELECT src AS a, dst AS b FROM edges UNION ALL SELECT dst, src FROM edges) e ON a = n) SELECT n FROM r",
+            "SELECT k, CASE WHEN g IN (SELECT dst FROM edges WHERE (src IN (SELECT g FROM dimensions)) IS NOT FALSE)"
+                    + " THEN 1 ELSE 0 END FROM facts",
+            "SELECT k, CASE WHEN (CASE WHEN g IN (SELECT dst FROM edges) THEN v ELSE day END) IN (SELECT g FROM facts)"
+                    + " THEN 1 WHEN v NOT IN (SELECT w FROM dimensions) THEN 2 END FROM facts",
+            "SELECT k, CASE WHEN g NOT IN (SELECT v FROM facts o WHERE o.k = f.g) THEN 1 ELSE 0 END FROM facts f");
 
     final Dataset dataset = new Dataset();
     private final Map<Table, List<List<Long>>> rows = new HashMap<>();
@@ -173,7 +193,8 @@ final class Workload {
                         .formatted(entry.getKey().name(), values.substring(1, values.length() - 1)));
             }
             Map<String, List<List<Object>>> answers = new HashMap<>();
-            for (String sql : withAwkward()) {
+            for (String sql :
+                    Stream.concat(withAwkward().stream(), CHATTY.stream()).toList()) {
                 answers.put(sql, read(statement.executeQuery(sql)));
             }
             return answers;

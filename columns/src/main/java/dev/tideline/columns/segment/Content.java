@@ -1,10 +1,12 @@
 package dev.tideline.columns.segment;
 
+import dev.tideline.columns.DiskWatch;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 
 /** Where a segment's bytes are. */
@@ -52,6 +54,26 @@ sealed interface Content {
         @Override
         public String toString() {
             return "Segment " + path;
+        }
+    }
+
+    /** A file that queries read, and so one that must not keep them waiting for ever. */
+    record Watched(InFile file) implements Content {
+        private static final DiskWatch DISK = new DiskWatch(Duration.ofSeconds(1));
+
+        @Override
+        public long length() throws IOException {
+            return DISK.call(file, file::length);
+        }
+
+        @Override
+        public byte[] read(long offset, long length) throws IOException {
+            return DISK.call(file, () -> file.read(offset, length));
+        }
+
+        @Override
+        public String toString() {
+            return file.toString();
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tideline.columns.segment;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.Selection;
@@ -33,9 +34,10 @@ public final class SegmentReader {
         }
     }
 
-    /** Runs {@code onDamage} on the reading thread whenever a read fails. */
+    /** Runs {@code onDamage} on the reading thread whenever a read fails, other than by hanging. */
     public static SegmentReader open(Path file, long checksum, ChunkCache cache, Runnable onDamage) {
-        return new SegmentReader(new Content.InFile(file), new ChunkCache.Key(file, checksum), cache, onDamage);
+        return new SegmentReader(
+                new Content.Watched(new Content.InFile(file)), new ChunkCache.Key(file, checksum), cache, onDamage);
     }
 
     public static SegmentReader of(byte[] bytes, long checksum) {
@@ -121,7 +123,9 @@ public final class SegmentReader {
     }
 
     private SegmentUnavailableException unavailable(Exception cause) {
-        onDamage.run();
+        if (!(cause instanceof DiskWatch.HungException)) {
+            onDamage.run();
+        }
         return new SegmentUnavailableException(content + " cannot be read: " + cause.getMessage(), cause);
     }
 }

@@ -34,7 +34,7 @@ public final class Query {
     private final Strand strand;
     private final RunningQuery results;
     private final Spill spill;
-    private final List<Stage> stages = new ArrayList<>();
+    private final List<Stage> newStages = new ArrayList<>();
     private final List<Coordinator> coordinators = new ArrayList<>();
     private final AtomicLong unmergedBytes = new AtomicLong();
     private final long startedAt;
@@ -62,21 +62,17 @@ public final class Query {
         results.onCancel(this::end);
     }
 
-    /** Runs the wiring, which adds the stages, and then starts them. */
+    /** Runs the wiring on the strand, and then starts the stages that it added. */
     public void start(Runnable wiring) {
         later(() -> {
-            wiring.run();
-            decide(() -> stages.forEach(Stage::start));
+            List<Stage> added = wire(wiring);
+            decide(() -> added.forEach(Stage::start));
         });
     }
 
     /** Like {@link #start}, for stages that turn out to be needed while others run. The wiring may only add stages. */
     public void extend(Runnable wiring) {
-        decide(() -> {
-            int started = stages.size();
-            wiring.run();
-            stages.subList(started, stages.size()).forEach(Stage::start);
-        });
+        decide(() -> wire(wiring).forEach(Stage::start));
     }
 
     /** On the strand: if the client has had no row, ends this query in favour of another, and does not return. */
@@ -149,7 +145,7 @@ public final class Query {
     }
 
     void add(Stage stage) {
-        stages.add(stage);
+        newStages.add(stage);
     }
 
     Host host() {
@@ -219,6 +215,13 @@ public final class Query {
     /** Fails once the pieces already accepted have given their rows. */
     void fail(SqlException error) {
         later(() -> failNow(error));
+    }
+
+    private synchronized List<Stage> wire(Runnable wiring) {
+        wiring.run();
+        List<Stage> added = List.copyOf(newStages);
+        newStages.clear();
+        return added;
     }
 
     private void failNow(Throwable failure) {

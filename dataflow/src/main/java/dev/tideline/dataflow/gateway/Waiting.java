@@ -178,14 +178,16 @@ sealed interface Waiting {
             return batches.isEmpty();
         }
 
-        /** The first batch, with as many more as fit. */
+        /** The first batch, with as many more as fit. Joined, they lose their headers, so only their rows count. */
         Batch take(long mostBytes) {
             List<Batch> taken = new ArrayList<>();
             long bytes = 0;
+            long rowBytes = 0;
             do {
                 taken.add(batches.remove());
                 bytes += Batches.bytes(taken.getLast());
-            } while (!batches.isEmpty() && bytes + Batches.bytes(batches.peek()) <= mostBytes);
+                rowBytes += Batches.rowBytes(taken.getLast());
+            } while (!batches.isEmpty() && rowBytes + Batches.rowBytes(batches.peek()) <= mostBytes);
             budget.reserve(-bytes);
             return Batches.concatenate(taken);
         }

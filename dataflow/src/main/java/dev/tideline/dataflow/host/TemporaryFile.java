@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.host;
 
+import dev.tideline.columns.DiskWatch;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -7,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 
 /** A real spill file. On Unix it loses its name as soon as it is open, so not even a crash leaves it behind. */
 final class TemporaryFile implements SpillFile {
@@ -15,22 +17,44 @@ final class TemporaryFile implements SpillFile {
 
     private static final long CHECK_SPACE_EVERY = 32 << 20;
 
+    /** Generous, since a busy disk holds writers back for seconds, and a refused write may cost a query its life. */
+    private static final DiskWatch DISK = new DiskWatch(Duration.ofSeconds(15));
+
     private final Path folder;
     private final FileChannel channel;
     private long size;
     private long checkSpaceAt;
 
     TemporaryFile(Path folder) throws IOException {
-        this.folder = Files.createDirectories(folder);
-        this.channel = FileChannel.open(
-                Files.createTempFile(folder, "query", ".spill"),
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE);
+        this.folder = folder;
+        this.channel = DISK.call(
+                folder,
+                () -> FileChannel.open(
+                        Files.createTempFile(Files.createDirectories(folder), "query", ".spill"),
+                        StandardOpenOption.READ,
+                        StandardOpenOption.WRITE,
+                        StandardOpenOption.DELETE_ON_CLOSE));
     }
 
     @Override
     public long append(byte[] bytes) throws IOException {
+        return DISK.call(this, () -> appendNow(bytes));
+    }
+
+    @Override
+    public byte[] read(long position, int length) throws IOException {
+        return DISK.call(this, () -> readNow(position, length));
+    }
+
+    @Override
+    public void delete() {
+        DiskWatch.start(() -> {
+            channel.close();
+            return null;
+        });
+    }
+
+    private long appendNow(byte[] bytes) throws IOException {
         if (size >= checkSpaceAt) {
             if (folder.toFile().getUsableSpace() < LEAST_FREE_BYTES) {
                 throw new IOException("the disk is nearly full");
@@ -44,8 +68,7 @@ final class TemporaryFile implements SpillFile {
         return position;
     }
 
-    @Override
-    public byte[] read(long position, int length) throws IOException {
+    private byte[] readNow(long position, int length) throws IOException {
         ByteBuffer buffer = ByteBuffer.allocate(length);
         while (buffer.hasRemaining()) {
             if (channel.read(buffer, position + buffer.position()) < 0) {
@@ -53,10 +76,5 @@ final class TemporaryFile implements SpillFile {
             }
         }
         return buffer.array();
-    }
-
-    @Override
-    public void delete() throws IOException {
-        channel.close();
     }
 }

@@ -6,12 +6,10 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.dataflow.gateway.Stage;
 import dev.tideline.dataflow.protocol.Output;
-import dev.tideline.dataflow.spill.ExternalSort;
 import dev.tideline.operators.Filter;
 import dev.tideline.operators.Limiter;
 import dev.tideline.operators.Projection;
 import dev.tideline.operators.join.Tallying;
-import dev.tideline.operators.sort.Sorter;
 import dev.tideline.operators.window.Windowing;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -28,8 +26,6 @@ import java.util.Optional;
  * it ends; if not, it is laid out only to end soon.
  */
 public final class Layout {
-    /** A generous guess, used only to tell a top few rows from a sort that may need the disk. */
-    private static final int BYTES_PER_TOP_ROW = 256;
 
     final Query query;
     final Snapshot snapshot;
@@ -120,36 +116,29 @@ public final class Layout {
         sink.finish();
     }
 
-    private Feed sort(Plan.Sort sort, Certificate step, boolean early) {
+    private Feed sort(Plan.Sort asked, Certificate step, boolean early) {
+        Plan.Sort sort = ResumingSort.repeatable(query, asked);
         Output.Form form = sort.limit() == Plan.Sort.ALL
                 ? Output.Form.Rows.ALL
                 : new Output.Form.Top(new Plan.Sort(Exchanges.source(sort.input()), sort.keys(), sort.limit()));
+        Feed inputAgain = sink ->
+                new Layout(query, snapshot, surprises).unsorted(step, form).into(sink);
         if (early && step.release() instanceof Release.ByBounds release) {
             TableRead asStored = TableRead.chain(sort.input(), snapshot);
             TableRead read = sort.keys().getFirst().descending()
                     ? asStored
                     : asStored.lowestFirst(release.ordinals().getFirst());
             return sink -> {
-                SortedPrefix prefix = new SortedPrefix(this, sort, release, read.segmentOfEachMorsel(), sink);
+                ResumingSort out = new ResumingSort(query, sort, inputAgain, sink);
+                SortedPrefix prefix = new SortedPrefix(this, sort, release, read.segmentOfEachMorsel(), out);
                 exchanges.send(read.byMorsel(), form, true, prefix, prefix::merged);
             };
         }
-        return exchanges.gather(place(input(step), false), form, false).through(sink -> sorter(sort, sort, sink));
+        return unsorted(step, form).through(sink -> new ResumingSort(query, sort, inputAgain, sink).sorter(sort));
     }
 
-    /** @param part what is left to do of the step */
-    Sink sorter(Plan.Sort step, Plan.Sort part, Sink out) {
-        long runBytes = query.sizes().memory().mostGatewayBytes();
-        return part.limit() < Math.max(1, runBytes / BYTES_PER_TOP_ROW)
-                ? new Sorter(part, query.budget(), out)
-                : new ExternalSort(
-                        part,
-                        runBytes,
-                        query.spill(),
-                        query.budget(),
-                        query::whenThereIsRoom,
-                        () -> surprises.startOverOnce(List.of(step)),
-                        out);
+    private Feed unsorted(Certificate sort, Output.Form form) {
+        return exchanges.gather(place(input(sort), false), form, false);
     }
 
     private Feed limit(Plan.Limit limit, Certificate source, boolean early) {

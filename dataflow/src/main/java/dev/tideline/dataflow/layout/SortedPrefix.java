@@ -22,14 +22,15 @@ final class SortedPrefix implements Sink {
     private final Layout layout;
     private final Plan.Sort sort;
     private final Frontier frontier;
-    private final Sink out;
+    private final ResumingSort out;
     private final Reservation memory;
     private List<Batch> waiting = new ArrayList<>();
     private long waitingBytes;
     private long rowsWanted;
     private Sink rest;
 
-    SortedPrefix(Layout layout, Plan.Sort sort, Release.ByBounds release, List<Segment> segmentOfUnit, Sink out) {
+    SortedPrefix(
+            Layout layout, Plan.Sort sort, Release.ByBounds release, List<Segment> segmentOfUnit, ResumingSort out) {
         this.layout = layout;
         this.sort = sort;
         this.frontier = new Frontier(
@@ -75,7 +76,7 @@ final class SortedPrefix implements Sink {
     }
 
     private void handOver() {
-        rest = layout.sorter(sort, remaining(), out);
+        rest = out.sorter(remaining());
         takeWaiting().forEach(rest::accept);
     }
 

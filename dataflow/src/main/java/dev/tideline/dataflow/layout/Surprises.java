@@ -36,7 +36,7 @@ public record Surprises(Query query, Set<Plan> large, Consumer<Set<Plan>> startO
     }
 
     /** If it is news that these steps are large, and the client has had no row, starts over and does not return. */
-    void startOverOnce(List<Plan> steps) {
+    private void startOverOnce(List<Plan> steps) {
         if (large.containsAll(steps)) {
             return;
         }

@@ -1,9 +1,15 @@
 package dev.tideline.dataflow.schedule;
 
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+
 import java.util.BitSet;
 
 /** What a scheduler knows of one node's part in its job. Times are on the job's own clock. */
 final class Assignee {
+    private static final long FIRST_POLL = 250 * MILLISECOND;
+    private static final long RAREST_POLL = 2 * SECOND;
+
     final int node;
 
     /** The units that it was given, and has neither delivered nor returned. */
@@ -59,6 +65,11 @@ final class Assignee {
         if (assignedWeight > remaining && !straggling) {
             nanosPerWeight = (double) (now - firstAssignedAt) / (assignedWeight - remaining);
         }
+    }
+
+    /** A node that keeps working without a word is asked ever less often. */
+    boolean isDuePoll(long now) {
+        return now - polledAt > Math.clamp((polledAt - lastAssignedAt) / 2, FIRST_POLL, RAREST_POLL);
     }
 
     void forgetDebts() {

@@ -51,7 +51,7 @@ final class Reachability {
             return;
         }
         heard.putIfAbsent(node, new Heard(messages, now));
-        switchboard.suspicion().ping(node);
+        switchboard.suspicion().pingUnlessWithin(node, checkInterval() * 3 / 4);
         if (silence(node, now) > Math.min(SECOND, deadline / 3)) {
             switchboard.suspicion().lost(node);
         }

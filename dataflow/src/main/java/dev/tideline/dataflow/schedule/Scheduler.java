@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.schedule;
 
-import static dev.tideline.dataflow.host.Durations.MILLISECOND;
-
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Counts;
@@ -27,7 +25,6 @@ import java.util.function.ToIntFunction;
  * and is spread over the other replicas, so that each has little to redo.
  */
 public final class Scheduler implements Coordinator {
-    private static final long POLL_INTERVAL = 250 * MILLISECOND;
     private static final int MOST_FAILURES = 500;
     private static final byte[] ALREADY_SENT = new byte[0];
 
@@ -310,7 +307,7 @@ public final class Scheduler implements Coordinator {
                 backlog.takeWholeShare(assignee.node).forEach(this::deal);
             } else if (assignee.owed.isEmpty()) {
                 feed(assignee, true);
-            } else if (now - assignee.polledAt > POLL_INTERVAL) {
+            } else if (assignee.isDuePoll(now)) {
                 assignee.polledAt = now;
                 switchboard.post().send(assignee.node, new Message.Poll(id, assignee.sequence));
             }

@@ -14,6 +14,9 @@ final class Stragglers {
     /** Covers a round trip, a turn on the processor and a young collection. */
     private static final long SLACK = 8 * MILLISECOND;
 
+    /** An answer this recent is still news, once a job is old enough not to mind the wait. */
+    private static final long MOST_PING_AGE = 50 * MILLISECOND;
+
     private static final long NOT_YET = Long.MAX_VALUE;
 
     private final Switchboard switchboard;
@@ -40,7 +43,8 @@ final class Stragglers {
     private boolean isSilent(Assignee assignee, Pace pace) {
         if (assignee.pingedAt == NOT_YET || switchboard.suspicion().hasAnswered(assignee.node, assignee.ping)) {
             assignee.pingedAt = pace.now();
-            assignee.ping = switchboard.suspicion().ping(assignee.node);
+            assignee.ping =
+                    switchboard.suspicion().pingUnlessWithin(assignee.node, Math.min(pace.now() / 4, MOST_PING_AGE));
         }
         return pace.now() - assignee.pingedAt > SLACK + pace.patience();
     }

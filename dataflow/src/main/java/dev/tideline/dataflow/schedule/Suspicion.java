@@ -39,6 +39,7 @@ public final class Suspicion {
     private final Post post;
     private final Map<Integer, Opinion> opinions = new HashMap<>();
     private final Map<Integer, Long> messagesHeard = new HashMap<>();
+    private final Map<Integer, Long> latestPing = new HashMap<>();
     private final Map<Integer, Long> latestPingAnswered = new HashMap<>();
 
     public Suspicion(Post post) {
@@ -99,7 +100,14 @@ public final class Suspicion {
     long ping(int node) {
         long now = host.nanos();
         post.send(node, new Message.Ping(now));
+        latestPing.put(node, now);
         return now;
+    }
+
+    /** Like {@link #ping}, unless a recent one will do. Many short jobs would otherwise each ask the same. */
+    long pingUnlessWithin(int node, long nanos) {
+        Long latest = latestPing.get(node);
+        return latest != null && host.nanos() - latest < nanos ? latest : ping(node);
     }
 
     boolean hasAnswered(int node, long ping) {

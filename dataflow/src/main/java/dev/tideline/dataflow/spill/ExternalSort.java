@@ -4,8 +4,6 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import dev.tideline.operators.sort.RowOrder;
 import dev.tideline.operators.sort.Sorter;
 import dev.tideline.operators.state.Reservation;
@@ -14,8 +12,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * ORDER BY for more rows than fit. Sorted runs go to disk in blocks, and each block's first row stays in
@@ -23,17 +23,22 @@ import java.util.function.Supplier;
  * fence may leave, and at most one block of each run is left over. Merging is thus a series of small sorts.
  */
 public final class ExternalSort implements Sink {
+    private interface Block {
+        Batch read() throws IOException;
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(ExternalSort.class);
     private static final int BLOCKS_PER_RUN = 256;
 
     private final Plan.Sort sort;
     private final long runBytes;
-    private final Spill spill;
+    private final Optional<Spill> spill;
     private final MemoryBudget budget;
     private final Consumer<Runnable> whenThereIsRoom;
     private final Runnable whenLost;
     private final Sink out;
     private final Reservation merging;
-    private final List<Supplier<Batch>> blocks = new ArrayList<>();
+    private final List<Block> blocks = new ArrayList<>();
     private final List<Batch> fencesOfRuns = new ArrayList<>();
     private Sorter run;
     private long bytesInRun;
@@ -41,13 +46,14 @@ public final class ExternalSort implements Sink {
     private long rowsWanted;
 
     /**
+     * @param budget for this sort alone
      * @param whenThereIsRoom runs the next step of the merge, once the rows of the last have been taken
-     * @param whenLost the last chance to recover from a block that cannot be read; if it returns, the sort fails
+     * @param whenLost runs if a block cannot be read, after which this sort gives nothing more
      */
     public ExternalSort(
             Plan.Sort sort,
             long runBytes,
-            Spill spill,
+            Optional<Spill> spill,
             MemoryBudget budget,
             Consumer<Runnable> whenThereIsRoom,
             Runnable whenLost,
@@ -120,7 +126,16 @@ public final class ExternalSort implements Sink {
         long wanted = Math.max(Batches.bytes(leftOver), runBytes / 8);
         merging.resize(6 * wanted);
         for (long read = 0; read < wanted && next < blockOrder.length; next++) {
-            parts.add(blocks.get(blockOrder[next]).get());
+            try {
+                parts.add(blocks.get(blockOrder[next]).read());
+            } catch (IOException failure) {
+                LOG.warn("Spilled rows will be sorted again, since {}", failure.getMessage());
+                blocks.clear();
+                fencesOfRuns.clear();
+                budget.close();
+                whenLost.run();
+                return;
+            }
             read += Batches.bytes(parts.getLast());
         }
         boolean last = next == blockOrder.length;
@@ -153,26 +168,14 @@ public final class ExternalSort implements Sink {
         }
     }
 
-    private Supplier<Batch> keep(Batch rows) {
+    private Block keep(Batch rows) {
         try {
-            Spill.Block block = spill.write(rows);
-            return () -> read(block);
-        } catch (IOException _) {
-            // The disk may be full, and yet the budget may have room.
-            budget.reserve(Batches.bytes(rows));
-            return () -> rows;
-        }
-    }
-
-    private Batch read(Spill.Block block) {
-        try {
-            return spill.read(block);
+            Spill disk = spill.orElseThrow(() -> new IOException("the disk keeps damaging them"));
+            Spill.Block block = disk.write(rows);
+            return () -> disk.read(block);
         } catch (IOException failure) {
-            whenLost.run();
-            throw new SqlException(
-                    SqlState.UNREACHABLE,
-                    "This node's disk has lost rows that were being sorted: %s. Run the query again, on another node if you can."
-                            .formatted(failure.getMessage()));
+            Spill.keepInMemory(budget, Batches.bytes(rows), failure);
+            return () -> rows;
         }
     }
 }

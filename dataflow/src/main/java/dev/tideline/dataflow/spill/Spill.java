@@ -1,6 +1,8 @@
 package dev.tideline.dataflow.spill;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.SpillFile;
@@ -50,6 +52,17 @@ public final class Spill {
         closed = true;
         if (used) {
             host.compute(this::delete);
+        }
+    }
+
+    /** Makes room in the budget for rows that the disk would not take, or says that neither has any. */
+    public static void keepInMemory(MemoryBudget budget, long bytes, IOException refusal) {
+        try {
+            budget.reserve(bytes);
+        } catch (SqlException noRoom) {
+            throw new SqlException(
+                    noRoom.state(),
+                    "Rows could not be spilled, since %s. %s".formatted(refusal.getMessage(), noRoom.getMessage()));
         }
     }
 

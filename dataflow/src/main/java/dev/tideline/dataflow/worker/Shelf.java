@@ -129,7 +129,8 @@ final class Shelf {
                 budget.reserve((long) BYTES_PER_BLOCK * count);
                 return new OnDisk(piece.keys(), blocks);
             } catch (IOException failure) {
-                LOG.debug("A piece stays in memory, if it fits, since {}", failure.getMessage());
+                Spill.keepInMemory(budget, bytes, failure);
+                return piece;
             }
         }
         budget.reserve(bytes);
