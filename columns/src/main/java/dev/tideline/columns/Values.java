@@ -14,7 +14,7 @@ public final class Values {
             case Long number -> Long.compare(number, (Long) right);
             case Double number -> compare(number.doubleValue(), ((Double) right).doubleValue());
             case BigInteger number -> number.compareTo((BigInteger) right);
-            case String text -> Arrays.compareUnsigned(utf8(text), utf8((String) right));
+            case String text -> text.equals(right) ? 0 : Arrays.compareUnsigned(utf8(text), utf8((String) right));
             default -> throw new IllegalArgumentException("Not a SQL value: " + left.getClass());
         };
     }

@@ -7,6 +7,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.ingest.SegmentCutter;
 import dev.tideline.storage.ingest.Staging;
@@ -87,10 +88,6 @@ public final class Write implements AutoCloseable {
     }
 
     private static long committedRows(Table table, Catalog catalog) {
-        return catalog.local()
-                .table(table.id())
-                .map(content ->
-                        content.segments().stream().mapToLong(Segment::rows).sum())
-                .orElse(0L);
+        return catalog.local().table(table.id()).map(TableSnapshot::rows).orElse(0L);
     }
 }

@@ -6,10 +6,8 @@ import dev.tideline.columns.wire.Codec;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
-import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +39,7 @@ public final class CatchUp implements AutoCloseable {
     /** For the first page any image after {@code version} will do; later pages name the image. */
     private record AskPage(long version, int offset) implements Request {}
 
-    private record Page(long version, int totalBytes, byte[] bytes) {}
+    private record Page(long version, int totalParts, List<byte[]> parts) {}
 
     /** With no entries and a later version, the source no longer keeps the entries that were asked for. */
     private record Offer(long version, Deltas deltas) {}
@@ -49,7 +47,7 @@ public final class CatchUp implements AutoCloseable {
     /** The offer is null if the call failed. */
     private record Reply(int node, Offer offer) {}
 
-    private record Image(long version, byte[] bytes) {}
+    private record Image(long version, List<byte[]> parts) {}
 
     private static final Codec<Request> REQUESTS = Codec.of(Request.class);
     private static final Codec<Offer> OFFERS = Codec.of(Offer.class);
@@ -144,16 +142,16 @@ public final class CatchUp implements AutoCloseable {
     }
 
     private History download(int node) throws ExecutionException, InterruptedException {
-        var whole = new ByteArrayOutputStream();
+        List<byte[]> whole = new ArrayList<>();
         long version = copy.version();
         Page page;
         do {
             byte[] request = REQUESTS.encode(new AskPage(version, whole.size()));
             page = PAGES.decode(calls.call(node, request, PAGE_TIMEOUT).get());
             version = page.version();
-            whole.writeBytes(page.bytes());
-        } while (whole.size() < page.totalBytes());
-        return History.decode(whole.toByteArray());
+            whole.addAll(page.parts());
+        } while (whole.size() < page.totalParts());
+        return History.decode(whole);
     }
 
     private CompletableFuture<byte[]> serve(int from, byte[] request) {
@@ -173,8 +171,11 @@ public final class CatchUp implements AutoCloseable {
         if (source == null || (ask.offset() == 0) != (source.version() > ask.version())) {
             throw new IllegalStateException("no image to follow version " + ask.version());
         }
-        int end = Math.min(source.bytes().length, ask.offset() + PAGE_BYTES);
-        return new Page(source.version(), source.bytes().length, Arrays.copyOfRange(source.bytes(), ask.offset(), end));
+        int end = ask.offset();
+        for (long bytes = 0; end < source.parts().size() && bytes < PAGE_BYTES; end++) {
+            bytes += source.parts().get(end).length;
+        }
+        return new Page(source.version(), source.parts().size(), source.parts().subList(ask.offset(), end));
     }
 
     /** Kept for a while, since nodes tend to start together. */

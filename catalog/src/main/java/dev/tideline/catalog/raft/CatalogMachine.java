@@ -118,7 +118,7 @@ final class CatalogMachine extends BaseStateMachine {
         if (last.getIndex() < 0 || !getLifeCycleState().isRunning()) {
             return RaftLog.INVALID_LOG_INDEX;
         }
-        byte[] image = target.history().encode();
+        List<byte[]> image = target.history().encode();
         try {
             snapshots.save(new SnapshotFiles.Content(last.getTerm(), last.getIndex(), version, configuration, image));
         } catch (IOException e) {

@@ -1,6 +1,7 @@
 package dev.tideline.catalog.raft;
 
 import dev.tideline.catalog.fence.Report.Standing;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -169,7 +170,7 @@ final class RaftDisk {
     static void replace(Path file, byte[]... parts) throws IOException {
         Path draft = file.resolveSibling("draft");
         try {
-            try (OutputStream out = Files.newOutputStream(draft)) {
+            try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(draft), 64 << 10)) {
                 for (byte[] part : parts) {
                     out.write(part);
                 }

@@ -1,6 +1,8 @@
 package dev.tideline.catalog.raft;
 
 import dev.tideline.columns.wire.Codec;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -8,6 +10,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -22,13 +25,17 @@ import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 
-/** The latest Raft snapshot: one file, named for its log index, that ends in a checksum of the rest. */
+/** The latest Raft snapshot: one file, named for its log index, of sized parts that end in a checksum of the rest. */
 final class SnapshotFiles implements StateMachineStorage {
     /**
      * @param version what the log had made of the catalog by this index; the image may be later
      * @param configuration the last log entry that named the voters
      */
-    record Content(long term, long index, long version, byte[] configuration, byte[] image) {}
+    record Content(long term, long index, long version, byte[] configuration, List<byte[]> image) {
+        Content with(List<byte[]> parts) {
+            return new Content(term, index, version, configuration, parts);
+        }
+    }
 
     private static final Codec<Content> CODEC = Codec.of(Content.class);
     private static final String PREFIX = "snapshot-";
@@ -46,16 +53,22 @@ final class SnapshotFiles implements StateMachineStorage {
             return Optional.empty();
         }
         verify(file.get());
-        byte[] all = Files.readAllBytes(file.get());
-        Content content = CODEC.decode(Arrays.copyOf(all, all.length - Integer.BYTES));
+        List<byte[]> parts = readParts(file.get());
+        Content content = CODEC.decode(parts.removeFirst()).with(parts);
         latest = new SingleFileSnapshotInfo(new FileInfo(file.get(), null), content.term(), content.index());
         return Optional.of(content);
     }
 
     void save(Content content) throws IOException {
-        byte[] body = CODEC.encode(content);
+        List<byte[]> parts = new ArrayList<>(content.image());
+        parts.addFirst(CODEC.encode(content.with(List.of())));
+        List<byte[]> body = new ArrayList<>();
+        parts.forEach(part -> body.addAll(List.of(bytesOf(part.length), part)));
+        var crc = new CRC32C();
+        body.forEach(crc::update);
+        body.add(bytesOf((int) crc.getValue()));
         Path file = directory.resolve(PREFIX + content.index());
-        RaftDisk.replace(file, body, checksum(body));
+        RaftDisk.replace(file, body.toArray(byte[][]::new));
         latest = new SingleFileSnapshotInfo(new FileInfo(file, null), content.term(), content.index());
     }
 
@@ -76,20 +89,26 @@ final class SnapshotFiles implements StateMachineStorage {
             for (long left = channel.size() - Integer.BYTES; left > 0; left -= buffer.length) {
                 in.readNBytes(buffer, 0, (int) Math.min(left, buffer.length));
             }
-            if (!Arrays.equals(bytesOf(crc), in.readNBytes(Integer.BYTES))) {
+            if (!Arrays.equals(bytesOf((int) crc.getValue()), in.readNBytes(Integer.BYTES))) {
                 throw new DamagedException(file + " does not match its checksum");
             }
         }
     }
 
-    private static byte[] checksum(byte[] body) {
-        var crc = new CRC32C();
-        crc.update(body);
-        return bytesOf(crc);
+    private static List<byte[]> readParts(Path file) throws IOException {
+        List<byte[]> parts = new ArrayList<>();
+        try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+            for (long left = Files.size(file) - Integer.BYTES;
+                    left > 0;
+                    left -= Integer.BYTES + parts.getLast().length) {
+                parts.add(in.readNBytes(in.readInt()));
+            }
+        }
+        return parts;
     }
 
-    private static byte[] bytesOf(CRC32C crc) {
-        return ByteBuffer.allocate(Integer.BYTES).putInt((int) crc.getValue()).array();
+    private static byte[] bytesOf(int number) {
+        return ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
     }
 
     private List<Path> files() throws IOException {

@@ -31,12 +31,13 @@ public final class History {
         this.unfinished = unfinished;
     }
 
-    public static History decode(byte[] image) {
-        return Image.CODEC.decode(image).toHistory();
+    public static History decode(List<byte[]> image) {
+        return Image.decode(image);
     }
 
-    public byte[] encode() {
-        return Image.CODEC.encode(Image.of(this));
+    /** Parts of moderate size, which must not be changed. */
+    public List<byte[]> encode() {
+        return Image.encode(this);
     }
 
     public CatalogState state() {

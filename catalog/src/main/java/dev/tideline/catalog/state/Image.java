@@ -1,13 +1,22 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.wire.Codec;
+import dev.tideline.columns.wire.MalformedException;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.pcollections.TreePMap;
 
-/** A whole {@link History} as plain records, for a snapshot file or a node that is far behind. */
+/**
+ * A whole {@link History}, for a snapshot file or a node that is far behind. It travels as parts: this record in slices,
+ * an empty part, and then the tables' pages. Those are the arrays that are in use, so an image takes little memory.
+ */
 record Image(
         long version,
         long clockMillis,
@@ -20,15 +29,46 @@ record Image(
         List<Load> loads,
         List<Remembered> outcomes,
         Map<String, History.Unfinished> unfinished) {
-    static final Codec<Image> CODEC = Codec.of(Image.class);
+    private static final Codec<Image> CODEC = Codec.of(Image.class);
 
-    record TableImage(Table table, List<Segment> segments) {}
+    record TableImage(Table table, long arrivals, int pages) {}
 
     record Load(String id, long version, long clockMillis) {}
 
     record Remembered(String id, Outcome outcome, long version) {}
 
-    static Image of(History history) {
+    static List<byte[]> encode(History history) {
+        byte[] head = CODEC.encode(of(history));
+        List<byte[]> parts = new ArrayList<>();
+        for (int from = 0; from < head.length; from += Entry.PART_BYTES) {
+            parts.add(Arrays.copyOfRange(head, from, Math.min(head.length, from + Entry.PART_BYTES)));
+        }
+        parts.add(new byte[0]);
+        history.state()
+                .tables
+                .byId()
+                .values()
+                .forEach(stored -> stored.snapshot().pages().forEach(page -> parts.add(page.encoded())));
+        return parts;
+    }
+
+    static History decode(List<byte[]> parts) {
+        var head = new ByteArrayOutputStream();
+        Iterator<byte[]> rest = parts.iterator();
+        for (byte[] part = next(rest); part.length > 0; part = next(rest)) {
+            head.writeBytes(part);
+        }
+        return CODEC.decode(head.toByteArray()).toHistory(rest);
+    }
+
+    private static byte[] next(Iterator<byte[]> parts) {
+        if (!parts.hasNext()) {
+            throw new MalformedException("An image ends too soon");
+        }
+        return parts.next();
+    }
+
+    private static Image of(History history) {
         CatalogState state = history.state();
         return new Image(
                 state.version(),
@@ -36,7 +76,8 @@ record Image(
                 state.members(),
                 state.tables.byId().values().stream()
                         .map(stored ->
-                                new TableImage(stored.table(), stored.snapshot().segments()))
+                                new TableImage(stored.table(), stored.snapshot().arrivals(), (int)
+                                        stored.snapshot().pages().count()))
                         .toList(),
                 state.aggregates(),
                 state.views,
@@ -51,10 +92,14 @@ record Image(
                 history.unfinished);
     }
 
-    History toHistory() {
+    private History toHistory(Iterator<byte[]> parts) {
         Tables all = Tables.EMPTY;
         for (TableImage image : tables) {
-            all = all.create(image.table()).append(image.table().id(), image.segments());
+            List<SegmentPage> pages = new ArrayList<>();
+            while (pages.size() < image.pages()) {
+                pages.add(SegmentPage.decode(next(parts)));
+            }
+            all = all.with(StoredTable.of(TableSnapshot.of(image.table(), pages, image.arrivals())));
         }
         Recent<String, Long> loadIds = Recent.empty();
         for (Load load : loads) {

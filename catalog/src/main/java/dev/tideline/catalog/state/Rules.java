@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.pcollections.PSortedMap;
 
@@ -205,23 +206,23 @@ final class Rules {
                 command.upload(),
                 command.table(),
                 command.merges().stream().map(Merge::merged).toList());
+        Edits edits = new Edits(tables);
         for (Merge merge : command.merges()) {
-            if (merge.parts().stream().allMatch(tables.places()::containsKey)) {
-                merge(command.table(), merge.parts(), merge.merged());
+            if (merge.parts().stream().allMatch(part -> edits.segment(part) != null)) {
+                merge(edits, command.table(), merge.parts(), merge.merged());
             }
         }
+        tables = edits.after();
         return saved(command.table());
     }
 
-    private void merge(long table, List<Long> parts, Segment merged) {
+    private static void merge(Edits edits, long table, List<Long> parts, Segment merged) {
         long rows = 0;
         for (long part : parts) {
-            Segment old = tables.segment(part);
-            require(
-                    tables.places().get(part).table() == table && old.partition() == merged.partition(),
-                    "compaction mixed partitions");
+            Segment old = edits.segment(part);
+            require(edits.table(old) == table && old.partition() == merged.partition(), "compaction mixed partitions");
             rows += old.rows();
-            tables = tables.replace(part, part == parts.getFirst() ? merged : null);
+            edits.replace(old, part == parts.getFirst() ? Optional.of(merged) : Optional.empty());
         }
         require(rows == merged.rows(), "compaction changed the row count");
     }
@@ -248,8 +249,9 @@ final class Rules {
         if (command.upload() != 0) {
             end(command.upload());
         }
+        Edits edits = new Edits(tables);
         for (ReplicaChange change : command.changes()) {
-            Segment old = tables.segment(change.segment());
+            Segment old = edits.segment(change.segment());
             if (old == null) {
                 continue;
             }
@@ -260,8 +262,9 @@ final class Rules {
                     replicas.remove(node);
                 }
             }
-            tables = tables.replace(old.id(), old.withReplicas(List.copyOf(replicas)));
+            edits.replace(old, Optional.of(old.withReplicas(List.copyOf(replicas))));
         }
+        tables = edits.after();
         return saved(0);
     }
 

@@ -1,52 +1,50 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.catalog.state.SegmentIndex.Listing;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
-import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.RandomAccess;
-import org.pcollections.PSortedMap;
-import org.pcollections.TreePMap;
+import java.util.Map;
+import java.util.Optional;
 
-/** A table's segments by their place in arrival order. A change costs a logarithm; the flat list waits for a reader. */
-record StoredTable(PSortedMap<Long, Segment> segments, TableSnapshot snapshot) {
-    static StoredTable empty(Table table) {
-        return new StoredTable(TreePMap.empty(), new TableSnapshot(table, List.of()));
+/** A table's content, and an index by which to find a segment in it. Immutable. */
+record StoredTable(TableSnapshot snapshot, SegmentIndex index) {
+    static StoredTable of(TableSnapshot snapshot) {
+        return new StoredTable(
+                snapshot,
+                SegmentIndex.EMPTY.with(snapshot.pages()
+                        .flatMap(page -> page.segments().stream())
+                        .map(Listing::of)));
     }
 
     Table table() {
         return snapshot.table();
     }
 
-    long nextPlace() {
-        return segments.isEmpty() ? 0 : segments.lastKey() + 1;
+    boolean has(long id) {
+        return index.partition(id) != SegmentIndex.ABSENT;
     }
 
-    StoredTable with(PSortedMap<Long, Segment> changed) {
-        return new StoredTable(changed, new TableSnapshot(table(), new FlatList(changed)));
+    Optional<Segment> segment(long id) {
+        return has(id) ? snapshot.segment(index.partition(id), id) : Optional.empty();
     }
 
-    private static final class FlatList extends AbstractList<Segment> implements RandomAccess {
-        private final PSortedMap<Long, Segment> tree;
-        private volatile Segment[] flat;
+    StoredTable append(List<Segment> added) {
+        return new StoredTable(snapshot.append(added), index.with(added.stream().map(Listing::of)));
+    }
 
-        FlatList(PSortedMap<Long, Segment> tree) {
-            this.tree = tree;
-        }
-
-        @Override
-        public Segment get(int index) {
-            Segment[] array = flat;
-            if (array == null) {
-                flat = array = tree.values().toArray(new Segment[0]);
-            }
-            return array[index];
-        }
-
-        @Override
-        public int size() {
-            return tree.size();
-        }
+    /** As {@link TableSnapshot#replace}. */
+    StoredTable replace(Map<Integer, Map<Long, Optional<Segment>>> changes) {
+        List<Listing> listings = new ArrayList<>();
+        changes.values()
+                .forEach(partition -> partition.forEach((id, successor) -> {
+                    if (successor.isEmpty() || successor.get().id() != id) {
+                        listings.add(new Listing(id, SegmentIndex.ABSENT));
+                        successor.map(Listing::of).ifPresent(listings::add);
+                    }
+                }));
+        return new StoredTable(snapshot.replace(changes), index.with(listings.stream()));
     }
 }

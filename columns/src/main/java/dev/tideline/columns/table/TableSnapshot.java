@@ -1,73 +1,170 @@
 package dev.tideline.columns.table;
 
-import dev.tideline.columns.Values;
+import dev.tideline.columns.table.SegmentPage.Placed;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
-/** A table's committed content at one moment. Immutable. */
+/**
+ * A table's committed content at one moment: for each partition, pages of segments. Immutable. A change copies only
+ * the pages that it touches, and totals and statistics come from the pages' summaries.
+ */
 public final class TableSnapshot {
+    /** Unpacked, a segment takes ten times the memory, so only a small table keeps its list for the next query. */
+    private static final int MOST_KEPT_UNPACKED = 16_384;
+
+    private record Totals(int segments, long rows, long bytes) {}
+
     private final Table table;
-    private final List<Segment> segments;
-    private volatile List<ColumnStatistics> statistics;
-    private final Map<Integer, ColumnStatistics> overlaps = new ConcurrentHashMap<>();
+    private final List<List<SegmentPage>> partitions;
+    private final long arrivals;
+    private final Map<Integer, Summary> summaries = new ConcurrentHashMap<>();
+    private volatile Totals totals;
+    private volatile SegmentList kept;
 
     /** Takes the segments in the order in which their rows arrived. */
     public TableSnapshot(Table table, List<Segment> segments) {
+        this(table, appended(Collections.nCopies(table.partitions(), List.of()), 0, segments), segments.size());
+    }
+
+    private TableSnapshot(Table table, List<List<SegmentPage>> partitions, long arrivals) {
         this.table = table;
-        this.segments = segments;
+        this.partitions = partitions;
+        this.arrivals = arrivals;
+    }
+
+    /** The snapshot that gave these {@link #pages()} and {@link #arrivals}. */
+    public static TableSnapshot of(Table table, List<SegmentPage> pages, long arrivals) {
+        Map<Integer, List<SegmentPage>> found = new HashMap<>();
+        pages.forEach(page ->
+                found.computeIfAbsent(page.partition(), _ -> new ArrayList<>()).add(page));
+        List<List<SegmentPage>> partitions = new ArrayList<>(Collections.nCopies(table.partitions(), List.of()));
+        found.forEach((partition, own) -> partitions.set(partition, List.copyOf(own)));
+        return new TableSnapshot(table, partitions, arrivals);
     }
 
     public Table table() {
         return table;
     }
 
-    public List<Segment> segments() {
-        return segments;
+    /** Later snapshots give the very same list for as long as the partition does not change. */
+    public List<SegmentPage> pages(int partition) {
+        return partitions.get(partition);
+    }
+
+    public Optional<SegmentPage> page(int partition, long digest) {
+return pages(partition).stream().filter(page -> page.digest() == digest).findFirst();
+}
+
+/** By partition. */
+    public Stream<SegmentPage> pages() {
+        return partitions.stream().flatMap(List::stream);
+    }
+
+    public SegmentList segments() {
+        SegmentList all = kept;
+        if (all == null) {
+            all = new SegmentList(pages().map(SegmentList.Slice::whole).toList());
+            kept = all.size() <= MOST_KEPT_UNPACKED ? all : null;
+        }
+        return all;
+    }
+
+    /** In arrival order. */
+    public List<Segment> segments(int partition) {
+        return pages(partition).stream()
+                .flatMap(page -> page.segments().stream())
+                .toList();
+    }
+
+    public Optional<Segment> segment(int partition, long id) {
+        return pages(partition).stream()
+                .filter(page -> page.mayHave(id))
+                .flatMap(page -> page.segments().stream())
+                .filter(segment -> segment.id() == id)
+                .findFirst();
+    }
+
+    public int segmentCount() {
+        return totals().segments();
+    }
+
+    /** How many segments have ever been appended. */
+    public long arrivals() {
+        return arrivals;
     }
 
     public long rows() {
-        return statistics(0).rows();
+        return totals().rows();
+    }
+
+    public long bytes() {
+        return totals().bytes();
     }
 
     public ColumnStatistics statistics(int column) {
-        if (statistics == null) {
-            statistics = mergeStatistics();
-        }
-        return statistics.get(column);
+        return summary(column).merged();
+    }
+
+    public ColumnStatistics statistics(int partition, int column) {
+        return summarise(pages(partition).stream(), column).merged();
     }
 
     /** The bounds that lie within every segment's, or {@link ColumnStatistics#EMPTY}. They tell no segments apart. */
     public ColumnStatistics overlap(int column) {
-        return overlaps.computeIfAbsent(column, this::findOverlap);
+        return summary(column).overlap();
     }
 
-    private ColumnStatistics findOverlap(int column) {
-        Object least = null;
-        Object greatest = null;
-        for (Segment segment : segments) {
-            ColumnStatistics own = segment.statistics().get(column);
-            if (!own.hasBounds()) {
-                return ColumnStatistics.EMPTY;
-            }
-            least = least == null || Values.compare(own.minimum(), least) > 0 ? own.minimum() : least;
-            greatest = greatest == null || Values.compare(own.maximum(), greatest) < 0 ? own.maximum() : greatest;
-        }
-        return least == null || Values.compare(least, greatest) > 0
-                ? ColumnStatistics.EMPTY
-                : new ColumnStatistics(least, greatest, 1, 0, 1);
+    public TableSnapshot append(List<Segment> added) {
+        return new TableSnapshot(table, appended(partitions, arrivals, added), arrivals + added.size());
     }
 
-    private List<ColumnStatistics> mergeStatistics() {
-        List<ColumnStatistics> merged =
-                new ArrayList<>(Collections.nCopies(table.columns().size(), ColumnStatistics.EMPTY));
-        for (Segment segment : segments) {
-            for (int column = 0; column < merged.size(); column++) {
-                merged.set(column, merged.get(column).merge(segment.statistics().get(column)));
-            }
+    /** Takes, by partition and then by id, what is to stand in a segment's place: one of its partition, or nothing. */
+    public TableSnapshot replace(Map<Integer, Map<Long, Optional<Segment>>> changes) {
+        List<List<SegmentPage>> changed = new ArrayList<>(partitions);
+        changes.forEach((partition, own) -> changed.set(partition, Pages.replace(pages(partition), own)));
+        return new TableSnapshot(table, changed, arrivals);
+    }
+
+    private static List<List<SegmentPage>> appended(List<List<SegmentPage>> before, long place, List<Segment> added) {
+        Map<Integer, List<Placed>> byPartition = new HashMap<>();
+        for (Segment segment : added) {
+            byPartition
+                    .computeIfAbsent(segment.partition(), _ -> new ArrayList<>())
+                    .add(new Placed(place++, segment));
         }
-        return merged;
+        List<List<SegmentPage>> after = new ArrayList<>(before);
+        byPartition.forEach((partition, own) -> after.set(partition, Pages.append(before.get(partition), own)));
+        return after;
+    }
+
+    private Summary summary(int column) {
+        return summaries.computeIfAbsent(column, _ -> summarise(pages(), column));
+    }
+
+    private static Summary summarise(Stream<SegmentPage> pages, int column) {
+        return pages.map(page -> page.summary(column)).reduce(Summary.NONE, Summary::plus);
+    }
+
+    private Totals totals() {
+        if (totals == null) {
+            int segments = 0;
+            long rows = 0;
+            long bytes = 0;
+            for (List<SegmentPage> partition : partitions) {
+                for (SegmentPage page : partition) {
+                    segments += page.size();
+                    rows += page.rows();
+                    bytes += page.bytes();
+                }
+            }
+            totals = new Totals(segments, rows, bytes);
+        }
+        return totals;
     }
 }

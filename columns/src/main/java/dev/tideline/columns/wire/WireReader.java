@@ -65,6 +65,10 @@ public final class WireReader {
         return LittleEndian.getLong(bytes, take(Long.BYTES));
     }
 
+    public void skip(int length) {
+        take(length);
+    }
+
     public byte[] readBytes(int length) {
         int from = take(length);
         return Arrays.copyOfRange(bytes, from, position);

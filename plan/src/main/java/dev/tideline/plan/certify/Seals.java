@@ -2,7 +2,6 @@ package dev.tideline.plan.certify;
 
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.ColumnStatistics;
-import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.Casts;
@@ -132,12 +131,10 @@ final class Seals {
         if (span(table.overlap(ordinal)) >= whole * WIDEST_USEFUL_SHARE) {
             return false;
         }
-        for (Segment segment : table.segments()) {
-            if (span(segment.statistics().get(ordinal)) < whole * WIDEST_USEFUL_SHARE) {
-                return true;
-            }
-        }
-        return false;
+        return table.pages()
+                .filter(page -> !(span(page.overlap(ordinal)) >= whole * WIDEST_USEFUL_SHARE))
+                .anyMatch(page ->
+                        Arrays.stream(page.column(ordinal)).anyMatch(own -> span(own) < whole * WIDEST_USEFUL_SHARE));
     }
 
     private static double span(ColumnStatistics statistics) {
@@ -149,23 +146,13 @@ final class Seals {
         if (table.statistics(source.ordinal()).nulls() > 0) {
             return false;
         }
-        long[] least = new long[table.table().partitions()];
-        long[] greatest = new long[least.length];
-        Arrays.fill(least, Long.MAX_VALUE);
-        Arrays.fill(greatest, Long.MIN_VALUE);
-        for (Segment segment : table.segments()) {
-            ColumnStatistics statistics = segment.statistics().get(source.ordinal());
-            if (statistics.hasValues()) {
-                least[segment.partition()] = Math.min(least[segment.partition()], (Long) statistics.minimum());
-                greatest[segment.partition()] = Math.max(greatest[segment.partition()], (Long) statistics.maximum());
-            }
-        }
         long latestStart = Long.MIN_VALUE;
         long earliestEnd = Long.MAX_VALUE;
-        for (int partition = 0; partition < least.length; partition++) {
-            if (least[partition] <= greatest[partition]) {
-                latestStart = Math.max(latestStart, least[partition]);
-                earliestEnd = Math.min(earliestEnd, greatest[partition]);
+        for (int partition = 0; partition < table.table().partitions(); partition++) {
+            ColumnStatistics statistics = table.statistics(partition, source.ordinal());
+            if (statistics.hasValues()) {
+                latestStart = Math.max(latestStart, (Long) statistics.minimum());
+                earliestEnd = Math.min(earliestEnd, (Long) statistics.maximum());
             }
         }
         return !keyAt(latestStart, source).mayBeBelow(keyAt(earliestEnd, source), true);

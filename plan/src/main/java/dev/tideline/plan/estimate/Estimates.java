@@ -104,7 +104,7 @@ public final class Estimates {
 
     private static double domain(TableSnapshot table, int ordinal) {
         ColumnStatistics statistics = table.statistics(ordinal);
-        double segments = Math.max(1, table.segments().size());
+        double segments = Math.max(1, table.segmentCount());
         double perSegment = Math.max(1, statistics.distinctHint());
         // A few values that repeat often inside a segment are taken to repeat between segments too,
         // unless the partition key keeps them apart. Many may just be the head of a long tail.

@@ -3,7 +3,10 @@ package dev.tideline.plan.estimate;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.SegmentList;
+import dev.tideline.columns.table.SegmentList.Slice;
+import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.Expression;
@@ -18,6 +21,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /** Leaves out the segments that committed metadata proves to hold no matching row. */
 public final class Pruning {
@@ -26,26 +30,57 @@ public final class Pruning {
     private Pruning() {}
 
     /** The segments that may hold a row meeting the condition, over the scan's columns, in arrival order. */
-    public static List<Segment> segments(TableSnapshot table, Plan.Scan scan, Expression condition) {
-        List<Expression> conjuncts = Expressions.conjuncts(Expressions.remap(condition, scan.ordinals()::get));
-        BitSet partitions = partitions(table.table(), conjuncts);
-        // Most conditions could hold in every segment, and one look at what all segments share shows that.
-        conjuncts.removeIf(conjunct ->
-                Ranges.of(conjunct, ordinal -> Range.of(table.overlap(ordinal))).mayBeTrue());
-        if (conjuncts.isEmpty() && partitions.cardinality() == table.table().partitions()) {
-            return table.segments();
-        }
-        List<Segment> kept = new ArrayList<>();
-        for (Segment segment : table.segments()) {
-            if (partitions.get(segment.partition()) && mayMatch(segment, conjuncts)) {
-                kept.add(segment);
-            }
-        }
-        return kept;
+    public static SegmentList segments(TableSnapshot table, Plan.Scan scan, Expression condition) {
+        return segments(table, scan, condition, _ -> true);
     }
 
-    private static boolean mayMatch(Segment segment, List<Expression> conjuncts) {
-        IntFunction<Range> columns = ordinal -> Range.of(segment.statistics().get(ordinal));
+    /** Only those of some partitions. Every node gets the same from the same snapshot. */
+    public static SegmentList segments(TableSnapshot table, Plan.Scan scan, Expression condition, IntPredicate wanted) {
+        List<Expression> conjuncts = Expressions.conjuncts(Expressions.remap(condition, scan.ordinals()::get));
+        BitSet partitions = partitions(table.table(), conjuncts);
+        partitions.stream().filter(wanted.negate()).forEach(partitions::clear);
+        List<Expression> telling = telling(conjuncts, table::overlap);
+        if (telling.isEmpty() && partitions.cardinality() == table.table().partitions()) {
+            return table.segments();
+        }
+        return new SegmentList(partitions.stream()
+                .mapToObj(table::pages)
+                .flatMap(List::stream)
+                .map(page -> slice(page, telling))
+                .filter(slice -> slice.size() > 0)
+                .toList());
+    }
+
+    /** Most conditions could hold in every segment, and one look at what all segments share shows that. */
+    private static List<Expression> telling(List<Expression> conjuncts, IntFunction<ColumnStatistics> overlap) {
+        return conjuncts.stream()
+                .filter(conjunct -> !mayMatch(List.of(conjunct), overlap))
+                .toList();
+    }
+
+    /** A page is unpacked only if its summaries leave the matter open, and then only the columns in question. */
+    private static Slice slice(SegmentPage page, List<Expression> conjuncts) {
+        if (!mayMatch(conjuncts, page::statistics)) {
+            return new Slice(page, new BitSet(0));
+        }
+        List<Expression> telling = page.size() == 1 ? List.of() : telling(conjuncts, page::overlap);
+        if (telling.isEmpty()) {
+            return Slice.whole(page);
+        }
+        BitSet used = new BitSet();
+        telling.forEach(conjunct -> used.or(Expressions.columnsUsed(conjunct)));
+        ColumnStatistics[][] columns = new ColumnStatistics[used.length()][];
+        used.stream().forEach(ordinal -> columns[ordinal] = page.column(ordinal));
+        BitSet chosen = new BitSet(page.size());
+        for (int index = 0; index < page.size(); index++) {
+            int segment = index;
+            chosen.set(segment, mayMatch(telling, ordinal -> columns[ordinal][segment]));
+        }
+        return new Slice(page, chosen);
+    }
+
+    private static boolean mayMatch(List<Expression> conjuncts, IntFunction<ColumnStatistics> statistics) {
+        IntFunction<Range> columns = ordinal -> Range.of(statistics.apply(ordinal));
         for (Expression conjunct : conjuncts) {
             if (!Ranges.of(conjunct, columns).mayBeTrue()) {
                 return false;

@@ -116,18 +116,8 @@ public final class SystemTables {
                                     "partitions",
                                     INTEGER,
                                     content -> content.table().partitions())
-                            .column(
-                                    "row_count",
-                                    BIGINT,
-                                    content -> content.segments().stream()
-                                            .mapToLong(Segment::rows)
-                                            .sum())
-                            .column(
-                                    "bytes",
-                                    BIGINT,
-                                    content -> content.segments().stream()
-                                            .mapToLong(Segment::bytes)
-                                            .sum()),
+                            .column("row_count", BIGINT, TableSnapshot::rows)
+                            .column("bytes", BIGINT, TableSnapshot::bytes),
                     new SystemTable<SavedAggregate>("system.aggregates", (system, _) -> system.aggregates())
                             .column(
                                     "name",

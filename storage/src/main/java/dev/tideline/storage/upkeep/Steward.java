@@ -93,7 +93,7 @@ public final class Steward {
                 peers,
                 now.policy(),
                 mergeBytes,
-                segment -> segment.replicas().contains(self));
+                page -> page.isHeldBy(self));
         Duration surveyTime = Duration.ofNanos(System.nanoTime() - startNanos);
         List<Survey.Move> moves =
                 survey.moves().stream().filter(move -> move.worker() == self).toList();
@@ -103,7 +103,7 @@ public final class Steward {
             watch.retryAtBeat = Long.MAX_VALUE;
         }
         boolean progressed = move(moves, true) || merge(content.table(), merges) || move(moves, false);
-        if (surveyTime.toMillis() > 50) {
+        if (surveyTime.toMillis() > 20) {
             Thread.sleep(surveyTime.multipliedBy(SURVEY_SHARE));
         }
         return progressed;
@@ -111,7 +111,7 @@ public final class Steward {
 
     private CompactionPolicy policy(Watch watch, TableSnapshot content) {
         if (watch.content != content) {
-            long rows = content.segments().stream().mapToLong(Segment::rows).sum();
+            long rows = content.rows();
             watch.grewAtBeat = rows == watch.rows ? watch.grewAtBeat : peers.beats();
             watch.rows = rows;
             watch.content = content;

@@ -4,6 +4,7 @@ import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.Peers;
@@ -13,9 +14,7 @@ import dev.tideline.storage.shipping.Cargo;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
@@ -40,32 +39,26 @@ public final class Survey {
     private final long mergeBytes;
     private final List<Merge> merges = new ArrayList<>();
     private final List<Move> moves = new ArrayList<>();
-    private long tableRows;
+    private final long tableRows;
 
-    /** Looks at the partitions that have a segment of interest. */
+    /** Looks at the partitions that have a page of interest. */
     public Survey(
             TableSnapshot content,
             List<Member> members,
             Peers peers,
             CompactionPolicy policy,
             long mergeBytes,
-            Predicate<Segment> ofInterest) {
+            Predicate<SegmentPage> ofInterest) {
         this.table = content.table();
         this.placement = Placement.of(table.partitions(), members);
         this.peers = peers;
         this.mergeBytes = mergeBytes;
-        Map<Integer, List<Segment>> partitions = new TreeMap<>();
-        for (Segment segment : content.segments()) {
-            partitions
-                    .computeIfAbsent(segment.partition(), _ -> new ArrayList<>())
-                    .add(segment);
-            tableRows += segment.rows();
-        }
-        partitions.forEach((partition, segments) -> {
-            if (segments.stream().anyMatch(ofInterest)) {
-                survey(partition, segments, policy);
+        this.tableRows = content.rows();
+        for (int partition = 0; partition < table.partitions(); partition++) {
+            if (content.pages(partition).stream().anyMatch(ofInterest)) {
+                survey(partition, content.segments(partition), policy);
             }
-        });
+        }
     }
 
     public List<Merge> merges() {

@@ -1,0 +1,94 @@
+package dev.tideline.columns.table;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import dev.tideline.columns.table.SegmentPage.Placed;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.RandomAccess;
+
+/**
+ * Some of a table's segments, in the order in which their rows arrived. They are unpacked only when one is asked for,
+ * so code that must be quick on a huge table goes by {@link #slices}.
+ */
+public final class SegmentList extends AbstractList<Segment> implements RandomAccess {
+    /**
+     * Some of a page's segments.
+     *
+     * @param chosen their positions in the page; null for all
+     */
+    public record Slice(SegmentPage page, BitSet chosen) {
+        public static Slice whole(SegmentPage page) {
+            return new Slice(page, null);
+        }
+
+        public int size() {
+            return chosen == null ? page.size() : chosen.cardinality();
+        }
+
+        public long rows() {
+            return chosen == null
+                    ? page.rows()
+                    : segments().stream().mapToLong(Segment::rows).sum();
+        }
+
+        public List<Segment> segments() {
+            return entries().stream().map(Placed::segment).toList();
+        }
+
+        /** Splits it by the nodes, in rising order, that hold the segments. Usually that unpacks nothing. */
+public Map<List<Integer>, Slice> byReplicas() {
+if (page.isTogether()) { return Map.of(page.holders(), this); }
+Map<List<Integer>, Slice> parts = new LinkedHashMap<>();
+List<Segment> all = page.segments();
+for (int index = 0; index < all.size(); index++) {
+if (chosen == null || chosen.get(index)) {
+parts.computeIfAbsent(all.get(index).replicas().stream().sorted().toList(), _ -> new Slice(page, new BitSet())).chosen().set(index);
+}
+}
+return parts;
+}
+
+private List<Placed> entries() {
+            List<Placed> all = page.entries();
+            return chosen == null ? all : chosen.stream().mapToObj(all::get).toList();
+        }
+    }
+
+    private final List<Slice> slices;
+    private final int size;
+    private volatile Segment[] unpacked;
+
+    public SegmentList(List<Slice> slices) {
+        this.slices = slices;
+        this.size = slices.stream().mapToInt(Slice::size).sum();
+    }
+
+    /** By partition, and within each in arrival order. */
+    public List<Slice> slices() {
+        return slices;
+    }
+
+    public long rows() {
+        return slices.stream().mapToLong(Slice::rows).sum();
+    }
+
+    @Override
+    public int size() {
+        return size;
+    }
+
+    @Override
+    public Segment get(int index) {
+        if (unpacked == null) {
+            List<Placed> entries = new ArrayList<>(size);
+            slices.forEach(slice -> entries.addAll(slice.entries()));
+            entries.sort(Comparator.comparingLong(Placed::place));
+            unpacked = entries.stream().map(Placed::segment).toArray(Segment[]::new);
+        }
+        return unpacked[index];
+    }
+}
