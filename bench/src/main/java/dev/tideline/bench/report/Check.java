@@ -21,7 +21,7 @@ public record Check(String label, double baseline, double measured, double limit
 
     /** How much of what is allowed it takes. */
     double strain() {
-        return isFloor ? limit / measured : measured / limit;
+        return measured == limit ? 1 : isFloor ? limit / measured : measured / limit;
     }
 
     String summary() {

@@ -2,6 +2,7 @@ package dev.tideline.bench.report;
 
 import dev.tideline.bench.run.Timing;
 import dev.tideline.bench.run.Timings;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -10,7 +11,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The two kinds of picture. Each takes named runs, in the order of the legend. */
+/** The kinds of picture. Each takes named runs, in the order of the legend. */
 public final class Plots {
     private static final int ROW_HEIGHT = 26;
     private static final int DECADE_HEIGHT = 90;
@@ -45,6 +46,32 @@ public final class Plots {
                     svg.dot(svg.x(figure.applyAsDouble(some)), y + 3 * (run - (series.size() - 1) / 2.0), run);
                 }
             }
+        }
+        return svg;
+    }
+
+    /** A row for each size of cluster, and a line through the rows for each series of times. A NaN leaves its dot out. */
+    public static Svg curves(String title, List<String> rows, Map<String, double[]> series) {
+        Svg svg = new Svg(
+                title,
+                List.copyOf(series.keySet()),
+                series.values().stream()
+                        .flatMapToDouble(Arrays::stream)
+                        .filter(Double::isFinite)
+                        .summaryStatistics(),
+                rows.size() * DECADE_HEIGHT);
+        IntStream.range(0, rows.size()).forEach(row -> svg.row(Svg.TOP + (row + 0.5) * DECADE_HEIGHT, rows.get(row)));
+        int colour = 0;
+        for (double[] millis : series.values()) {
+            StringBuilder path = new StringBuilder();
+            for (int row = 0; row < millis.length; row++) {
+                if (Double.isFinite(millis[row])) {
+                    double y = Svg.TOP + (row + 0.5) * DECADE_HEIGHT;
+                    svg.dot(svg.x(millis[row]), y, colour);
+                    path.append("%s%.0f %.0f".formatted(path.isEmpty() ? "M" : "L", svg.x(millis[row]), y));
+                }
+            }
+            svg.curve(path.toString(), colour++);
         }
         return svg;
     }

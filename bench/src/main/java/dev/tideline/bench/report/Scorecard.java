@@ -16,10 +16,17 @@ public final class Scorecard {
             new Table("condition", "target", "result", "nearest to its limit, or furthest past it");
     private final StringBuilder details = new StringBuilder();
     private final Set<String> plots = new LinkedHashSet<>();
+    private final boolean brief;
     private int missed;
 
     public Scorecard(Path folder) {
+        this(folder, false);
+    }
+
+    /** @param brief prints only the verdicts */
+    public Scorecard(Path folder, boolean brief) {
         this.folder = folder;
+        this.brief = brief;
     }
 
     /** @param basis how it was measured, and on how many queries */
@@ -52,15 +59,18 @@ public final class Scorecard {
     /** What could not be measured is not met. */
     public void failed(String part, Exception failure) {
         failure.printStackTrace();
+        notMeasured(part, failure.toString().lines().findFirst().orElseThrow());
+    }
+
+    public void notMeasured(String part, String reason) {
         missed++;
-        verdicts.add(
-                part, "", "NOT MEASURED", failure.toString().lines().findFirst().orElseThrow());
+        verdicts.add(part, "", "NOT MEASURED", reason);
     }
 
     /** Figures that have no target. */
     public void note(String title, String basis, Table table) {
         String text = "\n### %s\n\n%s\n\n%s".formatted(title, basis, table);
-        System.out.print(text);
+        System.out.print(brief ? "" : text);
         details.append(text);
     }
 

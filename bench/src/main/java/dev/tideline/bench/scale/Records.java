@@ -2,6 +2,7 @@ package dev.tideline.bench.scale;
 
 import dev.tideline.bench.check.Digest;
 import dev.tideline.bench.run.Timing;
+import dev.tideline.bench.run.Timings;
 import dev.tideline.bench.workload.Template;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,6 +56,20 @@ record Records(Path folder) {
     /** Empty if the phase was not run. */
     List<Attempt> last(String phase) {
         return read(file(phase, runs(phase)));
+    }
+
+    Timings timings(String phase) {
+        return Attempt.timings(last(phase));
+    }
+
+    List<String> phases() throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(name -> name.endsWith("-1.csv"))
+                    .map(name -> name.replace("-1.csv", ""))
+                    .sorted()
+                    .toList();
+        }
     }
 
     List<Attempt> ofAllRuns(String phase) {

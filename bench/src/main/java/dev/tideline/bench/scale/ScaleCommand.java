@@ -1,6 +1,7 @@
 package dev.tideline.bench.scale;
 
 import dev.tideline.bench.tally.Answers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -59,5 +60,21 @@ public final class ScaleCommand {
         for (Phase phase : phases) {
             driver.run(phase);
         }
+    }
+
+    @Command(
+            mixinStandardHelpOptions = true,
+            description = "Merges the records of clusters of several sizes into tables and curves.")
+    void report(
+            @Option(names = "--out", required = true) Path out,
+            @Option(
+                            names = "--disk-cap",
+                            defaultValue = "20",
+                            description = "The MiB/s that disks were held to in the disk phases.")
+                    double diskCap,
+            @Parameters(paramLabel = "RECORDS", arity = "1..*") List<Path> folders)
+            throws Exception {
+        System.out.println(
+                new Report(folders.stream().map(Records::new).toList(), diskCap, Files.createDirectories(out)).write());
     }
 }
