@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.gateway.QueryOptions;
@@ -23,6 +24,7 @@ import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /** Tables of the numbers from zero up, on six simulated nodes. Partition p is on nodes p, p + 1 and p + 2, but never the gateway. */
@@ -42,11 +44,18 @@ final class Trial {
     }
 
     Trial on(Sizes sizes) {
-        snapshot = dataset.place(segment -> List.of(
-                1 + segment.partition() % WORKERS,
-                1 + (segment.partition() + 1) % WORKERS,
-                1 + (segment.partition() + 2) % WORKERS));
-        cluster = new SimulatedCluster(1, 1 + WORKERS, dataset, snapshot, sizes, Network.RELIABLE);
+        return on(
+                sizes,
+                1 + WORKERS,
+                segment -> List.of(
+                        1 + segment.partition() % WORKERS,
+                        1 + (segment.partition() + 1) % WORKERS,
+                        1 + (segment.partition() + 2) % WORKERS));
+    }
+
+    Trial on(Sizes sizes, int nodes, Function<Segment, List<Integer>> replicas) {
+        snapshot = dataset.place(replicas);
+        cluster = new SimulatedCluster(1, nodes, dataset, snapshot, sizes, Network.RELIABLE);
         return this;
     }
 

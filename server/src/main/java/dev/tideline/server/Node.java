@@ -141,7 +141,7 @@ public final class Node {
         }
 
         @Override
-        public Snapshot latestSnapshot() {
+        public Snapshot snapshotNear(long version) {
             return catalog.local().snapshot();
         }
     }

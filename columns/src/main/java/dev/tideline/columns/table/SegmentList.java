@@ -1,14 +1,15 @@
 package dev.tideline.columns.table;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.tideline.columns.table.SegmentPage.Placed;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.RandomAccess;
+import java.util.stream.IntStream;
 
 /**
  * Some of a table's segments, in the order in which their rows arrived. They are unpacked only when one is asked for,
@@ -30,9 +31,12 @@ public final class SegmentList extends AbstractList<Segment> implements RandomAc
         }
 
         public long rows() {
-            return chosen == null
-                    ? page.rows()
-                    : segments().stream().mapToLong(Segment::rows).sum();
+            return chosen == null ? page.rows() : rowCounts().asLongStream().sum();
+        }
+
+        public IntStream rowCounts() {
+            int[] all = page.rowCounts();
+            return chosen == null ? IntStream.of(all) : chosen.stream().map(index -> all[index]);
         }
 
         public List<Segment> segments() {
@@ -40,19 +44,25 @@ public final class SegmentList extends AbstractList<Segment> implements RandomAc
         }
 
         /** Splits it by the nodes, in rising order, that hold the segments. Usually that unpacks nothing. */
-public Map<List<Integer>, Slice> byReplicas() {
-if (page.isTogether()) { return Map.of(page.holders(), this); }
-Map<List<Integer>, Slice> parts = new LinkedHashMap<>();
-List<Segment> all = page.segments();
-for (int index = 0; index < all.size(); index++) {
-if (chosen == null || chosen.get(index)) {
-parts.computeIfAbsent(all.get(index).replicas().stream().sorted().toList(), _ -> new Slice(page, new BitSet())).chosen().set(index);
-}
-}
-return parts;
-}
+        public Map<List<Integer>, Slice> byReplicas() {
+            if (page.isTogether()) {
+                return Map.of(page.holders(), this);
+            }
+            Map<List<Integer>, Slice> parts = new LinkedHashMap<>();
+            List<Segment> all = page.segments();
+            for (int index = 0; index < all.size(); index++) {
+                if (chosen == null || chosen.get(index)) {
+                    parts.computeIfAbsent(
+                                    all.get(index).replicas().stream().sorted().toList(),
+                                    _ -> new Slice(page, new BitSet()))
+                            .chosen()
+                            .set(index);
+                }
+            }
+            return parts;
+        }
 
-private List<Placed> entries() {
+        private List<Placed> entries() {
             List<Placed> all = page.entries();
             return chosen == null ? all : chosen.stream().mapToObj(all::get).toList();
         }

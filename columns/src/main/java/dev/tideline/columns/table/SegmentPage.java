@@ -34,7 +34,7 @@ public final class SegmentPage {
     private final long lowestId;
     private final long highestId;
     private final int[] holders;
-private final boolean together;
+    private final boolean together;
     private final Summary[] summaries;
     private volatile long digest;
 
@@ -53,7 +53,7 @@ private final boolean together;
         long highest = Long.MIN_VALUE;
         IntStream.Builder nodes = IntStream.builder();
         List<Integer> replicas = null;
-int fewestReplicas = Integer.MAX_VALUE;
+        int fewestReplicas = Integer.MAX_VALUE;
         for (Segment segment : segments()) {
             allRows += segment.rows();
             allBytes += segment.bytes();
@@ -62,7 +62,7 @@ int fewestReplicas = Integer.MAX_VALUE;
             if (segment.replicas() != replicas) {
                 replicas = segment.replicas();
                 replicas.forEach(nodes::add);
-fewestReplicas = Math.min(fewestReplicas, replicas.size());
+                fewestReplicas = Math.min(fewestReplicas, replicas.size());
             }
         }
         rows = allRows;
@@ -71,7 +71,7 @@ fewestReplicas = Math.min(fewestReplicas, replicas.size());
         highestId = highest;
         holders = nodes.build().sorted().distinct().toArray();
         together = fewestReplicas == holders.length;
-summaries = size < FEWEST_TO_SUMMARISE ? null : new Summary[columns];
+        summaries = size < FEWEST_TO_SUMMARISE ? null : new Summary[columns];
         if (summaries != null) {
             Arrays.setAll(summaries, column -> Summary.of(column(column)));
         }
@@ -138,9 +138,11 @@ summaries = size < FEWEST_TO_SUMMARISE ? null : new Summary[columns];
     }
 
     /** Whether each of the holders has all of the segments, as is usual. */
-public boolean isTogether() { return together; }
+    public boolean isTogether() {
+        return together;
+    }
 
-public boolean isHeldBy(int node) {
+    public boolean isHeldBy(int node) {
         return Arrays.binarySearch(holders, node) >= 0;
     }
 
@@ -151,6 +153,11 @@ public boolean isHeldBy(int node) {
     /** As {@link TableSnapshot#overlap}. */
     public ColumnStatistics overlap(int column) {
         return summary(column).overlap();
+    }
+
+    /** How many rows each segment has. */
+    public int[] rowCounts() {
+        return afterHeader().readInts(size);
     }
 
     /** Unpacks each segment's statistics of one column. */

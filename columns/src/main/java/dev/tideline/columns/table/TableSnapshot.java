@@ -58,10 +58,10 @@ public final class TableSnapshot {
     }
 
     public Optional<SegmentPage> page(int partition, long digest) {
-return pages(partition).stream().filter(page -> page.digest() == digest).findFirst();
-}
+        return pages(partition).stream().filter(page -> page.digest() == digest).findFirst();
+    }
 
-/** By partition. */
+    /** By partition. */
     public Stream<SegmentPage> pages() {
         return partitions.stream().flatMap(List::stream);
     }

@@ -11,6 +11,7 @@ import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Post;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.Unit;
+import dev.tideline.dataflow.roster.Roster;
 import dev.tideline.dataflow.schedule.Coordinator;
 import dev.tideline.dataflow.schedule.Suspicion;
 import dev.tideline.dataflow.schedule.Switchboard;
@@ -165,7 +166,7 @@ public final class Query {
     }
 
     Coordinator coordinate(Job job, List<Unit> units, Coordinator.Client client) {
-        Coordinator coordinator = switchboard.coordinate(id, job, Post.JOBS.encode(job), units, client);
+        Coordinator coordinator = switchboard.coordinate(id, job, Post.JOBS.encode(job), Roster.of(units), client);
         coordinators.add(coordinator);
         return coordinator;
     }

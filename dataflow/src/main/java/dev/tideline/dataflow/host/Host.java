@@ -40,8 +40,11 @@ public interface Host {
     /** Runs a short piece of work ahead of those already waiting. */
     void computeFirst(Runnable task);
 
-    /** This node's newest view of the catalog. Used only to find copies that have moved. */
-    Snapshot latestSnapshot();
+    /**
+     * The catalog at this version if this node has that, and otherwise its newest. What a query reads never depends
+     * on it: it serves to look up pages by their digests, and to find copies that have moved.
+     */
+    Snapshot snapshotNear(long version);
 
     /** Call on a compute thread. */
     SpillFile newSpillFile() throws IOException;

@@ -19,7 +19,7 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
         void send(int node, byte[] message);
 
-        Snapshot latestSnapshot();
+        Snapshot snapshotNear(long version);
     }
 
     private static final long TURN_NANOS = 500_000;
@@ -108,8 +108,8 @@ public final class ThreadedHost implements Host, AutoCloseable {
     }
 
     @Override
-    public Snapshot latestSnapshot() {
-        return cluster.latestSnapshot();
+    public Snapshot snapshotNear(long version) {
+        return cluster.snapshotNear(version);
     }
 
     @Override

@@ -52,12 +52,12 @@ record Groupings(Layout layout) {
         if (early
                 && step.release() instanceof Release.ByRange range
                 && (few || !large && step.waits() != Wait.BARRIER)) {
-            TableRead read = TableRead.chain(grouped.input(), layout.snapshot).lowestFirst(range.ordinal());
+            TableRead read = TableRead.chain(grouped.input(), layout).lowestFirst(range.ordinal());
             return Placed.onGateway(
                     sealed(grouped, read, (segments, grouping) -> new RangeSeal(range, segments, grouping)::merged));
         }
         if (early && few && step.release() instanceof Release.ByBounds bounds) {
-            TableRead read = TableRead.chain(grouped.input(), layout.snapshot);
+            TableRead read = TableRead.chain(grouped.input(), layout);
             return Placed.onGateway(sealed(
                     grouped,
                     read,

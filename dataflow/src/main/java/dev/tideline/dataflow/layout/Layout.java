@@ -66,7 +66,7 @@ public final class Layout {
         if (lookedUp.isPresent()) {
             return Placed.onGateway(lookedUp.get());
         }
-        Optional<TableRead> read = TableRead.match(step.plan(), snapshot);
+        Optional<TableRead> read = TableRead.match(step.plan(), this);
         if (read.isPresent()) {
             return Placed.spread(read.get().byMorsel());
         }
@@ -124,7 +124,7 @@ public final class Layout {
         Feed inputAgain = sink ->
                 new Layout(query, snapshot, surprises).unsorted(step, form).into(sink);
         if (early && step.release() instanceof Release.ByBounds release) {
-            TableRead asStored = TableRead.chain(sort.input(), snapshot);
+            TableRead asStored = TableRead.chain(sort.input(), this);
             TableRead read = sort.keys().getFirst().descending()
                     ? asStored
                     : asStored.lowestFirst(release.ordinals().getFirst());

@@ -48,7 +48,7 @@ record LookupJoin(Layout layout, Certificate step, List<Plan> above, List<Plan> 
         }
         // Counted, not estimated: a guess that was too low would overfill the gateway.
         long storedRows = branches.stream()
-                .flatMap(branch -> TableRead.chain(branch, layout.snapshot).segments().stream())
+                .flatMap(branch -> TableRead.chain(branch, layout).segments().stream())
                 .mapToLong(Segment::rows)
                 .sum();
         return storedRows > layout.query.sizes().mostGatheredEdges()
@@ -62,7 +62,7 @@ record LookupJoin(Layout layout, Certificate step, List<Plan> above, List<Plan> 
         return sink -> {
             List<Lookup> lookups = new ArrayList<>();
             for (Plan branch : branches) {
-                TableRead read = TableRead.chain(branch, layout.snapshot);
+                TableRead read = TableRead.chain(branch, layout);
                 if (!read.segments().isEmpty()) {
                     lookups.add(lookup(branch, read, Sink.of(sink::accept, () -> {}), onNews));
                 }

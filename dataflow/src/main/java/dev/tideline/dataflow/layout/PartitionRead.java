@@ -1,13 +1,11 @@
 package dev.tideline.dataflow.layout;
 
-import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.plan.Plan;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -19,37 +17,33 @@ import java.util.TreeMap;
 record PartitionRead(Pipeline whole, TableRead scattered) {
     /** @param chain filters and projections over a scan */
     static PartitionRead of(Plan chain, Layout layout) {
-        TableRead read = TableRead.chain(chain, layout.snapshot);
-        Map<Integer, List<Segment>> partitions = new TreeMap<>();
-        read.segments()
-                .forEach(segment -> partitions
-                        .computeIfAbsent(segment.partition(), _ -> new ArrayList<>())
-                        .add(segment));
-        List<List<Segment>> whole = new ArrayList<>();
-        List<Segment> scattered = new ArrayList<>();
-        for (List<Segment> partition : partitions.values()) {
-            if (rows(partition) <= layout.query.sizes().mostUnitRows() && sharesReplicas(partition)) {
+        TableRead read = TableRead.chain(chain, layout);
+        Map<Integer, List<Slice>> partitions = new TreeMap<>();
+        for (Slice slice : read.segments().slices()) {
+            partitions
+                    .computeIfAbsent(slice.page().partition(), _ -> new ArrayList<>())
+                    .add(slice);
+        }
+        // With about as many nodes as partitions, a node's share is a whole partition in any case.
+        long usual = layout.query.sizes().mostUnitRows();
+        long mostRows = Math.clamp(read.segments().rows() * 3 / 2 / layout.query.nodeCount(), usual, 2 * usual);
+        List<List<Slice>> whole = new ArrayList<>();
+        List<Slice> scattered = new ArrayList<>();
+        for (List<Slice> partition : partitions.values()) {
+            if (partition.stream().mapToLong(Slice::rows).sum() <= mostRows && sharesReplicas(partition)) {
                 whole.add(partition);
             } else {
                 scattered.addAll(partition);
             }
         }
-        whole.sort(Comparator.comparingLong(partition -> -rows(partition)));
         return new PartitionRead(read.byPartition(whole), read.only(scattered));
     }
 
-    private static boolean sharesReplicas(List<Segment> partition) {
+    private static boolean sharesReplicas(List<Slice> partition) {
         return partition.stream()
-                .skip(1)
-                .allMatch(segment -> Set.copyOf(segment.replicas())
-                        .equals(Set.copyOf(partition.getFirst().replicas())));
-    }
-
-    private static long rows(List<Segment> partition) {
-        long rows = 0;
-        for (Segment segment : partition) {
-            rows += segment.rows();
-        }
-        return rows;
+                        .flatMap(slice -> slice.byReplicas().keySet().stream())
+                        .distinct()
+                        .count()
+                == 1;
     }
 }

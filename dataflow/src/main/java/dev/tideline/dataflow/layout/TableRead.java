@@ -1,18 +1,18 @@
 package dev.tideline.dataflow.layout;
 
 import dev.tideline.columns.table.Segment;
-import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.SegmentList;
+import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.Listing;
 import dev.tideline.dataflow.protocol.Unit;
-import dev.tideline.dataflow.protocol.Work;
+import dev.tideline.dataflow.roster.ScanUnits;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Pruning;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -23,11 +23,8 @@ import java.util.stream.IntStream;
  *
  * @param segments those that the snapshot's statistics do not prove empty; the rest count as they are
  */
-record TableRead(Job.Source.Table source, Plan fragment, List<Segment> segments) {
-    /** Small enough for its rows to stay in the processor's cache, and for a core to be shared fairly. */
-    private static final int MORSEL_ROWS = 1 << 16;
-
-    static Optional<TableRead> match(Plan plan, Snapshot snapshot) {
+record TableRead(Job.Source.Table source, Plan fragment, SegmentList segments, long version, int order, int nodeCount) {
+    static Optional<TableRead> match(Plan plan, Layout layout) {
         Plan filtered = plan instanceof Plan.Project project ? project.input() : plan;
         Expression condition = filtered instanceof Plan.Filter filter ? filter.condition() : Expression.TRUE;
         if (!((filtered instanceof Plan.Filter filter ? filter.input() : filtered) instanceof Plan.Scan scan)) {
@@ -44,72 +41,60 @@ record TableRead(Job.Source.Table source, Plan fragment, List<Segment> segments)
                     .toList();
             fragment = new Plan.Project(fragment, expressions, project.columns());
         }
-        List<Segment> segments =
-                Pruning.segments(snapshot.tables().get(scan.table().name()), scan, condition);
-        return Optional.of(new TableRead(new Job.Source.Table(scan, condition, columns), fragment, segments));
+        SegmentList segments =
+                Pruning.segments(layout.snapshot.tables().get(scan.table().name()), scan, condition);
+        return Optional.of(new TableRead(
+                new Job.Source.Table(scan, condition, columns),
+                fragment,
+                segments,
+                layout.snapshot.version(),
+                Listing.Cut.AS_ARRIVED,
+                layout.query.nodeCount()));
     }
 
     /** Takes in any number of filters and projections over a scan. */
-    static TableRead chain(Plan plan, Snapshot snapshot) {
-        return match(plan, snapshot).orElseGet(() -> {
-            TableRead below = chain(plan.inputs().getFirst(), snapshot);
-            return new TableRead(below.source, Plans.withInputs(plan, List.of(below.fragment)), below.segments);
+    static TableRead chain(Plan plan, Layout layout) {
+        return match(plan, layout).orElseGet(() -> {
+            TableRead below = chain(plan.inputs().getFirst(), layout);
+            return new TableRead(
+                    below.source,
+                    Plans.withInputs(plan, List.of(below.fragment)),
+                    below.segments,
+                    below.version,
+                    below.order,
+                    below.nodeCount);
         });
     }
 
-    /** A unit for each morsel, in the order in which the rows arrived. */
     Pipeline byMorsel() {
-        List<Unit> units = new ArrayList<>();
-        for (Segment segment : segments) {
-            for (Work.Morsel morsel : morsels(segment)) {
-                units.add(new Unit(new Work.Scan(segment.partition(), List.of(morsel)), segment.replicas()));
-            }
-        }
-        return pipeline(units);
+        return pipeline(morsels());
     }
 
     /** For each of the units of {@link #byMorsel}, its segment. */
     List<Segment> segmentOfEachMorsel() {
-        return segments.stream()
-                .flatMap(segment -> morsels(segment).stream().map(_ -> segment))
-                .toList();
+        return morsels().segmentOfEachUnit();
     }
 
-    /** A unit for each partition, given as segments that share their replicas. */
-    Pipeline byPartition(List<List<Segment>> partitions) {
-        List<Unit> units = new ArrayList<>();
-        for (List<Segment> partition : partitions) {
-            List<Work.Morsel> morsels = new ArrayList<>();
-            partition.forEach(segment -> morsels.addAll(morsels(segment)));
-            units.add(new Unit(
-                    new Work.Scan(partition.getFirst().partition(), morsels),
-                    partition.getFirst().replicas()));
-        }
-        return pipeline(units);
+    /** A unit for each partition, given as slices that share their replicas. */
+    Pipeline byPartition(List<List<Slice>> partitions) {
+        return pipeline(ScanUnits.byPartition(partitions, version));
     }
 
-    /** In the order of a long column's least values, so that a range seal can let its first groups go early. */
+    /** In the order of a column's least values, so that a range seal can let its first groups go early. */
     TableRead lowestFirst(int ordinal) {
-        Comparator<Segment> order = Comparator.comparingLong(
-                segment -> segment.statistics().get(ordinal).minimum() instanceof Long least ? least : Long.MIN_VALUE);
-        return only(segments.stream().sorted(order).toList());
+        return new TableRead(source, fragment, segments, version, ordinal, nodeCount);
     }
 
-    TableRead only(List<Segment> some) {
-        return new TableRead(source, fragment, some);
+    TableRead only(List<Slice> some) {
+        return new TableRead(source, fragment, new SegmentList(some), version, order, nodeCount);
     }
 
     private Pipeline pipeline(List<Unit> units) {
         return new Pipeline(source, units, fragment, List.of());
     }
 
-    private static List<Work.Morsel> morsels(Segment segment) {
-        List<Work.Morsel> morsels = new ArrayList<>(1 + segment.rows() / MORSEL_ROWS);
-        for (int from = 0; from < segment.rows(); from += MORSEL_ROWS) {
-            morsels.add(new Work.Morsel(
-                    segment.id(), segment.checksum(), from, Math.min(from + MORSEL_ROWS, segment.rows())));
-        }
-        return morsels;
+    private ScanUnits morsels() {
+        return ScanUnits.byMorsel(segments.slices(), version, order, nodeCount);
     }
 
     private static List<Integer> columnsUsed(Plan.Project project) {

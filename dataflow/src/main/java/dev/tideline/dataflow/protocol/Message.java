@@ -74,7 +74,7 @@ public sealed interface Message {
 
     /** Asks a relay to coordinate the units of one cell, or of a few, and to merge their pieces on the way up. */
     record Delegate(
-            JobId job, byte[] definition, List<Unit> units, Shuffled shuffled, boolean rollCall, long queryAgeNanos)
+            JobId job, byte[] definition, Listing units, Shuffled shuffled, boolean rollCall, long queryAgeNanos)
             implements ToRelay {}
 
     /** Some pieces have been made again elsewhere. */
@@ -85,8 +85,11 @@ public sealed interface Message {
 
     record Dismiss(JobId job) implements ToRelay {}
 
+    /** A relay's catalog lacks the pages of the entries that begin with these units. */
+    record Lacking(JobId job, int[] firstUnits) implements ToCoordinator {}
+
     /** What a relay has gathered since it last spoke, which may be nothing. */
-    record Relayed(JobId job, List<Piece> pieces, Counts counts, boolean paused, boolean done)
+    record Relayed(JobId job, List<Piece.Packed> pieces, Counts counts, boolean paused, boolean done)
             implements ToCoordinator {}
 
     /** A relay can reach no copy of any unit that it has left, which may be its own fault. */

@@ -28,6 +28,17 @@ public record Piece(int[] units, Content content) {
     /** Where a held piece is. A piece and all that are made again in its place have the same lot number. */
     public record Location(int node, long id, int lot, int fromBucket, int toBucket) {}
 
+    /** For the way up the tree, where a piece covers many units. */
+    public record Packed(byte[] runs, Content content) {
+        public Piece unpacked() {
+            return new Piece(Runs.unpack(runs), content);
+        }
+    }
+
+    public Packed packed() {
+        return new Packed(Runs.pack(units), content);
+    }
+
     /** The same piece, where unit {@code i} goes by the number {@code numbers[i]}. */
     public Piece renumbered(int[] numbers) {
         int[] renumbered = new int[units.length];

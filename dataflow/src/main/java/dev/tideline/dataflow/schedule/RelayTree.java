@@ -13,14 +13,14 @@ import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Piece;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.Shuffled;
-import dev.tideline.dataflow.protocol.Unit;
-import java.util.ArrayList;
-import java.util.Arrays;
+import dev.tideline.dataflow.roster.Roster;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.SortedMap;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /**
  * The merge tree. Each cell's units go to a relay in that cell, which schedules them and merges their pieces. If the
@@ -38,13 +38,17 @@ public final class RelayTree implements Coordinator {
         final int cell;
         final int relay;
         final int attempt;
-        final int[] units;
+        final Roster units;
+
+        /** The first units of the entries whose pages the relay lacks. */
+        final BitSet lacking = new BitSet();
+
         final long startedAt;
         long heardAt;
         boolean replaced;
         boolean stranded;
 
-        Branch(int cell, int relay, int attempt, int[] units, long now) {
+        Branch(int cell, int relay, int attempt, Roster units, long now) {
             this.cell = cell;
             this.relay = relay;
             this.attempt = attempt;
@@ -58,7 +62,7 @@ public final class RelayTree implements Coordinator {
     private final QueryId query;
     private final Job job;
     private final byte[] definition;
-    private final List<Unit> units;
+    private final Roster units;
     private final Client client;
     private final Ledger ledger;
     private final AwakeClock clock;
@@ -68,7 +72,7 @@ public final class RelayTree implements Coordinator {
     private boolean rollCall;
     private boolean stopped;
 
-    RelayTree(Switchboard switchboard, QueryId query, Job job, byte[] definition, List<Unit> units, Client client) {
+    RelayTree(Switchboard switchboard, QueryId query, Job job, byte[] definition, Roster units, Client client) {
         this.switchboard = switchboard;
         this.query = query;
         this.job = job;
@@ -80,10 +84,10 @@ public final class RelayTree implements Coordinator {
         this.nodeCount = switchboard.host().nodeCount();
     }
 
-    static boolean suits(List<Unit> units, int nodeCount) {
+    static boolean suits(Roster units, int nodeCount) {
         return Cells.count(nodeCount) > 1
                 && units.size() > MOST_DIRECT_UNITS
-                && units.stream().anyMatch(unit -> cellOf(unit, nodeCount) != cellOf(units.getFirst(), nodeCount));
+                && units.byCell(nodeCount).size() > 1;
     }
 
     /** A gateway keeps to the same relays, whose connections are warm. */
@@ -98,21 +102,14 @@ public final class RelayTree implements Coordinator {
 
     @Override
     public void start() {
-        TreeMap<Integer, List<Integer>> byCell = new TreeMap<>();
-        for (int unit = 0; unit < units.size(); unit++) {
-            byCell.computeIfAbsent(cellOf(units.get(unit), nodeCount), _ -> new ArrayList<>())
-                    .add(unit);
-        }
+        SortedMap<Integer, Roster> byCell = units.byCell(nodeCount);
         cellsPerBranch = byCell.size() <= MOST_BRANCHES ? 1 : (int) Math.ceil(Math.sqrt(byCell.size()));
         Shuffled shuffled = client.shuffled();
         for (List<Integer> cells : byCell.keySet().stream()
                 .gather(Gatherers.windowFixed(cellsPerBranch))
                 .toList()) {
-            int[] numbers = cells.stream()
-                    .flatMap(cell -> byCell.get(cell).stream())
-                    .mapToInt(Integer::intValue)
-                    .toArray();
-            delegate(cells.get(query.gateway() % cells.size()), 0, numbers, shuffled);
+            Roster theirs = Roster.union(cells.stream().map(byCell::get).toList());
+            delegate(cells.get(query.gateway() % cells.size()), 0, theirs, shuffled);
         }
         clock.scheduleTick(this::tick);
     }
@@ -122,6 +119,12 @@ public final class RelayTree implements Coordinator {
         switch (message) {
             case Message.Relayed relayed -> receive(branches.get(message.job()), relayed);
             case Message.Unserved unserved -> client.unserved(unserved.pieces(), unserved.lost());
+            case Message.Lacking lacking -> {
+                Branch branch = branches.get(lacking.job());
+                IntStream.of(lacking.firstUnits()).forEach(branch.lacking::set);
+                branch.heardAt = clock.now();
+                send(lacking.job(), branch, client.shuffled());
+            }
             case Message.Stranded _ -> stranded(branches.get(message.job()));
             case Message.Failed failed
             when failed.state() == SqlState.UNREACHABLE && hasHopefulRival(branches.get(failed.job())) ->
@@ -144,8 +147,9 @@ public final class RelayTree implements Coordinator {
     @Override
     public void rerouted() {
         Shuffled shuffled = client.shuffled();
-        branches.forEach((id, branch) ->
-                switchboard.post().send(branch.relay, new Message.Reroute(id, neededBy(branch.units, shuffled))));
+        branches.forEach((id, branch) -> switchboard
+                .post()
+                .send(branch.relay, new Message.Reroute(id, shuffled.neededBy(branch.units.spelledWork()))));
     }
 
     @Override
@@ -162,8 +166,8 @@ public final class RelayTree implements Coordinator {
             branch.stranded = false;
             client.progressed();
         }
-        for (Piece local : relayed.pieces()) {
-            Piece piece = local.renumbered(branch.units);
+        for (Piece.Packed packed : relayed.pieces()) {
+            Piece piece = packed.unpacked();
             int[] counted = ledger.offer(piece.units());
             if (counted.length > 0) {
                 client.accepted(piece, counted);
@@ -230,10 +234,8 @@ public final class RelayTree implements Coordinator {
 
     private void replace(Branch branch) {
         branch.replaced = true;
-        int[] missing = Arrays.stream(branch.units)
-                .filter(unit -> !ledger.isCounted(unit))
-                .toArray();
-        if (missing.length > 0) {
+        Roster missing = branch.units.without(ledger::isCounted);
+        if (missing.size() > 0) {
             boolean hedge = job.policy().hedging() && branches.containsValue(branch);
             client.attempted(new Counts(0, hedge ? 0 : 1, hedge ? 1 : 0, 0));
             delegate(
@@ -244,25 +246,24 @@ public final class RelayTree implements Coordinator {
         }
     }
 
-    private void delegate(int cell, int attempt, int[] numbers, Shuffled shuffled) {
-        int relay = chooseRelay(cell, attempt);
+    private void delegate(int cell, int attempt, Roster theirs, Shuffled shuffled) {
         JobId id = switchboard.register(query, this);
-        branches.put(id, new Branch(cell, relay, attempt, numbers, clock.now()));
-        List<Unit> delegated = Arrays.stream(numbers).mapToObj(units::get).toList();
+        Branch branch = new Branch(cell, chooseRelay(cell, attempt), attempt, theirs, clock.now());
+        branches.put(id, branch);
+        send(id, branch, shuffled);
+    }
+
+    private void send(JobId id, Branch branch, Shuffled shuffled) {
         switchboard.involve(
-                relay,
+                branch.relay,
                 query,
                 new Message.Delegate(
-                        id, definition, delegated, neededBy(numbers, shuffled), rollCall, client.queryAgeNanos()));
-    }
-
-    private Shuffled neededBy(int[] numbers, Shuffled shuffled) {
-        return shuffled.neededBy(
-                Arrays.stream(numbers).mapToObj(unit -> units.get(unit).work()));
-    }
-
-    private static int cellOf(Unit unit, int nodeCount) {
-        return unit.replicas().isEmpty() ? 0 : Cells.of(unit.replicas().getFirst(), nodeCount);
+                        id,
+                        definition,
+                        branch.units.listing(branch.lacking::get),
+                        shuffled.neededBy(branch.units.spelledWork()),
+                        rollCall,
+                        client.queryAgeNanos()));
     }
 
     /** If three fail it, this node does the job itself. A relay for several cells is not also its own cell's. */

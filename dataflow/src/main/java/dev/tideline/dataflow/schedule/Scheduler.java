@@ -12,7 +12,9 @@ import dev.tideline.dataflow.protocol.Post;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.Unit;
 import dev.tideline.dataflow.protocol.Work;
+import dev.tideline.dataflow.roster.Agenda;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -34,6 +36,10 @@ public final class Scheduler implements Coordinator {
     private final Job job;
     private final byte[] definition;
     private final List<Unit> units;
+
+    /** Here units go by their place on the agenda. These are their numbers in the job. */
+    private final int[] numbers;
+
     private final long[] weights;
     private final int[] failures;
     private final Client client;
@@ -50,14 +56,14 @@ public final class Scheduler implements Coordinator {
     private boolean stopped;
     private byte[] encodedDefine;
 
-    public Scheduler(
-            Switchboard switchboard, QueryId query, Job job, byte[] definition, List<Unit> units, Client client) {
+    public Scheduler(Switchboard switchboard, QueryId query, Job job, byte[] definition, Agenda agenda, Client client) {
         this.switchboard = switchboard;
         this.suspicion = switchboard.suspicion();
         this.id = switchboard.register(query, this);
         this.job = job;
         this.definition = definition;
-        this.units = new ArrayList<>(units);
+        this.units = new ArrayList<>(agenda.units());
+        this.numbers = agenda.numbers();
         this.units.replaceAll(unit -> unit.asScheduledBy(switchboard.host().self(), query));
         this.weights = units.stream()
                 .mapToLong(unit -> Math.max(1, unit.work().weight()))
@@ -111,7 +117,7 @@ public final class Scheduler implements Coordinator {
                 }
             }
             case Message.Failed failed -> fail(new SqlException(failed.state(), failed.message()));
-            case Message.Relayed _, Message.Stranded _, Message.Unserved _ ->
+            case Message.Relayed _, Message.Stranded _, Message.Unserved _, Message.Lacking _ ->
                 throw new IllegalStateException("This job has no relays");
         }
         cover(assignee);
@@ -159,7 +165,9 @@ public final class Scheduler implements Coordinator {
         }
         if (counted.length > 0) {
             noteOvertaken(counted[0]);
-            client.accepted(piece, counted);
+            client.accepted(
+                    piece.renumbered(numbers),
+                    Arrays.stream(counted).map(unit -> numbers[unit]).toArray());
         }
         if (sender.owed.isEmpty() && !sender.straggling) {
             suspicion.keptPace(sender.node);
@@ -250,11 +258,11 @@ public final class Scheduler implements Coordinator {
     }
 
     private void assign(Assignee assignee, List<Integer> portion, boolean apart) {
-        int[] numbers = new int[portion.size()];
+        int[] places = new int[portion.size()];
         List<Work> work = new ArrayList<>(portion.size());
         long weight = 0;
         for (int unit : portion) {
-            numbers[work.size()] = unit;
+            places[work.size()] = unit;
             work.add(units.get(unit).work());
             weight += weights[unit];
             assignee.owed.set(unit);
@@ -270,7 +278,7 @@ public final class Scheduler implements Coordinator {
                         id,
                         ++assignee.sequence,
                         assignee.knowsJob ? ALREADY_SENT : definition,
-                        numbers,
+                        places,
                         work,
                         apart,
                         client.shuffled()
@@ -333,7 +341,7 @@ public final class Scheduler implements Coordinator {
         if (uncovered.isEmpty() || client.congested()) {
             return;
         }
-        MovedCopies moved = new MovedCopies(job, switchboard.host().latestSnapshot());
+        MovedCopies moved = new MovedCopies(job, switchboard.host().snapshotNear(Long.MAX_VALUE));
         List<Unit> unreachable = new ArrayList<>();
         boolean pastDeadline = false;
         for (int number : uncovered.stream().toArray()) {

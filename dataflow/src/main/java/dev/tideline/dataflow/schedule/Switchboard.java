@@ -6,10 +6,9 @@ import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Post;
 import dev.tideline.dataflow.protocol.QueryId;
-import dev.tideline.dataflow.protocol.Unit;
+import dev.tideline.dataflow.roster.Roster;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** The jobs that this node coordinates, and the nodes that it has involved in each query. */
@@ -40,11 +39,10 @@ public final class Switchboard {
     }
 
     /** A coordinator, not yet started, that goes through relays if the units span several cells. */
-    public Coordinator coordinate(
-            QueryId query, Job job, byte[] definition, List<Unit> units, Coordinator.Client client) {
+    public Coordinator coordinate(QueryId query, Job job, byte[] definition, Roster units, Coordinator.Client client) {
         return RelayTree.suits(units, host().nodeCount())
                 ? new RelayTree(this, query, job, definition, units, client)
-                : new Scheduler(this, query, job, definition, units, client);
+                : new Scheduler(this, query, job, definition, units.agenda(), client);
     }
 
     public void receive(int from, Message.ToCoordinator message) {

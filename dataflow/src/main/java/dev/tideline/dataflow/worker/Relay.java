@@ -2,6 +2,8 @@ package dev.tideline.dataflow.worker;
 
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Counts;
@@ -13,6 +15,7 @@ import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.dataflow.protocol.Piece;
 import dev.tideline.dataflow.protocol.Post;
 import dev.tideline.dataflow.protocol.Shuffled;
+import dev.tideline.dataflow.roster.Roster;
 import dev.tideline.dataflow.schedule.Coordinator;
 import dev.tideline.dataflow.schedule.RelayTree;
 import dev.tideline.dataflow.schedule.Switchboard;
@@ -21,6 +24,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** The middle of the merge tree: has the units of a cell, or of a few, done under a ledger of its own, and passes them up merged. */
 final class Relay implements Coordinator.Client {
@@ -46,17 +51,36 @@ final class Relay implements Coordinator.Client {
     private boolean complete;
     private boolean stopped;
 
-    Relay(Switchboard switchboard, Message.Delegate delegate, MemoryBudget budget) {
+    private Relay(Switchboard switchboard, Message.Delegate delegate, Job job, Roster units, MemoryBudget budget) {
         this.post = switchboard.post();
         this.host = post.host();
         this.id = delegate.job();
-        this.job = Post.JOBS.decode(delegate.definition());
+        this.job = job;
         this.budget = budget;
         this.shuffled = delegate.shuffled();
-        this.coordinator = switchboard.coordinate(id.query(), job, delegate.definition(), delegate.units(), this);
+        this.coordinator = switchboard.coordinate(id.query(), job, delegate.definition(), units, this);
         this.startedAt = host.nanos();
         this.reroutedAt = startedAt;
         this.queryStartedAt = startedAt - delegate.queryAgeNanos();
+    }
+
+    /** Empty if this node's catalog lacks some of the units, which it then asks to have spelled out. */
+    static Optional<Relay> of(Switchboard switchboard, Message.Delegate delegate, MemoryBudget budget) {
+        Job job = Post.JOBS.decode(delegate.definition());
+        Snapshot snapshot =
+                switchboard.host().snapshotNear(delegate.units().cut().version());
+        Optional<TableSnapshot> table = job.source() instanceof Job.Source.Table source
+                ? Optional.ofNullable(
+                        snapshot.tables().get(source.scan().table().name()))
+                : Optional.empty();
+        IntStream.Builder lacking = IntStream.builder();
+        Optional<Roster> units = Roster.read(delegate.units(), table, lacking);
+        if (units.isEmpty()) {
+            switchboard
+                    .post()
+                    .reply(new Message.Lacking(delegate.job(), lacking.build().toArray()));
+        }
+        return units.map(roster -> new Relay(switchboard, delegate, job, roster, budget));
     }
 
     void start(boolean rollCall) {
@@ -208,7 +232,7 @@ final class Relay implements Coordinator.Client {
     }
 
     private void report(List<Piece> pieces, boolean last) {
-        post.reply(new Message.Relayed(id, pieces, counts, congested(), last));
+        post.reply(new Message.Relayed(id, pieces.stream().map(Piece::packed).toList(), counts, congested(), last));
         counts = Counts.NONE;
         stopped |= last;
     }

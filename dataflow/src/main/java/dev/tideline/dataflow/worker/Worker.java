@@ -128,9 +128,10 @@ public final class Worker {
     private void startRelay(Message.Delegate delegate) {
         Visit visit = visit(delegate.job());
         switchboard.open(delegate.job().query());
-        Relay relay = new Relay(switchboard, delegate, visit.budget);
-        visit.relays.put(delegate.job(), relay);
-        relay.start(delegate.rollCall());
+        Relay.of(switchboard, delegate, visit.budget).ifPresent(relay -> {
+            visit.relays.put(delegate.job(), relay);
+            relay.start(delegate.rollCall());
+        });
     }
 
     private Assignment assignment(JobId job) {

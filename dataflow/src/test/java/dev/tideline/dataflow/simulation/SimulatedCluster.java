@@ -32,6 +32,7 @@ public final class SimulatedCluster {
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::time).thenComparingLong(Event::order));
+    boolean someCatalogsLag = true;
     private long now;
     private long eventCount;
     private long messageCount;
@@ -68,6 +69,10 @@ public final class SimulatedCluster {
 
     public List<SimulatedNode> nodes() {
         return nodes;
+    }
+
+    public void letEveryCatalogCatchUp() {
+        someCatalogsLag = false;
     }
 
     public long now() {

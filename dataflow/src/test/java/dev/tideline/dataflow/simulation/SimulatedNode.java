@@ -29,7 +29,7 @@ public final class SimulatedNode {
     private long deafUntil;
     private int slowness = 1;
     private boolean diskLost;
-    private long messages;
+    private Traffic traffic = new Traffic();
 
     SimulatedNode(SimulatedCluster cluster, int number, int cores) {
         this.cluster = cluster;
@@ -46,9 +46,11 @@ public final class SimulatedNode {
         return process == null ? 0 : process.budget.usedBytes();
     }
 
-    /** How many messages it has sent and received. */
-    public long messages() {
-        return messages;
+    /** What it has sent and received since this was last called. */
+    public Traffic takeTraffic() {
+        Traffic past = traffic;
+        traffic = new Traffic();
+        return past;
     }
 
     public SimulatedDisk spills() {
@@ -110,7 +112,7 @@ public final class SimulatedNode {
         Process receiver = process;
         Process sender = from.process;
         if (receiver != null) {
-            messages++;
+            traffic.count(from.number, message);
             receiver.control(() -> receiver.engine.receive(from.number, message));
         } else if (sender != null && number % 2 == 0) {
             // A killed process refuses connections; a machine without power says nothing.
@@ -157,7 +159,7 @@ public final class SimulatedNode {
 
         @Override
         public void send(int node, byte[] message) {
-            messages++;
+            traffic.count(node, message);
             cluster.transmit(SimulatedNode.this, node, message);
         }
 
@@ -197,8 +199,9 @@ public final class SimulatedNode {
         }
 
         @Override
-        public Snapshot latestSnapshot() {
-            return cluster.snapshot;
+        public Snapshot snapshotNear(long version) {
+            // Some nodes have yet to hear of the tables.
+            return number % 7 == 3 && cluster.someCatalogsLag ? new Snapshot(0, Map.of()) : cluster.snapshot;
         }
 
         @Override
