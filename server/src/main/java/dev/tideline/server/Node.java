@@ -12,9 +12,11 @@ import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.host.ThreadedHost;
 import dev.tideline.server.access.Logins;
 import dev.tideline.server.access.Protection;
+import dev.tideline.server.gateway.Doorkeeper;
 import dev.tideline.server.gateway.Gateway;
 import dev.tideline.server.gateway.WarmUp;
 import dev.tideline.server.system.Activity;
+import dev.tideline.server.http.HttpPort;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.server.wire.SqlListener;
@@ -26,6 +28,7 @@ import dev.tideline.transport.Transport;
 import dev.tideline.transport.tls.Credentials;
 import dev.tideline.transport.tls.Identity;
 import dev.tideline.transport.tls.Pem;
+import java.io.ObjectInputFilter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -44,6 +47,8 @@ public final class Node {
     private Node() {}
 
     public static void main(String[] arguments) {
+        // Nothing here uses Java's serialisation. This keeps it so, whatever a library is sent.
+        ObjectInputFilter.Config.setSerialFilter(_ -> ObjectInputFilter.Status.REJECTED);
         try {
             start(NodeOptions.fromArguments(arguments));
         } catch (Exception | Error e) {
@@ -59,7 +64,7 @@ public final class Node {
         Logins logins = new Logins(keys);
         // Both ports open first, so that a second copy of this node fails before it touches the folder.
         SqlListener listener = new SqlListener(options.sqlAddress(), logins, toClients, workingBytes);
-        HealthEndpoint.start(options.httpAddress(), toClients, listener::isServing);
+        new HttpPort(options.httpAddress(), options.host(), toClients, logins, listener::isServing);
         if (keys.credentials().isPresent()) {
             Path file = Files.createDirectories(options.directory()).resolve("authority.pem");
             Pem.write(file, keys.credentials().get().authorities());
@@ -98,7 +103,9 @@ public final class Node {
         } catch (SqlException e) {
             LOG.warn("The catalog will hear later what this disk holds: {}", e.getMessage());
         }
-        listener.serve(new Gateway(catalog, storage, engine, new SystemTables(catalog, storage, log, activity), log));
+        logins.findUsersIn(catalog);
+        Gateway gateway = new Gateway(catalog, storage, engine, new SystemTables(catalog, storage, log, activity), log);
+        listener.serve(new Doorkeeper(gateway, catalog, log));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());
     }
 

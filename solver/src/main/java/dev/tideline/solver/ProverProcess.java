@@ -90,7 +90,7 @@ public final class ProverProcess {
     }
 
     private static Process start(Path folder, Duration limit) throws IOException {
-        return new ProcessBuilder(
+        ProcessBuilder builder = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx96m",
                         "-XX:+UseSerialGC",
@@ -105,8 +105,10 @@ public final class ProverProcess {
                         folder.toString(),
                         Long.toString(2 * limit.toMillis()))
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start();
+                .redirectError(ProcessBuilder.Redirect.INHERIT);
+        // The node's secrets may be there, and this process works on what an analyst wrote.
+        builder.environment().keySet().removeIf(name -> name.startsWith("TIDELINE_"));
+        return builder.start();
     }
 
     private static void delete(Path folder) throws IOException {

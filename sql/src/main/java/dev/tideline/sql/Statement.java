@@ -85,4 +85,28 @@ public sealed interface Statement {
     record Deallocate(Optional<String> name) implements Statement {}
 
     record DiscardAll() implements Statement {}
+
+    /** A statement about users. ROLE is another word for USER, as in PostgreSQL. */
+    sealed interface AboutUsers extends Statement {
+        /** Wrapped, so that printing a statement cannot show it. */
+        record Password(String text) {
+            @Override
+            public String toString() {
+                return "(hidden)";
+            }
+        }
+
+        record Create(String name, Optional<Password> password, List<String> roles) implements AboutUsers {}
+
+        /** Without a name, it means whoever runs it. Without a password, the user can no longer log in. */
+        record SetPassword(Optional<String> name, Optional<Password> password) implements AboutUsers {}
+
+        record Drop(List<String> names, boolean ifExists) implements AboutUsers {}
+
+        /** A REVOKE, unless {@code granted}. */
+        record Grant(List<String> roles, List<String> names, boolean granted) implements AboutUsers {}
+
+        /** By the two numbers that {@code system.queries} shows. */
+        record CancelQuery(int query, int node) implements AboutUsers {}
+    }
 }

@@ -2,6 +2,7 @@ package dev.tideline.sql;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.sql.Statement.AboutUsers;
 import dev.tideline.sql.syntax.Lexer;
 import dev.tideline.sql.syntax.RareForms;
 import dev.tideline.sql.syntax.Respelling;
@@ -17,8 +18,8 @@ import java.util.stream.Stream;
 /** Parses statements. Queries go to Calcite; the commands around them are simple enough to read here. */
 public final class Statements {
     private static final Set<String> OTHER_COMMANDS = Set.of("""
-            alter analyze call checkpoint cluster comment create delete do drop execute grant listen lock merge move \
-            notify prepare refresh reindex release revoke savepoint truncate unlisten update vacuum""".split(" "));
+            alter analyze call checkpoint cluster comment create delete do drop execute listen lock merge move \
+            notify prepare refresh reindex release savepoint truncate unlisten update vacuum""".split(" "));
 
     private final Tokens tokens;
 
@@ -67,6 +68,9 @@ public final class Statements {
     private Statement statement() {
         if (Respelling.startsQuery(tokens.peek())) {
             return QueryParser.parse(tokens);
+        }
+        if (UserStatements.read(tokens).orElse(null) instanceof AboutUsers statement) {
+            return statement;
         }
         if (tokens.accept("create", "table")) {
             return TableStatements.create(tokens);

@@ -30,7 +30,7 @@ class TransportTest {
     private final List<Address> addresses = List.of(freeAddress(16_000), freeAddress(16_050));
     private final List<Transport> opened = new ArrayList<>();
 
-    private static Address freeAddress(int from) {
+    static Address freeAddress(int from) {
         while (true) {
             try (var socket =
                     new ServerSocket(from + ThreadLocalRandom.current().nextInt(50))) {

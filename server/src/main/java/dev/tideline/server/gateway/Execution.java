@@ -6,6 +6,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.server.access.Account;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.system.QueryLog;
@@ -19,6 +20,7 @@ final class Execution {
     private static final int MAX_LOGGED_CHARACTERS = 2000;
 
     private final String text;
+    private final Account account;
     private final View view;
     private final Interruption interruption;
     private final QueryLog log;
@@ -29,18 +31,20 @@ final class Execution {
     private Rows rows;
     private QuerySummary outcome;
     private volatile RunningQuery running;
+    private volatile boolean cancelled;
     private volatile long snapshot;
     private volatile Double planningMillis;
     private volatile Double firstRowMillis;
     private volatile long rowCount;
 
-    Execution(String text, View view, Interruption interruption, QueryLog log) {
+    Execution(String text, Account account, View view, Interruption interruption, QueryLog log) {
         this.text = shortened(text.strip());
+        this.account = account;
         this.view = view;
         this.interruption = interruption;
         this.log = log;
         this.id = log.nextId();
-        log.started(id, () -> summarize("running", null));
+        log.started(id, () -> summarize("running", null), () -> cancelled = true);
     }
 
     void follow(List<Column> columns, RunningQuery query) {
@@ -69,8 +73,11 @@ final class Execution {
     private Batch next() {
         try {
             interruption.check();
-            while (!running.isReady()) {
+            while (!cancelled && !running.isReady()) {
                 running.awaitReady(interruption.beforeWaiting());
+            }
+            if (cancelled) {
+                throw new SqlException(SqlState.CANCELLED, "canceling statement due to CANCEL QUERY");
             }
             Batch batch = running.next().orElse(null);
             if (batch == null) {
@@ -102,6 +109,8 @@ final class Execution {
         return new QuerySummary(
                 id,
                 log.node(),
+                account.name(),
+                account.id(),
                 text,
                 state,
                 snapshot,

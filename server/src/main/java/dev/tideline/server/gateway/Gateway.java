@@ -77,7 +77,7 @@ public final class Gateway implements Database {
 
     private Rows explain(Statement.Explain explain, Request request, View view, Caller caller) {
         Plan plan = planner.plan(explain.query(), view.context(request));
-        Certificate certificate = queries.certify(plan, view, caller.settings());
+        Certificate certificate = queries.certify(plan, view, caller);
         List<String> lines =
                 new ArrayList<>(explain.json() ? List.of(Explain.json(certificate)) : Explain.text(certificate));
         if (explain.analyze()) {

@@ -24,18 +24,21 @@ final class Queries {
         this.log = log;
     }
 
-    Certificate certify(Plan plan, View view, Settings settings) {
-        Plan filledIn = system.fillIn(plan, view::take);
-        return Certifier.certify(Rewriter.rewrite(filledIn, view.taken()), view.taken(), settings.allBarriers());
+    Certificate certify(Plan plan, View view, Caller caller) {
+        Plan filledIn = system.fillIn(plan, view::take, caller.account());
+        return Certifier.certify(
+                Rewriter.rewrite(filledIn, view.taken()),
+                view.taken(),
+                caller.settings().allBarriers());
     }
 
     /** The execution takes over the view, and closes it however the query ends. */
     Execution start(String text, Supplier<Plan> planning, View view, Caller caller) {
         Settings settings = caller.settings();
-        Execution execution = new Execution(text, view, caller.interruption(), log);
+        Execution execution = new Execution(text, caller.account(), view, caller.interruption(), log);
         try {
             Plan plan = planning.get();
-            Certificate certificate = certify(plan, view, settings);
+            Certificate certificate = certify(plan, view, caller);
             QueryOptions options = new QueryOptions(
                     settings.allBarriers(),
                     settings.hedging(),

@@ -1,12 +1,13 @@
 package dev.tideline.server.session;
 
+import dev.tideline.server.access.Account;
 import java.io.IOException;
 import java.util.Optional;
 
 /** The cluster, as a session sees it. Each call is a transaction of its own. Thread-safe. */
 public interface Database {
     /** The session on whose behalf a statement runs. */
-    record Caller(Settings settings, Interruption interruption, Client client) {}
+    record Caller(Account account, Settings settings, Interruption interruption, Client client) {}
 
     /** Of a query, an EXPLAIN or an INSERT. */
     Shape describe(Request request, Caller caller);

@@ -4,6 +4,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.server.access.Account;
 import dev.tideline.sql.Statement;
 import java.io.IOException;
 import java.util.Arrays;
@@ -33,9 +34,9 @@ public final class Session implements AutoCloseable {
     private Block block = Block.NONE;
     private boolean blockHasWritten;
 
-    public Session(Database database, Client client, Map<String, String> startup) {
+    public Session(Database database, Account account, Client client, Map<String, String> startup) {
         this.database = database;
-        this.caller = new Database.Caller(new Settings(startup), new Interruption(client), client);
+        this.caller = new Database.Caller(account, new Settings(startup), new Interruption(client), client);
     }
 
     public Settings settings() {
@@ -121,7 +122,8 @@ public final class Session implements AutoCloseable {
                     return "COPY " + caller.client().copyOut(rows, format);
                 }
             }
-            case Statement.CreateTable _,
+            case Statement.AboutUsers _,
+                    Statement.CreateTable _,
                     Statement.DropTable _,
                     Statement.CreateAggregate _,
                     Statement.DropAggregate _,

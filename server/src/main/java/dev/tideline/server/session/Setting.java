@@ -29,6 +29,7 @@ enum Setting {
     TRANSACTION_ISOLATION("transaction_isolation", "read committed", oneOf("read committed")),
     DEFAULT_ISOLATION("default_transaction_isolation", "read committed", oneOf("read committed")),
     TRANSACTION_READ_ONLY("transaction_read_only", "off", oneOf("off")),
+    PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256", oneOf("scram-sha-256")),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", oneOf("63")),
     SERVER_VERSION_NUMBER("server_version_num", "150000", oneOf("150000")),
     SERVER_VERSION("server_version", "15.0 (Tideline)", oneOf("15.0 (Tideline)")),

@@ -2,7 +2,11 @@ package dev.tideline.server.system;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.catalog.state.User.Role;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.Codec;
+import dev.tideline.server.access.Account;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
@@ -20,20 +24,32 @@ import java.util.function.Supplier;
 /** Each node remembers the queries of its own clients, in memory. Reading the log asks every node that is up. */
 public final class QueryLog {
     private static final Channel CHANNEL = Channel.bulk(30);
+    private static final Channel CANCELS = Channel.urgent(35);
     private static final int REMEMBERED = 1000;
     private static final Duration PATIENCE = Duration.ofSeconds(2);
     private static final Codec<Page> CODEC = Codec.of(Page.class);
+    private static final Codec<Cancel> REQUESTS = Codec.of(Cancel.class);
 
     public record Page(List<QuerySummary> queries) {}
 
+    private record Cancel(long query, long userId, boolean byAdmin) {}
+
+    private record Running(Supplier<QuerySummary> progress, Runnable cancel) {}
+
     private final Catalog catalog;
     private final Calls calls;
-    private final Map<Long, Supplier<QuerySummary>> running = new HashMap<>();
+    private final Calls cancels;
+    private final Map<Long, Running> running = new HashMap<>();
     private final Deque<QuerySummary> ended = new ArrayDeque<>();
     private long lastId;
 
     public QueryLog(Catalog catalog, Transport transport) {
         this.catalog = catalog;
+        this.cancels = new Calls(
+                transport,
+                CANCELS,
+                (_, request) ->
+                        CompletableFuture.completedFuture(new byte[cancelHere(REQUESTS.decode(request)) ? 1 : 0]));
         this.calls = new Calls(
                 transport, CHANNEL, (_, _) -> CompletableFuture.supplyAsync(() -> CODEC.encode(new Page(local()))));
     }
@@ -47,8 +63,8 @@ public final class QueryLog {
         return ++lastId;
     }
 
-    public synchronized void started(long id, Supplier<QuerySummary> progress) {
-        running.put(id, progress);
+    public synchronized void started(long id, Supplier<QuerySummary> progress, Runnable cancel) {
+        running.put(id, new Running(progress, cancel));
     }
 
     public synchronized void ended(QuerySummary summary) {
@@ -57,6 +73,33 @@ public final class QueryLog {
         if (ended.size() > REMEMBERED) {
             ended.removeFirst();
         }
+    }
+
+    /** Another user's query is, to all but an admin, as if it were not there. */
+    public void cancel(int node, long query, Account by) {
+        byte[] request = REQUESTS.encode(new Cancel(query, by.id(), by.has(Role.ADMIN)));
+        boolean isMember = node < catalog.local().members().size();
+        byte[] found = isMember
+                ? cancels.call(node, request, PATIENCE).exceptionally(_ -> null).join()
+                : new byte[0];
+        if (found == null) {
+            throw new SqlException(SqlState.UNREACHABLE, "Node " + node + " did not answer.");
+        }
+        if (found.length == 0) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "Node %d is running no query %d that you may cancel.".formatted(node, query));
+        }
+    }
+
+    private synchronized boolean cancelHere(Cancel request) {
+        Running query = running.get(request.query());
+        boolean allowed =
+                query != null && (request.byAdmin() || query.progress().get().userId() == request.userId());
+        if (allowed) {
+            query.cancel().run();
+        }
+        return allowed;
     }
 
     /** Oldest first. A node that does not answer is left out: this is most needed when nodes are failing. */
@@ -78,7 +121,7 @@ public final class QueryLog {
 
     private synchronized List<QuerySummary> local() {
         List<QuerySummary> all = new ArrayList<>(ended);
-        running.values().forEach(progress -> all.add(progress.get()));
+        running.values().forEach(query -> all.add(query.progress().get()));
         return all;
     }
 }

@@ -12,6 +12,8 @@ import java.util.Locale;
 public record QuerySummary(
         long id,
         int node,
+        String user,
+        long userId,
         String text,
         String state,
         long snapshot,

@@ -4,11 +4,14 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
+import dev.tideline.server.access.Account;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** A table with one row for each of some things. */
@@ -17,6 +20,7 @@ final class SystemTable<T> {
     private final BiFunction<SystemTables, Supplier<Snapshot>, Stream<T>> things;
     private final List<Column> columns = new ArrayList<>();
     private final List<Function<T, Object>> values = new ArrayList<>();
+    private BiPredicate<Account, T> visible = (_, _) -> true;
 
     SystemTable(String name, BiFunction<SystemTables, Supplier<Snapshot>, Stream<T>> things) {
         this.name = name;
@@ -29,6 +33,12 @@ final class SystemTable<T> {
         return this;
     }
 
+    /** A row about a user is for that user, and for admins. */
+    SystemTable<T> ownedBy(ToLongFunction<T> userId) {
+        visible = (account, thing) -> account.oversees(userId.applyAsLong(thing));
+        return this;
+    }
+
     String name() {
         return name;
     }
@@ -37,8 +47,9 @@ final class SystemTable<T> {
         return new Table(-1, name, columns, List.of(), 1);
     }
 
-    List<List<Object>> rows(SystemTables system, Supplier<Snapshot> snapshot) {
+    List<List<Object>> rows(SystemTables system, Supplier<Snapshot> snapshot, Account account) {
         return things.apply(system, snapshot)
+                .filter(thing -> visible.test(account, thing))
                 .map(thing ->
                         values.stream().map(value -> boxed(value.apply(thing))).toList())
                 .toList();

@@ -9,6 +9,7 @@ import static dev.tideline.columns.Type.TIMESTAMP;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.catalog.state.User;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
@@ -16,6 +17,7 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.server.access.Account;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.TableHealth;
 import java.util.Comparator;
@@ -69,7 +71,17 @@ public final class SystemTables {
                                     "duplicates_dropped",
                                     BIGINT,
                                     query -> query.counts().duplicatesDropped())
-                            .column("error", TEXT, QuerySummary::error),
+                            .column("error", TEXT, QuerySummary::error)
+                            .column("user_name", TEXT, QuerySummary::user)
+                            .ownedBy(QuerySummary::userId),
+                    new SystemTable<User>("system.users", (system, _) -> system.users())
+                            .column("user_name", TEXT, User::name)
+                            .column("roles", TEXT, SystemTables::roleText)
+                            .column(
+                                    "has_password",
+                                    BOOLEAN,
+                                    user -> user.verifier().isPresent())
+                            .ownedBy(User::id),
                     new SystemTable<Activity.Usage>("system.activity", (system, _) -> system.activity.everywhere())
                             .column("node", INTEGER, Activity.Usage::node)
                             .column("messages", BIGINT, Activity.Usage::messages)
@@ -166,20 +178,30 @@ public final class SystemTables {
     }
 
     /** Replaces every scan of a system table with its rows. Two scans of one table see the same rows. */
-    public Plan fillIn(Plan plan, Supplier<Snapshot> snapshot) {
+    public Plan fillIn(Plan plan, Supplier<Snapshot> snapshot, Account account) {
         Map<String, List<List<Object>>> contents = new HashMap<>();
         return Plans.transformUp(plan, step -> {
             if (!(step instanceof Plan.Scan scan && ALL.containsKey(scan.table().name()))) {
                 return step;
             }
             List<List<Object>> rows = contents.computeIfAbsent(
-                    scan.table().name(), name -> ALL.get(name).rows(this, snapshot));
+                    scan.table().name(), name -> ALL.get(name).rows(this, snapshot, account));
             return new Plan.Rows(
                     scan.columns(),
                     rows.stream()
                             .map(row -> scan.ordinals().stream().map(row::get).toList())
                             .toList());
         });
+    }
+
+    private Stream<User> users() {
+        return catalog.read().users().byName().values().stream();
+    }
+
+    private static String roleText(User user) {
+        return user.roles().stream()
+                .map(role -> role.name().toLowerCase(Locale.ROOT))
+                .collect(Collectors.joining(", "));
     }
 
     private Stream<SavedAggregate> aggregates() {

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.server.access.Account;
 import dev.tideline.server.access.Logins;
+import dev.tideline.server.access.Verifier;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.Optional;
@@ -27,27 +29,33 @@ final class Admission {
         this.certificateHash = certificateHash;
     }
 
-    void admit(String user, InetAddress from, MessageReader in, MessageWriter out) throws IOException {
+    Account admit(String user, InetAddress from, MessageReader in, MessageWriter out) throws IOException {
         if (user == null || user.isEmpty()) {
             throw new SqlException(SqlState.INVALID_AUTHORIZATION, "no user name was given");
         }
-        if (!logins.needsNoPassword(user, from) && !provesPassword(user, in, out)) {
-            // The name is left out, since people type passwords there.
-            LOG.info("Refused a login from {}", from.getHostAddress());
-            throw new SqlException(
-                    SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
+        Account account = Account.BUILT_IN;
+        if (!logins.needsNoPassword(user, from)) {
+            Logins.Challenge challenge = logins.challenge(user);
+            if (!provesPassword(challenge.verifier(), in, out)) {
+                // The name is left out, since people type passwords there.
+                LOG.info("Refused a login from {}", from.getHostAddress());
+                throw new SqlException(
+                        SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
+            }
+            account = challenge.account();
         }
         out.begin('R').int32(OK).end();
+        return account;
     }
 
-    private boolean provesPassword(String user, MessageReader in, MessageWriter out) throws IOException {
+    private boolean provesPassword(Verifier verifier, MessageReader in, MessageWriter out) throws IOException {
         out.begin('R').int32(SASL);
         Scram.mechanisms(certificateHash).forEach(out::string);
         out.int8(0).end().flush();
         Message first = response(in);
         String mechanism = first.string();
         String greeting = first.value() instanceof byte[] bytes ? Message.utf8(bytes) : "";
-        Scram scram = new Scram(logins.verifier(user), certificateHash, mechanism, greeting);
+        Scram scram = new Scram(verifier, certificateHash, mechanism, greeting);
         out.begin('R')
                 .int32(SASL_CONTINUE)
                 .bytes(scram.challenge().getBytes(UTF_8))

@@ -2,6 +2,7 @@ package dev.tideline.server.wire;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.server.access.Account;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Session;
@@ -41,13 +42,14 @@ final class Conversation implements AutoCloseable {
             MessageReader in,
             MessageWriter out,
             Database database,
+            Account account,
             Map<String, String> startup,
             TextAllowance allowance) {
         this.allowance = allowance;
         this.in = in;
         this.out = out;
         this.replies = new Replies(in, out);
-        this.session = new Session(database, replies, startup);
+        this.session = new Session(database, account, replies, startup);
     }
 
     Session session() {

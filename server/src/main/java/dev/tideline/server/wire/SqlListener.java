@@ -2,6 +2,7 @@ package dev.tideline.server.wire;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.server.access.Account;
 import dev.tideline.server.access.Logins;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Session;
@@ -117,9 +118,10 @@ public final class SqlListener implements AutoCloseable {
                                 .ifPresent(session -> session.interruption().cancel());
                     case Arrival.Start(Map<String, String> startup) -> {
                         Database database = awaitDatabase();
-                        admission.admit(startup.remove("user"), socket.getInetAddress(), arrival.in(), arrival.out());
+                        Account account = admission.admit(
+                                startup.remove("user"), socket.getInetAddress(), arrival.in(), arrival.out());
                         eviction.cancel(false);
-                        converse(database, startup, arrival.in(), arrival.out());
+                        converse(database, account, startup, arrival.in(), arrival.out());
                     }
                 }
             } catch (SqlException e) {
@@ -156,14 +158,16 @@ public final class SqlListener implements AutoCloseable {
         return database;
     }
 
-    private void converse(Database database, Map<String, String> startup, MessageReader in, MessageWriter out)
+    private void converse(
+            Database database, Account account, Map<String, String> startup, MessageReader in, MessageWriter out)
             throws IOException {
         if (sessionsByKey.size() >= MAX_SESSIONS) {
             throw new SqlException(SqlState.RESOURCE_LIMIT, "This node has too many clients. Try another.");
         }
         startup.remove("database");
         long key = random.nextLong() >>> 1;
-        try (Conversation conversation = new Conversation(in, out, database, startup, new TextAllowance(textMemory))) {
+        try (Conversation conversation =
+                new Conversation(in, out, database, account, startup, new TextAllowance(textMemory))) {
             sessionsByKey.put(key, conversation.session());
             out.begin('K').int64(key).end();
             conversation.run();

@@ -1,0 +1,90 @@
+package dev.tideline.server.access;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.User.Role;
+import dev.tideline.catalog.state.Users;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.sql.Statement.AboutUsers;
+import dev.tideline.sql.Statement.AboutUsers.Password;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Runs the statements about users. A password goes no further than here: the catalog gets a {@link Verifier}. */
+public final class UserChanges {
+    private static final int LONGEST_NAME = 63;
+
+    private final Catalog catalog;
+
+    public UserChanges(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    public void create(AboutUsers.Create create, Account by) {
+        by.require(Role.ADMIN);
+        String name = changeable(create.name());
+        if (role(name).isPresent()) {
+            throw new SqlException(SqlState.DUPLICATE_OBJECT, "role \"" + name + "\" already exists");
+        }
+        if (name.isEmpty() || name.length() > LONGEST_NAME || name.contains(":")) {
+            throw new SqlException(SqlState.INVALID_PARAMETER, "A user's name has 1 to 63 characters, and no colon.");
+        }
+        submit(new Users.Create(name, verifier(create.password()), roles(create.roles())));
+    }
+
+    /** Anyone may change their own. */
+    public void setPassword(AboutUsers.SetPassword change, Account by) {
+        String name = change.name().orElse(by.name());
+        if (!name.equals(by.latest().name())) {
+            by.require(Role.ADMIN);
+        }
+        submit(new Users.SetPassword(changeable(name), verifier(change.password())));
+    }
+
+    public void drop(AboutUsers.Drop drop, Account by) {
+        by.require(Role.ADMIN);
+        drop.names().forEach(UserChanges::changeable);
+        submit(new Users.Drop(drop.names(), drop.ifExists()));
+    }
+
+    public void grant(AboutUsers.Grant grant, Account by) {
+        by.require(Role.ADMIN);
+        grant.names().forEach(UserChanges::changeable);
+        submit(new Users.Grant(grant.names(), roles(grant.roles()), grant.granted()));
+    }
+
+    private void submit(Users.Change change) {
+        catalog.submit(new Command.ChangeUsers(change)).orThrow();
+    }
+
+    private static String changeable(String name) {
+        if (name.equals(Account.BUILT_IN.name())) {
+            throw new SqlException(
+                    SqlState.NO_PRIVILEGE,
+                    "User tideline is built in. It is always an admin, with the password that its node was started with.");
+        }
+        return name;
+    }
+
+    private static Optional<String> verifier(Optional<Password> password) {
+        return password.map(given -> Verifier.of(given.text()).encode());
+    }
+
+    private static List<Role> roles(List<String> names) {
+        return names.stream()
+                .map(name -> role(name)
+                        .orElseThrow(() -> new SqlException(
+                                SqlState.UNDEFINED_OBJECT,
+                                "role \"" + name + "\" does not exist. There are reader, writer and admin.")))
+                .toList();
+    }
+
+    private static Optional<Role> role(String name) {
+        return Stream.of(Role.values())
+                .filter(role -> role.name().toLowerCase(Locale.ROOT).equals(name))
+                .findFirst();
+    }
+}

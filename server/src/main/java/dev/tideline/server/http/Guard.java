@@ -1,0 +1,97 @@
+package dev.tideline.server.http;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpsExchange;
+import dev.tideline.catalog.state.User.Role;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.server.access.Account;
+import dev.tideline.server.access.Logins;
+import dev.tideline.server.access.Protection;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.Optional;
+
+/**
+ * Gives HTTP the SQL port's logins, by Basic authentication. A browser sends requests on behalf of any page that it
+ * shows, with the passwords that it remembers, so what comes from another origin is refused first.
+ */
+final class Guard {
+    private static final String BASIC = "Basic ";
+
+    private final Logins logins;
+    private final String ownHost;
+
+    Guard(Logins logins, String ownHost) {
+        this.logins = logins;
+        this.ownHost = ownHost;
+    }
+
+    /** The caller's account, or else it has answered with a refusal. */
+    Optional<Account> admit(HttpExchange exchange, Role role) throws IOException {
+        try {
+            if (isForeign(exchange)) {
+                throw new SqlException(SqlState.NO_PRIVILEGE, "Requests from other origins are refused.");
+            }
+            Account account = logIn(exchange);
+            account.require(role);
+            return Optional.of(account);
+        } catch (SqlException refusal) {
+            int status = switch (refusal.state()) {
+                case INVALID_PASSWORD -> {
+                    exchange.getResponseHeaders()
+                            .set("WWW-Authenticate", "Basic realm=\"Tideline\", charset=\"UTF-8\"");
+                    yield HttpURLConnection.HTTP_UNAUTHORIZED;
+                }
+                case NO_PRIVILEGE -> HttpURLConnection.HTTP_FORBIDDEN;
+                default -> HttpURLConnection.HTTP_UNAVAILABLE;
+            };
+            HttpPort.reply(exchange, status, refusal.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private boolean isForeign(HttpExchange exchange) {
+        Headers headers = exchange.getRequestHeaders();
+        boolean encrypted = exchange instanceof HttpsExchange;
+        String authority = String.valueOf(headers.getFirst("Host"));
+        String origin = headers.getFirst("Origin");
+        String site = headers.getFirst("Sec-Fetch-Site");
+        // By rebinding its name to our address, a page seems to be of our origin. Under TLS the certificate stops that.
+        String host = authority.replaceFirst(":\\d+$", "");
+        boolean rebound = !encrypted && !Protection.isLoopback(host) && !host.equalsIgnoreCase(ownHost);
+        return rebound
+                || origin != null && !origin.equalsIgnoreCase((encrypted ? "https://" : "http://") + authority)
+                || site != null && !site.equals("same-origin") && !site.equals("none");
+    }
+
+    private Account logIn(HttpExchange exchange) {
+        InetAddress from = exchange.getRemoteAddress().getAddress();
+        String[] given = nameAndPassword(exchange.getRequestHeaders().getFirst("Authorization"));
+        if (logins.needsNoPassword(given.length == 2 ? given[0] : Account.BUILT_IN.name(), from)) {
+            return Account.BUILT_IN;
+        }
+        if (given.length == 2) {
+            Logins.Challenge challenge = logins.challenge(given[0]);
+            if (challenge.verifier().accepts(given[1])) {
+                return challenge.account();
+            }
+        }
+        throw new SqlException(SqlState.INVALID_PASSWORD, "Log in with a user's name and password.");
+    }
+
+    private static String[] nameAndPassword(String header) {
+        try {
+            return header == null || !header.regionMatches(true, 0, BASIC, 0, BASIC.length())
+                    ? new String[0]
+                    : new String(Base64.getDecoder().decode(header.substring(BASIC.length())), StandardCharsets.UTF_8)
+                            .split(":", 2);
+        } catch (IllegalArgumentException notBase64) {
+            return new String[0];
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package dev.tideline.sql;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.sql.Statement.AboutUsers;
+import dev.tideline.sql.Statement.AboutUsers.Password;
+import dev.tideline.sql.syntax.Tokens;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Parses {@link AboutUsers}s. */
+final class UserStatements {
+    private final Tokens tokens;
+
+    private UserStatements(Tokens tokens) {
+        this.tokens = tokens;
+    }
+
+    /** Consumes nothing unless the statement is one of these. */
+    static Optional<AboutUsers> read(Tokens tokens) {
+        return Optional.ofNullable(new UserStatements(tokens).statement());
+    }
+
+    private AboutUsers statement() {
+        if (accept("create")) {
+            return discreetly("CREATE USER name [PASSWORD 'text'] [IN ROLE reader | writer | admin]", this::create);
+        }
+        if (accept("alter")) {
+            return discreetly("ALTER USER name PASSWORD 'text' | NULL", this::alter);
+        }
+        if (accept("drop")) {
+            boolean ifExists = tokens.accept("if", "exists");
+            return new AboutUsers.Drop(names(), ifExists);
+        }
+        if (tokens.accept("cancel", "query")) {
+            int query = tokens.integer();
+            tokens.expect("on", "node");
+            return new AboutUsers.CancelQuery(query, tokens.integer());
+        }
+        return tokens.accept("grant") ? grant("to", true) : tokens.accept("revoke") ? grant("from", false) : null;
+    }
+
+    private boolean accept(String verb) {
+        return tokens.accept(verb, "user") || tokens.accept(verb, "role");
+    }
+
+    /** An ordinary syntax error quotes a token, which here might be the password. */
+    private AboutUsers discreetly(String form, Supplier<AboutUsers> parser) {
+        try {
+            AboutUsers statement = parser.get();
+            if (tokens.atEnd()) {
+                return statement;
+            }
+        } catch (SqlException _) {
+            // Reported below.
+        }
+        boolean isPostgres = Stream.of(
+                        "superuser",
+                        "nosuperuser",
+                        "createdb",
+                        "nocreatedb",
+                        "createrole",
+                        "nocreaterole",
+                        "inherit",
+                        "noinherit",
+                        "nologin",
+                        "replication",
+                        "bypassrls",
+                        "connection",
+                        "valid",
+                        "rename",
+                        "set")
+                .anyMatch(tokens::sees);
+        throw new SqlException(isPostgres ? SqlState.NOT_SUPPORTED : SqlState.SYNTAX_ERROR, "The form is: " + form);
+    }
+
+    private AboutUsers create() {
+        String name = tokens.name();
+        tokens.accept("with");
+        Optional<Password> password = Optional.empty();
+        List<String> roles = List.of();
+        while (true) {
+            if (tokens.sees("password") || tokens.sees("encrypted")) {
+                password = password();
+            } else if (tokens.accept("in", "role")) {
+                roles = names();
+            } else if (!tokens.accept("login")) {
+                return new AboutUsers.Create(name, password, roles);
+            }
+        }
+    }
+
+    private AboutUsers alter() {
+        boolean isSelf = tokens.accept("current_user") || tokens.accept("session_user");
+        Optional<String> name = isSelf ? Optional.empty() : Optional.of(tokens.name());
+        tokens.accept("with");
+        return new AboutUsers.SetPassword(name, password());
+    }
+
+    private Optional<Password> password() {
+        tokens.accept("encrypted");
+        tokens.expect("password");
+        return tokens.accept("null") ? Optional.empty() : Optional.of(new Password(tokens.string()));
+    }
+
+    private AboutUsers grant(String preposition, boolean granted) {
+        List<String> roles = names();
+        if (!tokens.accept(preposition)) {
+            throw SqlException.notSupported("A privilege other than the roles reader, writer and admin");
+        }
+        return new AboutUsers.Grant(roles, names(), granted);
+    }
+
+    private List<String> names() {
+        List<String> names = new ArrayList<>();
+        do {
+            names.add(tokens.name());
+        } while (tokens.accept(","));
+        return names;
+    }
+}
