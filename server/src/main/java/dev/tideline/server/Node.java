@@ -148,7 +148,7 @@ public final class Node {
         }
 
         @Override
-        public Snapshot snapshotNear(long version) {
+        public Snapshot latestSnapshot() {
             return catalog.local().snapshot();
         }
     }

@@ -41,10 +41,10 @@ public interface Host {
     void computeFirst(Runnable task);
 
     /**
-     * The catalog at this version if this node has that, and otherwise its newest. What a query reads never depends
-     * on it: it serves to look up pages by their digests, and to find copies that have moved.
+     * This node's newest view of the catalog. What a query reads never depends on it: it serves to look up pages by
+     * their digests, and to find copies that have moved.
      */
-    Snapshot snapshotNear(long version);
+    Snapshot latestSnapshot();
 
     /** Call on a compute thread. */
     SpillFile newSpillFile() throws IOException;

@@ -19,7 +19,7 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
         void send(int node, byte[] message);
 
-        Snapshot snapshotNear(long version);
+        Snapshot latestSnapshot();
     }
 
     private static final long TURN_NANOS = 500_000;
@@ -108,8 +108,8 @@ public final class ThreadedHost implements Host, AutoCloseable {
     }
 
     @Override
-    public Snapshot snapshotNear(long version) {
-        return cluster.snapshotNear(version);
+    public Snapshot latestSnapshot() {
+        return cluster.latestSnapshot();
     }
 
     @Override

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  *
  * @param segments those that the snapshot's statistics do not prove empty; the rest count as they are
  */
-record TableRead(Job.Source.Table source, Plan fragment, SegmentList segments, long version, int order, int nodeCount) {
+record TableRead(Job.Source.Table source, Plan fragment, SegmentList segments, int order, int nodeCount) {
     static Optional<TableRead> match(Plan plan, Layout layout) {
         Plan filtered = plan instanceof Plan.Project project ? project.input() : plan;
         Expression condition = filtered instanceof Plan.Filter filter ? filter.condition() : Expression.TRUE;
@@ -47,7 +47,6 @@ record TableRead(Job.Source.Table source, Plan fragment, SegmentList segments, l
                 new Job.Source.Table(scan, condition, columns),
                 fragment,
                 segments,
-                layout.snapshot.version(),
                 Listing.Cut.AS_ARRIVED,
                 layout.query.nodeCount()));
     }
@@ -60,7 +59,6 @@ record TableRead(Job.Source.Table source, Plan fragment, SegmentList segments, l
                     below.source,
                     Plans.withInputs(plan, List.of(below.fragment)),
                     below.segments,
-                    below.version,
                     below.order,
                     below.nodeCount);
         });
@@ -77,16 +75,16 @@ record TableRead(Job.Source.Table source, Plan fragment, SegmentList segments, l
 
     /** A unit for each partition, given as slices that share their replicas. */
     Pipeline byPartition(List<List<Slice>> partitions) {
-        return pipeline(ScanUnits.byPartition(partitions, version));
+        return pipeline(ScanUnits.byPartition(partitions));
     }
 
     /** In the order of a column's least values, so that a range seal can let its first groups go early. */
     TableRead lowestFirst(int ordinal) {
-        return new TableRead(source, fragment, segments, version, ordinal, nodeCount);
+        return new TableRead(source, fragment, segments, ordinal, nodeCount);
     }
 
     TableRead only(List<Slice> some) {
-        return new TableRead(source, fragment, new SegmentList(some), version, order, nodeCount);
+        return new TableRead(source, fragment, new SegmentList(some), order, nodeCount);
     }
 
     private Pipeline pipeline(List<Unit> units) {
@@ -94,7 +92,7 @@ record TableRead(Job.Source.Table source, Plan fragment, SegmentList segments, l
     }
 
     private ScanUnits morsels() {
-        return ScanUnits.byMorsel(segments.slices(), version, order, nodeCount);
+        return ScanUnits.byMorsel(segments.slices(), order, nodeCount);
     }
 
     private static List<Integer> columnsUsed(Plan.Project project) {

@@ -12,10 +12,9 @@ public record Listing(Cut cut, List<Entry> entries, byte[] counted) {
     /**
      * How pages are made into units.
      *
-     * @param version of the catalog that the pages are from
      * @param order a column whose least values should be scanned first, or one of the constants
      */
-    public record Cut(long version, int unitRows, int order) {
+    public record Cut(int unitRows, int order) {
         public static final int AS_ARRIVED = -1;
         public static final int LARGEST_FIRST = -2;
         public static final int AS_LISTED = -3;

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /** The units that one coordinator answers for. They keep their numbers all the way down the tree and up again. */
 public final class Roster {
-    private static final Listing.Cut UNCUT = new Listing.Cut(0, 0, Listing.Cut.AS_LISTED);
+    private static final Listing.Cut UNCUT = new Listing.Cut(0, Listing.Cut.AS_LISTED);
 
     private final Listing.Cut cut;
     private final List<Bundle> bundles;

@@ -40,14 +40,14 @@ public final class ScanUnits extends AbstractList<Unit> {
     }
 
     /** A unit for each morsel, or for a few if there are very many. */
-    public static ScanUnits byMorsel(List<Slice> slices, long version, int order, int nodeCount) {
+    public static ScanUnits byMorsel(List<Slice> slices, int order, int nodeCount) {
         long rows = slices.stream().mapToLong(Slice::rows).sum();
         int morsels = Math.clamp(rows / nodeCount / MORSEL_ROWS / MOST_UNITS_PER_NODE, 1, MOST_MORSELS_PER_UNIT);
-        return new ScanUnits(new Listing.Cut(version, morsels * MORSEL_ROWS, order), slices, false, List.of());
+        return new ScanUnits(new Listing.Cut(morsels * MORSEL_ROWS, order), slices, false, List.of());
     }
 
     /** A unit for each partition, given as slices that share their replicas. */
-    public static ScanUnits byPartition(List<List<Slice>> partitions, long version) {
+    public static ScanUnits byPartition(List<List<Slice>> partitions) {
         List<Slice> single = new ArrayList<>();
         List<Unit> several = new ArrayList<>();
         for (List<Slice> partition : partitions) {
@@ -59,7 +59,7 @@ public final class ScanUnits extends AbstractList<Unit> {
                         .toList()));
             }
         }
-        return new ScanUnits(new Listing.Cut(version, 0, Listing.Cut.LARGEST_FIRST), single, true, several);
+        return new ScanUnits(new Listing.Cut(0, Listing.Cut.LARGEST_FIRST), single, true, several);
     }
 
     public List<Segment> segmentOfEachUnit() {

@@ -341,7 +341,7 @@ public final class Scheduler implements Coordinator {
         if (uncovered.isEmpty() || client.congested()) {
             return;
         }
-        MovedCopies moved = new MovedCopies(job, switchboard.host().snapshotNear(Long.MAX_VALUE));
+        MovedCopies moved = new MovedCopies(job, switchboard.host().latestSnapshot());
         List<Unit> unreachable = new ArrayList<>();
         boolean pastDeadline = false;
         for (int number : uncovered.stream().toArray()) {

@@ -67,8 +67,7 @@ final class Relay implements Coordinator.Client {
     /** Empty if this node's catalog lacks some of the units, which it then asks to have spelled out. */
     static Optional<Relay> of(Switchboard switchboard, Message.Delegate delegate, MemoryBudget budget) {
         Job job = Post.JOBS.decode(delegate.definition());
-        Snapshot snapshot =
-                switchboard.host().snapshotNear(delegate.units().cut().version());
+        Snapshot snapshot = switchboard.host().latestSnapshot();
         Optional<TableSnapshot> table = job.source() instanceof Job.Source.Table source
                 ? Optional.ofNullable(
                         snapshot.tables().get(source.scan().table().name()))

@@ -199,7 +199,7 @@ public final class SimulatedNode {
         }
 
         @Override
-        public Snapshot snapshotNear(long version) {
+        public Snapshot latestSnapshot() {
             // Some nodes have yet to hear of the tables.
             return number % 7 == 3 && cluster.someCatalogsLag ? new Snapshot(0, Map.of()) : cluster.snapshot;
         }
