@@ -11,6 +11,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.tideline</groupId>
+      <artifactId>tideline-columns</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>

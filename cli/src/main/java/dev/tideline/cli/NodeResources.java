@@ -64,9 +64,7 @@ record NodeResources(long memoryBytes, int cores) {
                 "-XX:CompilerThreadPriority=5",
                 // Scans and hash tables touch memory all over, and small pages cost them a miss each time.
                 "-XX:+UseTransparentHugePages",
-                // A node that ran out of memory may have lost a thread. The cluster copes better with a dead one.
-                "-XX:+ExitOnOutOfMemoryError",
-                // The cache is to be dropped only as the last step before that.
+                // The cache and the heap's reserve are to be dropped only as the last step before running out.
                 "-XX:SoftRefLRUPolicyMSPerMB=100000000",
                 // The counters' mapped file would let a busy disk stall collections.
                 "-XX:+PerfDisableSharedMem",

@@ -33,6 +33,8 @@ public final class MemoryBudget implements AutoCloseable {
                     SqlState.RESOURCE_LIMIT,
                     "The query needs more than the %d MB that a node has for queries. Filter earlier, or give the nodes more memory."
                             .formatted(limitBytes >> 20));
+        } else if (bytes > 0) {
+            Heap.check();
         }
         usedBytes += bytes;
     }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow;
 
+import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.table.Snapshot;
@@ -73,7 +74,14 @@ public final class Engine {
 
     /** Call on the control thread. */
     public void receive(int from, byte[] message) {
-        handle(from, Post.MESSAGES.decode(message));
+        Message decoded;
+        try {
+            decoded = Post.MESSAGES.decode(message);
+        } catch (OutOfMemoryError tooLarge) {
+            // Any message may be lost.
+            throw Heap.survive(tooLarge);
+        }
+        handle(from, decoded);
     }
 
     /** The connection to a node broke or was refused. Call on the control thread. */

@@ -3,6 +3,7 @@ package dev.tideline.server;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
+import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.chunk.Chunk;
@@ -58,6 +59,7 @@ public final class Node {
     }
 
     private static void start(NodeOptions options) throws Exception {
+        Heap.guard();
         long workingBytes = Runtime.getRuntime().maxMemory() - options.cacheBytes();
         Protection.Keys keys = options.protection().load(options.host(), System.getenv());
         Optional<Identity> toClients = keys.credentials().map(Credentials::toClients);

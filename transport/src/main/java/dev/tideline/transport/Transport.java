@@ -1,5 +1,6 @@
 package dev.tideline.transport;
 
+import dev.tideline.columns.Heap;
 import dev.tideline.transport.tls.Credentials;
 import dev.tideline.transport.tls.Handshakes;
 import io.netty.channel.EventLoop;
@@ -143,7 +144,14 @@ public final class Transport implements AutoCloseable {
     /** Runs a task on the network thread, unless the transport has closed. */
     public void execute(Runnable task) {
         try {
-            loop.execute(task);
+            loop.execute(() -> {
+                try {
+                    task.run();
+                } catch (OutOfMemoryError failure) {
+                    Heap.haltIfOutOfMemory(failure);
+                    throw failure;
+                }
+            });
         } catch (RejectedExecutionException closed) {
             LOG.debug("Dropped a task after closing");
         }
@@ -204,7 +212,8 @@ public final class Transport implements AutoCloseable {
         }
         try {
             receiver.receive(from, message);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | OutOfMemoryError e) {
+            Heap.haltIfOutOfMemory(e);
             LOG.error("Could not handle a message from node {} on channel {}", from, channel, e);
         }
     }

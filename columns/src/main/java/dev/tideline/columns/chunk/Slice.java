@@ -79,6 +79,10 @@ public final class Slice {
         ints.takeBack();
     }
 
+    public long retainedBytes() {
+        return (long) MAX_ROWS * (Long.BYTES * (1 + longs.size() + doubles.size()) + Integer.BYTES * (1 + ints.size()));
+    }
+
     long[] newLongs() {
         return longs.lend(size + SLACK);
     }

@@ -35,6 +35,10 @@ final class Spares<A> {
         return arrays.get(lent++);
     }
 
+    int size() {
+        return arrays.size();
+    }
+
     void takeBack() {
         lent = 0;
     }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.host;
 
+import dev.tideline.columns.Heap;
 import dev.tideline.columns.table.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -79,12 +80,12 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
     @Override
     public void control(Runnable task) {
-        controlLoop.execute(() -> runLogged(task));
+        controlLoop.execute(() -> runDecision(task));
     }
 
     @Override
     public void controlAfter(long delayNanos, Runnable task) {
-        controlLoop.schedule(() -> runLogged(task), delayNanos, TimeUnit.NANOSECONDS);
+        controlLoop.schedule(() -> runDecision(task), delayNanos, TimeUnit.NANOSECONDS);
     }
 
     @Override
@@ -122,9 +123,21 @@ public final class ThreadedHost implements Host, AutoCloseable {
         pool.close();
     }
 
+    /** Half a decision could count a unit and lose its rows. */
+    private static void runDecision(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error failure) {
+            Heap.haltIfOutOfMemory(failure);
+            LOG.error("A dataflow decision failed", failure);
+        }
+    }
+
     private static void runLogged(Runnable task) {
         try {
             task.run();
+        } catch (OutOfMemoryError failure) {
+            LOG.warn("A dataflow task failed", Heap.survive(failure));
         } catch (RuntimeException | Error failure) {
             LOG.error("A dataflow task failed", failure);
         }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import org.slf4j.Logger;
@@ -15,8 +16,8 @@ public final class Errors {
         if (failure instanceof SqlException known) {
             return known;
         }
-        if (failure instanceof OutOfMemoryError) {
-            return new SqlException(SqlState.RESOURCE_LIMIT, "A node ran out of memory for this query.");
+        if (failure instanceof OutOfMemoryError outOfMemory) {
+            return Heap.survive(outOfMemory);
         }
         LOG.error("A query failed unexpectedly", failure);
         return new SqlException(SqlState.INTERNAL, "Internal error: " + failure, failure);

@@ -48,6 +48,7 @@ final class Fragment {
                 addKeyFilters(join, table);
             }
         }
+        keyFilters.forEach(filter -> budget.reserve((long) Long.BYTES * filter.words().length));
     }
 
     /** The same chain for a unit that brings the other side of its join with it. */

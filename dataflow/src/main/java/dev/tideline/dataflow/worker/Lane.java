@@ -2,8 +2,11 @@ package dev.tideline.dataflow.worker;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
+import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.dataflow.host.Host;
@@ -12,6 +15,7 @@ import dev.tideline.dataflow.protocol.Message.Returned.Reason;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.dataflow.protocol.Work;
 import dev.tideline.operators.scan.Scanner;
+import dev.tideline.operators.state.Reservation;
 
 /**
  * One core's part in a job. It runs a task to the end before adding its rows to the draft, so a
@@ -27,6 +31,7 @@ final class Lane {
 
     private final Assignment assignment;
     private final Host host;
+    private final Reservation scannerMemory;
     private Scanner scanner;
     private Draft first;
     private Draft apart;
@@ -37,6 +42,7 @@ final class Lane {
     Lane(Assignment assignment, Host host) {
         this.assignment = assignment;
         this.host = host;
+        this.scannerMemory = new Reservation(assignment.budget());
     }
 
     void run(Task task) {
@@ -65,6 +71,11 @@ final class Lane {
 
     /** Delivers the drafts that are due, given the task that comes next, if any. */
     void deliverDue(Task next) {
+        // Nobody says when a job is over, and a query may have hundreds.
+        if (next == null && (host.computeBacklog() > 0 || assignment.budget().isTight())) {
+            scanner = null;
+            scannerMemory.resize(0);
+        }
         if (apart != null && (next == null || !next.apart() || isDue(apart))) {
             assignment.deliver(apart);
             apart = null;
@@ -133,7 +144,16 @@ final class Lane {
         if (assignment.fragment().hasGrouping()) {
             scanner.recycle();
         }
-        scanner.scan(reader, morsel.fromRow(), morsel.toRow(), in);
+        scanner.scan(
+                reader, morsel.fromRow(), morsel.toRow(), Sink.of(rows -> passUnlessStopped(rows, in), in::finish));
+        scannerMemory.resize(scanner.retainedBytes());
+    }
+
+    private void passUnlessStopped(Batch rows, Sink in) {
+        if (assignment.hasFailed()) {
+            throw new SqlException(SqlState.CANCELLED, "The query has ended.");
+        }
+        in.accept(rows);
     }
 
     private Draft newDraft() {

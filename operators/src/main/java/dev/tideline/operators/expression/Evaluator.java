@@ -1,6 +1,7 @@
 package dev.tideline.operators.expression;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Heap;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Vector;
@@ -47,6 +48,7 @@ public abstract class Evaluator {
     }
 
     public final Vector evaluate(Batch batch) {
+        Heap.check();
         return evaluate(Selection.all(batch));
     }
 
@@ -57,6 +59,16 @@ public abstract class Evaluator {
 
     /** One value for each selected row. */
     abstract Vector evaluate(Selection input);
+
+    /** There may be thousands of them, and no budget is charged for a batch in passing. */
+    static Vector[] evaluateAll(List<Evaluator> arguments, Selection input) {
+        Vector[] vectors = new Vector[arguments.size()];
+        for (int index = 0; index < vectors.length; index++) {
+            Heap.check();
+            vectors[index] = arguments.get(index).evaluate(input);
+        }
+        return vectors;
+    }
 
     /** Finds the positions, within the selection, at which the expression is TRUE. */
     int select(Selection input, int[] positions) {

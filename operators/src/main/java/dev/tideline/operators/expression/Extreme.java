@@ -22,8 +22,7 @@ final class Extreme extends Evaluator {
 
     @Override
     Vector evaluate(Selection input) {
-        List<Vector> candidates =
-                arguments.stream().map(argument -> argument.evaluate(input)).toList();
+        List<Vector> candidates = List.of(evaluateAll(arguments, input));
         VectorBuilder result = new VectorBuilder(type);
         for (int row = 0; row < input.size(); row++) {
             Object best = null;

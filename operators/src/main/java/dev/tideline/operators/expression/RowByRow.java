@@ -5,7 +5,6 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
-import java.util.Arrays;
 import java.util.List;
 
 /** A function of boxed values that is NULL if any argument is. For what is rare, or costly anyway. */
@@ -29,9 +28,7 @@ final class RowByRow extends Evaluator {
 
     @Override
     Vector evaluate(Selection input) {
-        Vector[] vectors = new Vector[arguments.size()];
-        Arrays.setAll(vectors, index -> arguments.get(index).evaluate(input));
-        return apply(type, body, vectors);
+        return apply(type, body, evaluateAll(arguments, input));
     }
 
     static Vector apply(Type type, Body body, Vector... vectors) {

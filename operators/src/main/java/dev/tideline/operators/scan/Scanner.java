@@ -67,6 +67,12 @@ public final class Scanner {
             }
             promoteSelectiveSieves();
         }
+        stripe.leave();
+    }
+
+    /** Roughly what it keeps from one scan to the next. */
+    public long retainedBytes() {
+        return stripe.slice.retainedBytes();
     }
 
     /**

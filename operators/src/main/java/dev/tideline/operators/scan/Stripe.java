@@ -1,6 +1,7 @@
 package dev.tideline.operators.scan;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Heap;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.Selection;
@@ -35,8 +36,15 @@ final class Stripe {
         selection.selectFirst(rows);
     }
 
+    /** A chunk of long texts can be tens of megabytes, which an idle scanner must not keep. */
+    void leave() {
+        segment = null;
+        Arrays.fill(chunks, null);
+    }
+
     Chunk chunk(int column) {
         if (chunks[column] == null) {
+            Heap.check();
             chunks[column] = segment.chunk(number, ordinals.get(column));
         }
         return chunks[column];

@@ -64,7 +64,11 @@ final class Execution {
     }
 
     void fail(Throwable failure) {
-        SqlState state = failure instanceof SqlException error ? error.state() : SqlState.INTERNAL;
+        SqlState state = switch (failure) {
+            case SqlException error -> error.state();
+            case OutOfMemoryError _, StackOverflowError _ -> SqlState.RESOURCE_LIMIT;
+            default -> SqlState.INTERNAL;
+        };
         end(
                 state == SqlState.CANCELLED ? "cancelled" : "failed",
                 shortened(state.code() + ": " + failure.getMessage()));

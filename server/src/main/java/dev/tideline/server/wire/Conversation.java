@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.access.Account;
@@ -98,6 +99,8 @@ final class Conversation implements AutoCloseable {
             return true;
         } catch (SqlException e) {
             error = e;
+        } catch (OutOfMemoryError e) {
+            error = Heap.survive(e);
         } catch (StackOverflowError e) {
             error = new SqlException(SqlState.RESOURCE_LIMIT, "The statement is nested too deeply.");
         } catch (RuntimeException | AssertionError e) {

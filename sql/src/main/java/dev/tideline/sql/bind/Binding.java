@@ -1,6 +1,7 @@
 package dev.tideline.sql.bind;
 
 import dev.tideline.algebra.AggregateFunction.Defined;
+import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Table;
@@ -76,6 +77,7 @@ public final class Binding {
 
     /** A number for a variable or a recursion, unique within the statement. */
     int freshNumber() {
+        Heap.check();
         if (nextNumber == MOST_VARIABLES) {
             throw new SqlException(SqlState.RESOURCE_LIMIT, "The statement is too complex");
         }

@@ -25,6 +25,8 @@ import java.util.Map;
  *     lacks the rows for empty groups, which must be read as NULLs.
  */
 record Relation(Binding binding, Plan plan, List<Reference> variables, List<Expression> correlations, boolean oneRow) {
+    private static final int LONGEST_NAME = 1000;
+
     /** A relation, and some values of its rows. */
     record With(Relation relation, List<Expression> values) {}
 
@@ -115,13 +117,20 @@ record Relation(Binding binding, Plan plan, List<Reference> variables, List<Expr
             Expression definition = input.numbered(simplified(expression));
             definitions.add(definition);
             columns.add(new Column(
-                    Expressions.print(definition, known), expression.type(), Nullability.of(definition, known)));
+                    shortened(Expressions.print(definition, known)),
+                    expression.type(),
+                    Nullability.of(definition, known)));
             all.add(new Reference(binding.freshNumber(), expression.type()));
             added.put(expression, all.getLast());
             results.add(all.getLast());
         }
         Plan computed = added.isEmpty() ? input.plan : new Plan.Project(input.plan, definitions, columns);
         return new With(new Relation(binding, computed, all, input.correlations, false), results);
+    }
+
+    /** A name quotes those of its inputs, so in nested queries it could double at every level. */
+    private static String shortened(String name) {
+        return name.length() <= LONGEST_NAME ? name : name.substring(0, LONGEST_NAME) + "...";
     }
 
     Relation join(JoinKind kind, Relation right, Expression condition) {
