@@ -22,6 +22,8 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Taking over, or duplicating](taking-over-or-duplicating.md): duplicating does most of the good; both are kept.
 - [Shuffles and late rows](shuffles-and-late-rows.md): workers hold and reducers fetch, and a join makes another pass rather than wait.
 - [Tree or shuffle](tree-or-shuffle.md): how many groups the gateway should merge itself.
+- [Shuffles in two hops](two-hop-shuffles.md): combiners in each district, so that no node talks to all the others.
+- [Naming work by catalog page](naming-work-by-page.md): the gateway neither makes nor sends a list of every morsel.
 - [Spread recursion](spread-recursion.md): over a large graph, the found rows go to the edges.
 - [More than fits](more-than-fits.md): spill the exchange, not the operators.
 - [One-core nodes](one-core-nodes.md): keeping scans, the network thread and the collector out of each other's way.

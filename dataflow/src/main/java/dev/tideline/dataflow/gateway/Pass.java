@@ -4,6 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.dataflow.protocol.Piece;
@@ -129,6 +130,7 @@ public final class Pass {
     private void run(Outlet outlet, Runnable whenDone) {
         units = chooseUnits.get();
         main = new Attempt(units, Set.of(), (piece, counted) -> outlet.accept(this, piece, counted), whenDone);
+        query.results().follow(main.tally);
         if (rollCall) {
             main.coordinator.rollCall();
         }
@@ -163,9 +165,11 @@ public final class Pass {
         private final BiConsumer<Piece, int[]> onPiece;
         private final Runnable whenDone;
         private final Remakes remakes;
+        final Tally tally;
 
         Attempt(List<Unit> units, Set<Integer> shunned, BiConsumer<Piece, int[]> onPiece, Runnable whenDone) {
             this.coordinator = query.coordinate(job, units, this);
+            this.tally = new Tally(job, units);
             this.shunned = shunned;
             this.onPiece = onPiece;
             this.whenDone = whenDone;
@@ -175,7 +179,13 @@ public final class Pass {
         @Override
         public void accepted(Piece piece, int[] counted) {
             query.progressed();
+            tally.count(counted);
             onPiece.accept(piece, counted);
+        }
+
+        @Override
+        public void delayed(List<Delay> delays) {
+            tally.delayed(delays);
         }
 
         @Override

@@ -8,7 +8,9 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.protocol.Counts;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
 /** The client's end of a query: certain rows, then either "final" or an error. Thread-safe. */
@@ -18,6 +20,7 @@ public final class RunningQuery implements AutoCloseable {
     private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
     private volatile long waitingBytes;
     private volatile Counts counts = Counts.NONE;
+    private final List<Tally> passes = new CopyOnWriteArrayList<>();
     private Runnable stopWork;
     private boolean anyRow;
     private boolean complete;
@@ -64,6 +67,11 @@ public final class RunningQuery implements AutoCloseable {
         return counts;
     }
 
+    /** Worked out when asked, so a query that nobody watches pays nothing for it. */
+    public Progress progress() {
+        return new Progress(passes.stream().map(Tally::read).toList());
+    }
+
     /** Drops the rows not yet taken, frees the work on all nodes, and has {@link #next} throw the reason. */
     public synchronized void cancel(SqlException reason) {
         if (complete && waiting.isEmpty()) {
@@ -86,9 +94,14 @@ public final class RunningQuery implements AutoCloseable {
     /** Says how to stop the work, which changes if the query starts over. */
     synchronized void onCancel(Runnable stop) {
         stopWork = stop;
+        passes.clear();
         if (error != null) {
             stop.run();
         }
+    }
+
+    void follow(Tally pass) {
+        passes.add(pass);
     }
 
     synchronized boolean hasGivenRows() {

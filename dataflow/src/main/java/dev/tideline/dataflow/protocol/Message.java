@@ -89,7 +89,8 @@ public sealed interface Message {
     record Lacking(JobId job, int[] firstUnits) implements ToCoordinator {}
 
     /** What a relay has gathered since it last spoke, which may be nothing. */
-    record Relayed(JobId job, List<Piece.Packed> pieces, Counts counts, boolean paused, boolean done)
+    record Relayed(
+            JobId job, List<Piece.Packed> pieces, Counts counts, List<Delay> delays, boolean paused, boolean done)
             implements ToCoordinator {}
 
     /** A relay can reach no copy of any unit that it has left, which may be its own fault. */

@@ -51,6 +51,12 @@ final class Bundle {
         return replicas.isEmpty() ? 0 : replicas.get(replicas.size() / 2);
     }
 
+    int partition() {
+        return isStored()
+                ? slice.page().partition()
+                : ((Work.Scan) units.getFirst().work()).partition();
+    }
+
     boolean isStored() {
         return slice != null;
     }

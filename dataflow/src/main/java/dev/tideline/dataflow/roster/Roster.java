@@ -121,6 +121,15 @@ public final class Roster {
         return new Roster(cut, left, more);
     }
 
+    public interface Stretch {
+        void accept(int partition, int fromNumber, int toNumber);
+    }
+
+    /** For a scan, says which units are of which partition, without making them. */
+    public void forEachPartition(Stretch stretch) {
+        bundles.forEach(bundle -> stretch.accept(bundle.partition(), bundle.first, bundle.first + bundle.size));
+    }
+
     /** All the work that is not a scan of stored segments. */
     public Stream<Work> spelledWork() {
         return bundles.stream()

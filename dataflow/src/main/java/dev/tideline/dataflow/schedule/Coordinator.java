@@ -2,6 +2,7 @@ package dev.tideline.dataflow.schedule;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Piece;
 import dev.tideline.dataflow.protocol.Shuffled;
@@ -26,6 +27,9 @@ public interface Coordinator {
 
         /** Some unit has advanced, though nothing may have been delivered. */
         default void progressed() {}
+
+        /** The nodes that the job is now waiting for, in place of those told before. */
+        default void delayed(List<Delay> delays) {}
 
         /** No copy of any unit that is left can be reached from here, though the deadline has not passed. */
         default void stranded() {}

@@ -7,6 +7,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
@@ -45,6 +46,7 @@ public final class RelayTree implements Coordinator {
 
         final long startedAt;
         long heardAt;
+        List<Delay> delays = List.of();
         boolean replaced;
         boolean stranded;
 
@@ -162,6 +164,7 @@ public final class RelayTree implements Coordinator {
     private void receive(Branch branch, Message.Relayed relayed) {
         branch.heardAt = clock.now();
         client.attempted(relayed.counts());
+        noteDelays(branch, relayed.delays());
         if (relayed.counts().tasks() > 0) {
             branch.stranded = false;
             client.progressed();
@@ -182,6 +185,15 @@ public final class RelayTree implements Coordinator {
         }
     }
 
+    private void noteDelays(Branch branch, List<Delay> delays) {
+        if (!delays.equals(branch.delays)) {
+            branch.delays = delays;
+            client.delayed(branches.values().stream()
+                    .flatMap(each -> each.delays.stream())
+                    .toList());
+        }
+    }
+
     /** A partition is unreachable only if the gateway cannot reach it either. */
     private void stranded(Branch branch) {
         branch.stranded = true;
@@ -199,6 +211,7 @@ public final class RelayTree implements Coordinator {
     }
 
     private void finish(JobId id, Branch branch) {
+        noteDelays(branch, List.of());
         remove(id);
         for (Branch rival : branches.values()) {
             if (rival.cell == branch.cell && rival.replaced && rival.attempt < branch.attempt) {

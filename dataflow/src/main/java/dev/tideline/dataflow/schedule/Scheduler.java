@@ -52,6 +52,7 @@ public final class Scheduler implements Coordinator {
     private final TreeMap<Integer, Assignee> assignees = new TreeMap<>();
     private final BitSet uncovered = new BitSet();
     private long checkedAt;
+    private boolean justHedged;
     private boolean rollCall;
     private boolean stopped;
     private byte[] encodedDefine;
@@ -324,6 +325,10 @@ public final class Scheduler implements Coordinator {
             }
         }
         cover(null);
+        if (justHedged || now - checkedAt > reachability.checkInterval()) {
+            justHedged = false;
+            client.delayed(new Delays(units, ledger, assignees.values(), suspicion).find(uncovered, now));
+        }
         if (now - checkedAt > reachability.checkInterval()) {
             checkedAt = now;
             checkDeadline(now);
@@ -333,6 +338,7 @@ public final class Scheduler implements Coordinator {
 
     private void hedge(Assignee straggler) {
         straggler.straggling = true;
+        justHedged = true;
         uncovered.or(straggler.owed);
     }
 

@@ -7,6 +7,7 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
@@ -44,6 +45,7 @@ final class Relay implements Coordinator.Client {
     private Shuffled shuffled;
     private List<Piece> gathered = new ArrayList<>();
     private Counts counts = Counts.NONE;
+    private List<Delay> delays = List.of();
     private long reroutedAt;
     private long bytesSinceAsked;
     private boolean sentRows;
@@ -143,6 +145,11 @@ final class Relay implements Coordinator.Client {
     }
 
     @Override
+    public void delayed(List<Delay> now) {
+        delays = now;
+    }
+
+    @Override
     public boolean congested() {
         return bytesSinceAsked > host.sizes().mostBytesUnasked();
     }
@@ -231,7 +238,8 @@ final class Relay implements Coordinator.Client {
     }
 
     private void report(List<Piece> pieces, boolean last) {
-        post.reply(new Message.Relayed(id, pieces.stream().map(Piece::packed).toList(), counts, congested(), last));
+        post.reply(new Message.Relayed(
+                id, pieces.stream().map(Piece::packed).toList(), counts, delays, congested(), last));
         counts = Counts.NONE;
         stopped |= last;
     }

@@ -2,6 +2,7 @@ package dev.tideline.dataflow.simulation;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
+import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.protocol.Counts;
@@ -44,6 +45,10 @@ public final class Client {
 
     public Counts counts() {
         return query.counts();
+    }
+
+    public Progress progress() {
+        return query.progress();
     }
 
     public void cancel() {
