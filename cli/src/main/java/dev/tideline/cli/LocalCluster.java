@@ -33,6 +33,7 @@ public final class LocalCluster {
 
     private static final String HOST = "127.0.0.1";
     private static final Duration START_LIMIT = Duration.ofMinutes(5);
+    private static final Duration STOP_LIMIT = Duration.ofSeconds(70);
     private static final Duration GRACE = Duration.ofSeconds(10);
 
     /**
@@ -54,10 +55,11 @@ public final class LocalCluster {
     }
 
     private final Path directory;
-    private final Settings settings;
+    private volatile Settings settings;
     private final int seeds;
     private final NodeResources resources;
     private final LocalSecrets secrets;
+    private final LocalRoster roster;
 
     private LocalCluster(Path directory, ClusterFile file) {
         try {
@@ -66,6 +68,7 @@ public final class LocalCluster {
             throw new UncheckedIOException(e);
         }
         this.settings = file.settings();
+        this.roster = new LocalRoster(this.directory);
         this.secrets = new LocalSecrets(this.directory);
         this.seeds = file.seeds();
         this.resources = new NodeResources(NodeResources.parseBytes(settings.memory()), settings.cores());
@@ -91,6 +94,36 @@ public final class LocalCluster {
     /** The cluster that was created in this folder, if one was. */
     public static Optional<LocalCluster> open(Path directory) {
         return ClusterFile.read(directory).map(file -> new LocalCluster(directory, file));
+    }
+
+    static LocalCluster existing(Path directory) {
+        return open(directory)
+                .orElseThrow(() -> new IllegalStateException("There is no cluster in " + directory + "."));
+    }
+
+    /** Nodes take these names in turn, from their next start. */
+    public LocalCluster inRacks(List<String> names) {
+        roster.nameRacks(names);
+        return this;
+    }
+
+    /** Makes room for one more node, and returns its number. It joins when it is started. */
+    public int addNode() {
+        settings = new Settings(
+                settings.nodes() + 1, settings.port(), settings.memory(), settings.cores(), settings.firstCpu());
+        new ClusterFile(settings, seeds).write(directory);
+        return settings.nodes() - 1;
+    }
+
+    /** Stops a node that has been drained. From now on it starts only when it is asked for by number. */
+    public void retire(int node) {
+        roster.setRetired(node, true);
+        stop(node);
+    }
+
+    /** The nodes that have not been retired. */
+    public List<Integer> inService() {
+        return nodes().stream().filter(node -> !roster.isRetired(node)).toList();
     }
 
     public Settings settings() {
@@ -150,9 +183,9 @@ public final class LocalCluster {
         }
     }
 
-    /** Starts every node that is not running, as {@link #start(List)} does. */
+    /** Starts every node in service that is not running, as {@link #start(List)} does. */
     public boolean start() {
-        return start(nodes());
+        return start(inService());
     }
 
     /**
@@ -169,6 +202,7 @@ public final class LocalCluster {
         List<Integer> stopped =
                 nodes.stream().filter(node -> process(node).isEmpty()).toList();
         for (int node : stopped) {
+            roster.setRetired(node, false);
             if (!await(() -> isFree(sqlPort(node)), Duration.ofSeconds(3))) {
                 throw new IllegalStateException("Port " + sqlPort(node) + " is in use.");
             }
@@ -191,7 +225,7 @@ public final class LocalCluster {
         BooleanSupplier serving = () -> allAnswer(starting, processes, "ready");
         if (await(() -> allAnswer(starting, processes, "health"), START_LIMIT)) {
             long voters = IntStream.range(0, VOTERS)
-                    .filter(node -> starting.contains(node) || answers(node, "health"))
+                    .filter(node -> starting.contains(node) || roster.isRetired(node) || answers(node, "health"))
                     .count();
             // A restarted voter waits to hear from three others.
             if (voters < VOTERS - 1) {
@@ -214,6 +248,13 @@ public final class LocalCluster {
         // A paused node cannot act on a polite signal.
         await(() -> nodes().stream().allMatch(node -> process(node).isEmpty()), Duration.ofSeconds(3));
         kill(nodes());
+    }
+
+    /** Stops one node, once it has finished its statements. */
+    public void stop(int node) {
+        process(node).ifPresent(ProcessHandle::destroy);
+        await(() -> process(node).isEmpty(), STOP_LIMIT);
+        kill(List.of(node));
     }
 
     /** Crashes the nodes at one moment, as {@code kill -9} does, and waits until they are gone. */
@@ -259,7 +300,8 @@ public final class LocalCluster {
                 addresses,
                 resources.cacheBytes(),
                 secrets.protection(),
-                trustDisk)));
+                trustDisk,
+                roster.rack(node))));
         try {
             ProcessBuilder builder = new ProcessBuilder(command);
             builder.environment().remove(Protection.SECRET_VARIABLE);

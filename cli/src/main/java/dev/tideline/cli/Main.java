@@ -12,7 +12,15 @@ import picocli.CommandLine.ScopeType;
 /** The commands of {@code ./tideline} that run a cluster or talk to one. */
 @Command(
         name = "./tideline",
-        subcommands = {UpCommand.class, DownCommand.class, NodeCommand.class, LoadCommand.class, SqlCommand.class})
+        subcommands = {
+            UpCommand.class,
+            DownCommand.class,
+            RestartCommand.class,
+            DrainCommand.class,
+            NodeCommand.class,
+            LoadCommand.class,
+            SqlCommand.class
+        })
 public final class Main {
     @Option(
             names = {"-h", "--help"},

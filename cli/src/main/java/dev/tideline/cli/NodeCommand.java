@@ -45,6 +45,9 @@ final class NodeCommand implements Callable<Integer> {
             description = "For SQL; the next two are used too. The default is 5439.")
     private int port = Connections.DEFAULT_PORT;
 
+    @Option(names = "--rack", paramLabel = "NAME", description = "Copies and voters are spread over racks.")
+    private String rack = "";
+
     @Option(names = "--memory", paramLabel = "SIZE", description = "The default is half of the machine's.")
     private String memory;
 
@@ -74,8 +77,15 @@ final class NodeCommand implements Callable<Integer> {
         NodeResources resources =
                 new NodeResources(memory == null ? machineBytes / 2 : NodeResources.parseBytes(memory), cores);
         List<String> command = resources.command(new NodeOptions(
-                directory.toAbsolutePath(), host, port, addresses, resources.cacheBytes(), protection, trustDisk));
-        Files.writeString(Path.of(System.getProperty("tideline.commandFile")), String.join("\0", command));
+                directory.toAbsolutePath(),
+                host,
+                port,
+                addresses,
+                resources.cacheBytes(),
+                protection,
+                trustDisk,
+                rack));
+        Files.writeString(Path.of(System.getProperty("tideline.commandFile")), String.join("\0", command) + "\0");
         return 0;
     }
 }

@@ -38,6 +38,9 @@ final class UpCommand implements Runnable {
             description = "Gives each node its own processors, from this one up.")
     private Integer firstCpu;
 
+    @Option(names = "--racks", paramLabel = "NAME", split = ",", description = "Nodes take these racks in turn.")
+    private List<String> racks;
+
     @Option(names = "--only", paramLabel = "K", split = ",", description = "Starts only this node.")
     private List<Integer> only;
 
@@ -50,10 +53,13 @@ final class UpCommand implements Runnable {
     @Override
     public void run() {
         LocalCluster cluster = LocalCluster.create(directory, settings());
+        if (racks != null) {
+            cluster.inRacks(racks);
+        }
         if (secure) {
             cluster.secure();
         }
-        List<Integer> chosen = requireNonNullElse(only, cluster.nodes());
+        List<Integer> chosen = requireNonNullElse(only, cluster.inService());
         if (!cluster.nodes().containsAll(chosen)) {
             throw new IllegalArgumentException(
                     "The nodes are numbered from 0 to " + cluster.nodes().getLast() + ".");

@@ -25,7 +25,7 @@ record Drill(Path historyFile, Duration duration, long seed) {
             Gateways gateways =
                     new Gateways(cluster.nodes().stream().map(cluster::url).toList(), recorder);
             Workload workload = new Workload(gateways, recorder, seed);
-            Saboteur saboteur = new Saboteur(cluster, workload, new Observer(gateways), recorder, seed);
+            Saboteur saboteur = new Saboteur(cluster, workload, gateways, recorder, seed);
             run(workload, gateways, recorder, () -> {
                 saboteur.run(faults, duration);
                 return saboteur.survivors();

@@ -62,6 +62,9 @@ public final class Main implements Callable<Integer> {
             description = "Runs nothing, and checks a saved history. More files may add the faults that you imposed.")
     private List<Path> histories;
 
+    @Option(names = "--check-seconds", description = "A check that takes longer fails; 600 by default.")
+    private long checkSeconds = Verdict.USUAL_LIMIT.toSeconds();
+
     @Option(
             names = "--soak",
             paramLabel = "MINUTES",
@@ -126,8 +129,8 @@ public final class Main implements Callable<Integer> {
         return secure ? cluster.secure() : cluster;
     }
 
-    private static int check(List<Path> files) throws Exception {
-        Verdict verdict = Verdict.on(History.read(files));
+    private int check(List<Path> files) throws Exception {
+        Verdict verdict = Verdict.on(History.read(files), Duration.ofSeconds(checkSeconds));
         System.out.println(verdict.report());
         return verdict.violations().isEmpty() ? 0 : 1;
     }

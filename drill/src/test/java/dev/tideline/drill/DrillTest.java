@@ -1,5 +1,6 @@
 package dev.tideline.drill;
 
+import dev.tideline.drill.soak.Soak;
 import static dev.tideline.drill.faults.FaultKind.AMBUSH;
 import static dev.tideline.drill.faults.FaultKind.BLACKOUT;
 import static dev.tideline.drill.faults.FaultKind.FLIPPED_BYTES;
@@ -24,6 +25,9 @@ import org.junit.jupiter.api.io.TempDir;
 class DrillTest {
     private static final int NODES = 7;
 
+    /** Each reshaping adds one. */
+    private static final int MOST_NODES = 20;
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
@@ -36,6 +40,17 @@ class DrillTest {
     @Tag("long")
     void promisesHoldThroughEveryFault() throws Exception {
         drill(List.of(FaultKind.values()), Duration.ofMinutes(15));
+    }
+
+    @Test
+    @Tag("long")
+    void nothingGrowsThroughAnHourOfUse() throws Exception {
+        var settings = new LocalCluster.Settings(LocalCluster.VOTERS, freePorts(), "1g", 2, LocalCluster.NOT_PINNED);
+        Soak.Result result = new Soak(directory, Duration.ofHours(1), 1)
+                .runOn(LocalCluster.create(directory, settings).secure());
+        assertThat(result.passed())
+                .withFailMessage("%s%nThe readings and the logs are in %s.", result.report(), directory)
+                .isTrue();
     }
 
     private void drill(List<FaultKind> faults, Duration duration) throws Exception {
@@ -54,7 +69,7 @@ class DrillTest {
     private static int freePorts() {
         return new Random()
                 .ints(20_000, 32_000)
-                .filter(first -> IntStream.range(first, first + NODES * LocalCluster.PORTS_PER_NODE)
+                .filter(first -> IntStream.range(first, first + MOST_NODES * LocalCluster.PORTS_PER_NODE)
                         .allMatch(LocalCluster::isFree))
                 .findFirst()
                 .orElseThrow();

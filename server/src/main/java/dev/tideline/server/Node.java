@@ -30,20 +30,23 @@ import dev.tideline.transport.tls.Credentials;
 import dev.tideline.transport.tls.Identity;
 import dev.tideline.transport.tls.Pem;
 import java.io.ObjectInputFilter;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One Tideline process: the catalog, storage and the engine, wired together behind the PostgreSQL
- * protocol. It has no orderly shutdown. Stopping is crashing, so there is only one way back up, and
- * every restart tests it.
+ * protocol. Told to stop, it finishes its statements and hands over the lead, and then it crashes. So there
+ * is only one way back up, and every restart tests it.
  */
 public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final Channel DATAFLOW = Channel.urgent(0);
+    private static final Duration STOP_PATIENCE = Duration.ofMinutes(1);
 
     private Node() {}
 
@@ -67,6 +70,7 @@ public final class Node {
         // Both ports open first, so that a second copy of this node fails before it touches the folder.
         SqlListener listener = new SqlListener(options.sqlAddress(), logins, toClients, workingBytes);
         new HttpPort(options.httpAddress(), options.host(), toClients, logins, listener::isServing);
+        FolderVersion.check(options.directory());
         if (keys.credentials().isPresent()) {
             Path file = Files.createDirectories(options.directory()).resolve("authority.pem");
             Pem.write(file, keys.credentials().get().authorities());
@@ -100,6 +104,7 @@ public final class Node {
         Thread.ofPlatform().name("scan-warm-up").daemon().start(Chunk::warmUp);
         LOG.info("Node {} is catching up with its cluster", catalog.self());
         catalog.awaitReady();
+        catalog.nameRack(options.rack());
         try {
             storage.reconcile();
         } catch (SqlException e) {
@@ -108,7 +113,19 @@ public final class Node {
         logins.findUsersIn(catalog);
         Gateway gateway = new Gateway(catalog, storage, engine, new SystemTables(catalog, storage, log, activity), log);
         listener.serve(new Doorkeeper(gateway, catalog, log));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(listener, catalog), "stop"));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());
+    }
+
+    private static void stop(SqlListener listener, ReplicatedCatalog catalog) {
+        try {
+            LOG.info("Node {} takes no more statements", catalog.self());
+            int unfinished = listener.turnstile().close(STOP_PATIENCE);
+            catalog.handOverLead();
+            LOG.info("Node {} stops, with {} statements unfinished", catalog.self(), unfinished);
+        } catch (IOException | InterruptedException e) {
+            LOG.warn("Node {} stops without handing over: {}", catalog.self(), e.toString());
+        }
     }
 
     private static Engine startEngine(
@@ -142,6 +159,11 @@ public final class Node {
         @Override
         public int nodeCount() {
             return catalog.local().members().size();
+        }
+
+        @Override
+        public boolean isLeaving(int node) {
+            return !catalog.local().members().get(node).isActive();
         }
 
         @Override

@@ -13,6 +13,7 @@ import java.util.List;
  * @param port for SQL; the next is for HTTP, and the one after for other nodes
  * @param seeds {@code host:port} of the cluster's first nodes, the same list on every node
  * @param trustDisk the operator's override: vote without first hearing from other voters
+ * @param rack what this node may fail together with; empty if that has no name
  */
 public record NodeOptions(
         Path directory,
@@ -21,7 +22,8 @@ public record NodeOptions(
         List<String> seeds,
         long cacheBytes,
         Protection protection,
-        boolean trustDisk) {
+        boolean trustDisk,
+        String rack) {
 
     InetSocketAddress sqlAddress() {
         return listening(port);
@@ -55,7 +57,8 @@ public record NodeOptions(
                 String.join(",", seeds),
                 Long.toString(cacheBytes),
                 protection.encode(),
-                Boolean.toString(trustDisk));
+                Boolean.toString(trustDisk),
+                rack);
     }
 
     static NodeOptions fromArguments(String[] arguments) {
@@ -66,6 +69,7 @@ public record NodeOptions(
                 List.of(arguments[3].split(",")),
                 Long.parseLong(arguments[4]),
                 Protection.decode(arguments[5]),
-                Boolean.parseBoolean(arguments[6]));
+                Boolean.parseBoolean(arguments[6]),
+                arguments[7]);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tideline.transport;
 
+import dev.tideline.columns.wire.Versions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -15,14 +16,13 @@ record Hello(String cluster, int from, int to, long incarnation, boolean bulk) {
 
     static final int MAX_BYTES = 1024;
     private static final int MAGIC = 0x54494445;
-    private static final int VERSION = 1;
     private static final int FIXED_BYTES = 25;
 
     byte[] encode() {
         byte[] name = cluster.getBytes(StandardCharsets.UTF_8);
         return ByteBuffer.allocate(FIXED_BYTES + name.length)
                 .putInt(MAGIC)
-                .putInt(VERSION)
+                .putInt(Versions.WIRE)
                 .putInt(from)
                 .putInt(to)
                 .putLong(incarnation)
@@ -37,8 +37,8 @@ record Hello(String cluster, int from, int to, long incarnation, boolean bulk) {
             throw new RefusedException("it is not a Tideline node");
         }
         int version = in.getInt();
-        if (version != VERSION) {
-            throw new RefusedException("it speaks version " + version + ", and we speak " + VERSION);
+        if (version != Versions.WIRE) {
+            throw new RefusedException("it speaks version " + version + ", and we speak " + Versions.WIRE);
         }
         String cluster = new String(bytes, FIXED_BYTES, bytes.length - FIXED_BYTES, StandardCharsets.UTF_8);
         return new Hello(cluster, in.getInt(), in.getInt(), in.getLong(), in.get() != 0);

@@ -23,9 +23,6 @@ import java.util.concurrent.TimeUnit;
  * All of this runs on the network thread.
  */
 public final class QuorumReads implements AutoCloseable {
-    /** A majority of five voters, and of the four that there are for a moment while one is replaced. */
-    static final int QUORUM = 3;
-
     private static final Channel CHANNEL = Channel.urgent(10);
     private static final long FIRST_RETRY_MILLIS = 10;
     private static final long LAST_RETRY_MILLIS = 100;

@@ -31,7 +31,7 @@ final class Tally {
         for (int voter : state.voters()) {
             count += lowest(voter) <= state.version() ? 1 : 0;
         }
-        return count >= QuorumReads.QUORUM;
+        return count >= majority(state);
     }
 
     /** Three voters hold it, so every later read will meet it. */
@@ -40,6 +40,11 @@ final class Tally {
         for (int voter : state.voters()) {
             count += highest(voter) >= state.version() ? 1 : 0;
         }
-        return count >= QuorumReads.QUORUM;
+        return count >= majority(state);
+    }
+
+    /** Three of five. While one is being replaced, it is three of four or four of six. */
+    private static int majority(CatalogState state) {
+        return state.voters().size() / 2 + 1;
     }
 }

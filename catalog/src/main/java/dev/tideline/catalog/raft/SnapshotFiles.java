@@ -37,7 +37,7 @@ final class SnapshotFiles implements StateMachineStorage {
         }
     }
 
-    private static final Codec<Content> CODEC = Codec.of(Content.class);
+    private static final Codec<Content> CODEC = Codec.stored(Content.class);
     private static final String PREFIX = "snapshot-";
 
     private final Path directory;

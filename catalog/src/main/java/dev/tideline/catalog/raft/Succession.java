@@ -23,8 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leader replaces a voter that has long been useless, or that {@link Seats} finds misplaced: first in Raft, then in the catalog's list,
- * which reads go by. That list loses the old voter before it gains the new, so three always make a majority.
+ * The leader replaces a voter that has long been useless, or that {@link Seats} finds misplaced: first in Raft, then in
+ * the catalog's list, which reads go by. That list changes by one voter at a time. A voter that is up leaves it only
+ * after its successor has joined, so that two crashes meanwhile still leave a majority.
  */
 public final class Succession {
     private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
@@ -59,7 +60,8 @@ public final class Succession {
         Set<Integer> actual = groups.getFirst().keySet();
         if (actual.equals(Set.copyOf(listed))) {
             replaceUnfit(run, groups.getFirst());
-        } else if (listed.size() < actual.size()) {
+        } else if (listed.size() < actual.size()
+                || (listed.size() == actual.size() && liveness.isUp(firstOutside(listed, actual)))) {
             submit.accept(new Command.ChangeVoter(listed, firstOutside(actual, listed), true));
         } else {
             submit.accept(new Command.ChangeVoter(listed, firstOutside(listed, actual), false));

@@ -14,7 +14,7 @@ import org.pcollections.TreePMap;
 /** The whole catalog after some number of commands. Immutable, and shares most of itself with the state before. */
 public final class CatalogState {
     public static final CatalogState EMPTY = new CatalogState(
-            0, 0, List.of(), Tables.EMPTY, TreePMap.empty(), TreePMap.empty(), Recent.empty(), Views.EMPTY, Users.NONE);
+            0, 0, List.of(), Tables.EMPTY, TreePMap.empty(), TreePMap.empty(), LoadIds.EMPTY, Views.EMPTY, Users.NONE);
 
     /** A state, and the outcome of the command that led to it. */
     public record Step(CatalogState state, Outcome outcome) {}
@@ -28,9 +28,7 @@ public final class CatalogState {
     final Tables tables;
     final Views views;
     private final Users users;
-
-    /** The version that committed each load id. */
-    final Recent<String, Long> loads;
+    final LoadIds loads;
 
     private volatile Snapshot snapshot;
 
@@ -41,7 +39,7 @@ public final class CatalogState {
             Tables tables,
             PSortedMap<String, byte[]> aggregates,
             PSortedMap<Long, Upload> uploads,
-            Recent<String, Long> loads,
+            LoadIds loads,
             Views views,
             Users users) {
         this.version = version;
@@ -124,6 +122,6 @@ public final class CatalogState {
     }
 
     public boolean hasLoad(String loadId) {
-        return loads.get(loadId) != null;
+        return loads.contains(loadId);
     }
 }

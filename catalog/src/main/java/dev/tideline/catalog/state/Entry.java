@@ -20,7 +20,7 @@ public record Entry(String id, long since, int part, int parts, byte[] bytes, lo
     /** Small enough that no entry holds up a heartbeat or a query's messages for long. */
     public static final int PART_BYTES = 256 << 10;
 
-    public static final Codec<Entry> CODEC = Codec.of(Entry.class);
+    public static final Codec<Entry> CODEC = Codec.stored(Entry.class);
     static final Codec<Command> COMMANDS = Codec.of(Command.class);
 
     /** The entries to commit, one after another. */

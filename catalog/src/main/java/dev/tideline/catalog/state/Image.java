@@ -26,14 +26,12 @@ record Image(
         Views views,
         Users users,
         Map<Long, Upload> uploads,
-        List<Load> loads,
+        LoadIds.Saved loads,
         List<Remembered> outcomes,
         Map<String, History.Unfinished> unfinished) {
     private static final Codec<Image> CODEC = Codec.of(Image.class);
 
     record TableImage(Table table, long arrivals, int pages) {}
-
-    record Load(String id, long version, long clockMillis) {}
 
     record Remembered(String id, Outcome outcome, long version) {}
 
@@ -83,9 +81,7 @@ record Image(
                 state.views,
                 state.users(),
                 state.uploads(),
-                state.loads.oldestFirst().stream()
-                        .map(load -> new Load(load.key(), state.loads.get(load.key()), load.stamp()))
-                        .toList(),
+                state.loads.saved(),
                 history.outcomes.oldestFirst().stream()
                         .map(old -> new Remembered(old.key(), history.outcomes.get(old.key()), old.stamp()))
                         .toList(),
@@ -101,10 +97,6 @@ record Image(
             }
             all = all.with(StoredTable.of(TableSnapshot.of(image.table(), pages, image.arrivals())));
         }
-        Recent<String, Long> loadIds = Recent.empty();
-        for (Load load : loads) {
-            loadIds = loadIds.plus(load.id(), load.version(), load.clockMillis());
-        }
         Recent<String, Outcome> remembered = Recent.empty();
         for (Remembered old : outcomes) {
             remembered = remembered.plus(old.id(), old.outcome(), old.version());
@@ -116,7 +108,7 @@ record Image(
                 all,
                 TreePMap.from(aggregates),
                 TreePMap.from(uploads),
-                loadIds,
+                loads.restore(),
                 views,
                 users);
         return new History(state, remembered, TreePMap.from(unfinished));

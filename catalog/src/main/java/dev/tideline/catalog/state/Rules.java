@@ -43,7 +43,7 @@ final class Rules {
     private Users users;
     private PSortedMap<String, byte[]> aggregates;
     private PSortedMap<Long, Upload> uploads;
-    private Recent<String, Long> loads;
+    private LoadIds loads;
 
     private Rules(CatalogState before, long clockMillis) {
         this.version = before.version() + 1;
@@ -184,7 +184,7 @@ final class Rules {
     }
 
     private boolean isKnown(String loadId) {
-        return loadId != null && loads.get(loadId) != null;
+        return loadId != null && loads.contains(loadId);
     }
 
     private Outcome repeat(long upload) {
@@ -196,7 +196,7 @@ final class Rules {
         end(upload, table, segments);
         tables = tables.append(table, segments);
         if (loadId != null) {
-            loads = loads.plus(loadId, version, clockMillis);
+            loads = loads.plus(loadId, clockMillis);
         }
         return saved(table);
     }

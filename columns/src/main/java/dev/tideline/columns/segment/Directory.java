@@ -44,8 +44,13 @@ record Directory(int rows, List<Type.Layout> layouts, long[] offsets, long[] che
 
     static Directory read(Content content, long checksum) throws IOException {
         byte[] prefix = content.read(0, PREFIX_BYTES);
-        if (LittleEndian.getLong(prefix, 0) != (VERSION << 56 | MAGIC)) {
-            throw new IOException("it is not a segment of version " + VERSION);
+        long mark = LittleEndian.getLong(prefix, 0);
+        if (mark << 8 != MAGIC << 8) {
+            throw new IOException("it is not a segment");
+        }
+        if (mark >>> 56 != VERSION) {
+            throw new IOException(
+                    "it is in segment format " + (mark >>> 56) + ", and this build reads only " + VERSION);
         }
         long length = LittleEndian.getLong(prefix, Long.BYTES);
         WireReader in = new WireReader(verified(content.read(0, length), checksum));

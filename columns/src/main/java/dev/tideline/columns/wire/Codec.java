@@ -19,6 +19,25 @@ public final class Codec<T> {
         return new Codec<>(Formats.of(type));
     }
 
+    /** For what goes to disk: the bytes begin with {@link Versions#DISK}, and those of another version are refused. */
+    public static <T> Codec<T> stored(Class<T> type) {
+        Format plain = Formats.of(type);
+        return new Codec<>(Format.of(
+                type,
+                (out, value) -> {
+                    out.writeUnsigned(Versions.DISK);
+                    plain.write(out, value);
+                },
+                in -> {
+                    long version = in.readUnsigned();
+                    if (version != Versions.DISK) {
+                        throw new MalformedException("A stored %s is in format %d, and this build reads only format %d"
+                                .formatted(type.getSimpleName(), version, Versions.DISK));
+                    }
+                    return type.cast(plain.read(in));
+                }));
+    }
+
     public byte[] encode(T value) {
         WireWriter out = new WireWriter();
         format.write(out, value);

@@ -13,6 +13,11 @@ public interface Host {
     /** Nodes are numbered from zero up to this. */
     int nodeCount();
 
+    /** Whether a node is draining or drained, and so may be switched off. It should get no work that another can do. */
+    default boolean isLeaving(int node) {
+        return false;
+    }
+
     int cores();
 
     Sizes sizes();

@@ -18,6 +18,8 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
         int nodeCount();
 
+        boolean isLeaving(int node);
+
         void send(int node, byte[] message);
 
         Snapshot latestSnapshot();
@@ -51,6 +53,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
     @Override
     public int nodeCount() {
         return cluster.nodeCount();
+    }
+
+    @Override
+    public boolean isLeaving(int node) {
+        return cluster.isLeaving(node);
     }
 
     @Override

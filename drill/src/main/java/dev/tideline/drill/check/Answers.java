@@ -11,11 +11,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Checks an ordinary query by looking for a snapshot that it may have read and that explains what it returned. */
-record Answers(Censuses censuses) {
+record Answers(Censuses censuses, BooleanSupplier outOfTime) {
     Optional<Violation> check(Event.Read read) {
         Call call = read.call();
         boolean claimsSomething =
@@ -36,7 +38,12 @@ record Answers(Censuses censuses) {
         boolean explained = choices(doubtful)
                 .map(chosen -> Stream.concat(certain.stream(), chosen.stream().map(fate -> fate.load))
                         .toList())
-                .anyMatch(snapshot -> explains(Oracle.answer(read.query(), snapshot), read));
+                .anyMatch(snapshot -> {
+                    if (outOfTime.getAsBoolean()) {
+                        throw new CancellationException();
+                    }
+                    return explains(Oracle.answer(read.query(), snapshot), read);
+                });
         if (explained) {
             return Optional.empty();
         }

@@ -3,10 +3,16 @@ package dev.tideline.drill.check;
 import dev.tideline.drill.history.Call;
 import dev.tideline.drill.history.Event;
 import dev.tideline.drill.history.History;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -14,15 +20,41 @@ import java.util.stream.Stream;
 public record Verdict(History history, List<Violation> violations) {
     private static final int EXAMPLES = 3;
 
+    public static final Duration USUAL_LIMIT = Duration.ofMinutes(10);
+
     public static Verdict on(History history) {
-        Censuses censuses = new Censuses(history);
-        Answers answers = new Answers(censuses);
-        List<Violation> violations = new ArrayList<>(censuses.violations());
-        violations.addAll(history.all(Event.Read.class).parallelStream()
-                .flatMap(read -> answers.check(read).stream())
-                .toList());
-        violations.addAll(new Service(history).violations());
-        return new Verdict(history, violations);
+        return on(history, USUAL_LIMIT);
+    }
+
+    /**
+     * A wrong answer amid many doubtful writes takes exponential time to prove wrong. So a check that is not done in
+     * time fails, with what it has found so far.
+     */
+    public static Verdict on(History history, Duration limit) {
+        Queue<Violation> violations = new ConcurrentLinkedQueue<>();
+        Set<Event.Read> underWay = ConcurrentHashMap.newKeySet();
+        CompletableFuture<Boolean> finished = new CompletableFuture<>();
+        finished.completeOnTimeout(false, limit.toNanos(), TimeUnit.NANOSECONDS);
+        finished.completeAsync(
+                () -> {
+                    violations.addAll(new Service(history).violations());
+                    Censuses censuses = new Censuses(history);
+                    violations.addAll(censuses.violations());
+                    Answers answers = new Answers(censuses, finished::isDone);
+                    history.all(Event.Read.class).parallelStream().forEach(read -> {
+                        underWay.add(read);
+                        answers.check(read).ifPresent(violations::add);
+                        underWay.remove(read);
+                    });
+                    return true;
+                },
+                Thread.ofPlatform().daemon()::start);
+        if (!finished.join()) {
+            String late = "the check was not done in " + limit.toSeconds() + " s";
+            violations.add(new Violation(Promise.ENOUGH_EVIDENCE, late));
+            underWay.forEach(read -> violations.add(Violation.of(Promise.ENOUGH_EVIDENCE, read, "still unexplained")));
+        }
+        return new Verdict(history, List.copyOf(violations));
     }
 
     public String report() {

@@ -11,6 +11,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.postgresql.PGConnection;
 
@@ -19,21 +22,33 @@ public final class Gateways {
     public static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private final List<String> urls;
+    private final Map<Integer, Integer> successors;
     private final Recorder clock;
     private final Duration patience;
 
     public Gateways(List<String> urls, Recorder clock) {
-        this(urls, clock, PATIENCE);
+        this(new CopyOnWriteArrayList<>(urls), new ConcurrentHashMap<>(), clock, PATIENCE);
     }
 
-    private Gateways(List<String> urls, Recorder clock, Duration patience) {
+    private Gateways(List<String> urls, Map<Integer, Integer> successors, Recorder clock, Duration patience) {
         this.urls = urls;
+        this.successors = successors;
         this.clock = clock;
         this.patience = patience;
     }
 
     public Gateways withPatience(Duration other) {
-        return new Gateways(urls, clock, other);
+        return new Gateways(urls, successors, clock, other);
+    }
+
+    /** The node with the next number. */
+    public void add(String url) {
+        urls.add(url);
+    }
+
+    /** From now on, what is meant for one node goes to another, and is recorded so. */
+    public void redirect(int node, int successor) {
+        successors.put(node, successor);
     }
 
     public int count() {
@@ -47,7 +62,7 @@ public final class Gateways {
     /** Uses the simple protocol, and hands over each row as it arrives. */
     public Call run(int node, String settings, String sql, Consumer<String[]> rows) {
         return attempt(node, progress -> {
-            try (StreamingClient client = new StreamingClient(urls.get(node))) {
+            try (StreamingClient client = new StreamingClient(progress.url)) {
                 if (!settings.isEmpty()) {
                     client.run(settings);
                 }
@@ -70,7 +85,7 @@ public final class Gateways {
     /** Uses the PostgreSQL JDBC driver. */
     public Call copy(int node, String settings, String table, String csv) {
         return attempt(node, progress -> {
-            try (Connection connection = Connections.open(urls.get(node));
+            try (Connection connection = Connections.open(progress.url);
                     Statement statement = connection.createStatement()) {
                 statement.execute(settings);
                 progress.sending();
@@ -84,7 +99,10 @@ public final class Gateways {
     }
 
     private Call attempt(int node, Conversation conversation) {
-        Progress progress = new Progress();
+        while (successors.containsKey(node)) {
+            node = successors.get(node);
+        }
+        Progress progress = new Progress(urls.get(node));
         // Interrupting a virtual thread closes the socket that it waits on.
         Thread thread = Thread.startVirtualThread(() -> {
             try {
@@ -110,10 +128,15 @@ public final class Gateways {
     }
 
     private final class Progress {
+        final String url;
         long start = clock.now();
         boolean sent;
         boolean completed;
         Exception failure;
+
+        Progress(String url) {
+            this.url = url;
+        }
 
         void sending() {
             start = clock.now();

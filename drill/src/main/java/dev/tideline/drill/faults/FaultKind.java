@@ -23,5 +23,7 @@ public enum FaultKind {
     /** kill -9 of every node at once. */
     RESTART_ALL,
     /** Two nodes are lost, and the rest must heal without them. Empty machines take their places if the drill goes on. */
-    LOSE_TWO
+    LOSE_TWO,
+    /** A node is added and another drained, and two crash while data moves. The drained one is then destroyed. */
+    RESHAPE
 }

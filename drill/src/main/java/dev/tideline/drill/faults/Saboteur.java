@@ -1,6 +1,7 @@
 package dev.tideline.drill.faults;
 
 import dev.tideline.cli.LocalCluster;
+import dev.tideline.drill.clients.Gateways;
 import dev.tideline.drill.clients.Observer;
 import dev.tideline.drill.clients.Workload;
 import dev.tideline.drill.history.Event;
@@ -27,6 +28,7 @@ public final class Saboteur {
 
     private final LocalCluster cluster;
     private final Workload workload;
+    private final Gateways gateways;
     private final Observer observer;
     private final Recorder recorder;
     private final Random random;
@@ -35,17 +37,18 @@ public final class Saboteur {
     /** A fault that has been lifted, but not yet healed. */
     private record Blow(List<Integer> nodes, Demand demand, long start, long lifted) {}
 
-    public Saboteur(LocalCluster cluster, Workload workload, Observer observer, Recorder recorder, long seed) {
+    public Saboteur(LocalCluster cluster, Workload workload, Gateways gateways, Recorder recorder, long seed) {
         this.cluster = cluster;
         this.workload = workload;
-        this.observer = observer;
+        this.gateways = gateways;
+        this.observer = new Observer(gateways);
         this.recorder = recorder;
         this.random = new Random(seed);
     }
 
     /** The nodes that have not been lost for good. */
     public List<Integer> survivors() {
-        return cluster.nodes().stream().filter(node -> !lost.contains(node)).toList();
+        return cluster.inService().stream().filter(node -> !lost.contains(node)).toList();
     }
 
     /** Deals each kind once, and then again in new orders until the time is up or the cluster fails to heal. */
@@ -61,10 +64,33 @@ public final class Saboteur {
             }
             Thread.sleep(CALM);
             FaultKind kind = deck.get(dealt % deck.size());
-            if (!recover(kind.name(), impose(kind))) {
+            if (!(kind == FaultKind.RESHAPE ? reshape() : recover(kind.name(), impose(kind)))) {
                 return;
             }
         }
+    }
+
+    /** The last seed may not be drained, so one seed is always passed over. */
+    private boolean reshape() throws IOException, InterruptedException {
+        int leaver = victims(2).stream()
+                .filter(node -> node != LocalCluster.VOTERS)
+                .findFirst()
+                .orElseThrow();
+        Reshaper reshaper = Reshaper.begin(cluster, gateways, leaver);
+        Thread.sleep(random.nextInt(600));
+        if (!recover(FaultKind.RESHAPE.name(), impose(FaultKind.RESHAPE))) {
+            return false;
+        }
+        boolean drained = reshaper.awaitDrained();
+        long start = recorder.now();
+        if (!drained) {
+            recorder.add(new Event.Fault(
+                    "DRAIN", List.of(leaver), Demand.STAY_CORRECT, start, start, start, "the drain never ended"));
+            return false;
+        }
+        reshaper.destroyLeaver();
+        Thread.sleep(CALM);
+        return recover("RETIREMENT", new Blow(List.of(leaver), Demand.SERVE, start, recorder.now()));
     }
 
     private boolean replaceLostNodes() {
@@ -101,15 +127,15 @@ public final class Saboteur {
     private Blow impose(FaultKind kind) throws IOException, InterruptedException {
         List<Integer> nodes = switch (kind) {
             case BLACKOUT, AMBUSH -> holdersOfOnePartition();
-            case FLURRY, RESTART_ALL -> cluster.nodes();
-            case LOSE_TWO -> victims(2);
+            case FLURRY, RESTART_ALL -> cluster.inService();
+            case LOSE_TWO, RESHAPE -> victims(2);
             default -> victims(random.nextInt(4) == 0 ? 1 : 2);
         };
         // A statement takes milliseconds, so at the usual pace a fault would seldom catch one half done.
         workload.rush();
         long start = recorder.now();
         switch (kind) {
-            case CRASH -> crash(nodes);
+            case CRASH, RESHAPE -> crash(nodes);
             case PAUSE -> pause(nodes, HOLD.plusSeconds(random.nextInt(3) == 0 ? 33 : 0));
             case SLOW -> slow(nodes);
             case EMPTY_DISK -> destroy(nodes);
@@ -214,7 +240,7 @@ public final class Saboteur {
 
     /** Half of the time, the catalog's leader is among them. */
     private List<Integer> victims(int count) {
-        List<Integer> nodes = new ArrayList<>(cluster.nodes());
+        List<Integer> nodes = new ArrayList<>(cluster.inService());
         Collections.shuffle(nodes, random);
         if (random.nextBoolean()) {
             Set<Integer> leader = observer.nodesWhere(0, "leader");

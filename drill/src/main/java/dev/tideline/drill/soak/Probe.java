@@ -36,7 +36,13 @@ record Probe(long pid, Path folder, Path log) {
                 .redirectOutput(histogram.toFile())
                 .start()
                 .waitFor();
-        return field(Files.readAllLines(histogram), "Total", 2);
+        List<String> lines = Files.readAllLines(histogram);
+        // A collector may leave dead space in place, dressed up as arrays.
+        long filler = lines.stream()
+                .filter(line -> line.contains("jdk.internal.vm.Filler"))
+                .mapToLong(line -> Long.parseLong(line.strip().split("\\s+")[2]))
+                .sum();
+        return field(lines, "Total", 2) - filler;
     }
 
     private long field(List<String> lines, String name, int column) throws IOException {

@@ -17,6 +17,7 @@ import java.util.Map;
 /** Runs {@link Traffic} against a healthy cluster for a long time, and asks that every {@link Gauge} levels off. */
 public record Soak(Path folder, Duration duration, long seed) {
     private static final int ROUNDS = 60;
+    private static final Duration REST = Duration.ofSeconds(1);
 
     private record Sample(int node, Map<Gauge, Long> readings) {}
 
@@ -33,7 +34,7 @@ public record Soak(Path folder, Duration duration, long seed) {
             traffic.start();
             List<Sample> samples;
             try {
-                samples = watch(cluster);
+                samples = watch(cluster, traffic);
             } finally {
                 traffic.stop();
             }
@@ -44,7 +45,7 @@ public record Soak(Path folder, Duration duration, long seed) {
         }
     }
 
-    private List<Sample> watch(LocalCluster cluster) throws IOException, InterruptedException {
+    private List<Sample> watch(LocalCluster cluster, Traffic traffic) throws IOException, InterruptedException {
         List<Sample> samples = new ArrayList<>();
         Instant start = Instant.now();
         try (PrintWriter table = new PrintWriter(Files.newBufferedWriter(folder.resolve("readings.tsv")), true)) {
@@ -53,19 +54,37 @@ public record Soak(Path folder, Duration duration, long seed) {
             for (int round = 0; round < ROUNDS; round++) {
                 Duration due = duration.multipliedBy(round + 1).dividedBy(ROUNDS);
                 Thread.sleep(Duration.between(Instant.now(), start.plus(due)));
-                for (int node : cluster.nodes()) {
-                    long pid = cluster.process(node)
-                            .orElseThrow(() -> new IllegalStateException("Node " + node + " has died."))
-                            .pid();
-                    Map<Gauge, Long> readings = new Probe(pid, cluster.dataDirectory(node), cluster.log(node))
-                            .read(folder.resolve("objects-%d-third-%d.txt".formatted(node, 1 + 3 * round / ROUNDS)));
-                    samples.add(new Sample(node, readings));
-                    table.println(due.toSeconds() + "\t" + node + "\t"
-                            + readings.values().stream().map(String::valueOf).collect(joining("\t")));
+                for (Sample sample : sampleAtRest(cluster, traffic, 1 + 3 * round / ROUNDS)) {
+                    samples.add(sample);
+                    table.println(due.toSeconds() + "\t" + sample.node() + "\t"
+                            + sample.readings().values().stream().map(String::valueOf).collect(joining("\t")));
                 }
             }
         }
         return samples;
+    }
+
+    /** A running query may hold ten times what its node does at rest, which would hide any leak. */
+    private List<Sample> sampleAtRest(LocalCluster cluster, Traffic traffic, int third) throws InterruptedException {
+        traffic.pause();
+        try {
+            Thread.sleep(REST);
+            return cluster.nodes().parallelStream().map(node -> sample(cluster, node, third)).toList();
+        } finally {
+            traffic.resume();
+        }
+    }
+
+    private Sample sample(LocalCluster cluster, int node, int third) {
+        long pid = cluster.process(node)
+                .orElseThrow(() -> new IllegalStateException("Node " + node + " has died."))
+                .pid();
+        Path histogram = folder.resolve("objects-%d-third-%d.txt".formatted(node, third));
+        try {
+            return new Sample(node, new Probe(pid, cluster.dataDirectory(node), cluster.log(node)).read(histogram));
+        } catch (IOException | InterruptedException e) {
+            throw new IllegalStateException("Could not examine node " + node + ".", e);
+        }
     }
 
     private static Result judge(List<Integer> nodes, List<Sample> samples, Traffic traffic) {

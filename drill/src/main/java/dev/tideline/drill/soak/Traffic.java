@@ -1,5 +1,8 @@
 package dev.tideline.drill.soak;
 
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -26,7 +29,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
-/** Clients that never let up, and are often rude. The rows that they keep are few, so that any growth is a leak. */
+/** Clients that are often rude. The rows that they keep are few, so that any growth is a leak. */
 final class Traffic {
     private static final String ENDLESS = "SELECT x.b, y.b FROM events x JOIN events y ON x.n % 50 = y.n % 50";
     private static final String CANCELLED = "57014";
@@ -44,6 +47,7 @@ final class Traffic {
     private final Map<String, Long> failures = new ConcurrentSkipListMap<>();
     private final List<Thread> clients = new ArrayList<>();
     private final List<Connection> sessions = new ArrayList<>();
+    private final ReadWriteLock turns = new ReentrantReadWriteLock(true);
     private volatile boolean stopping;
 
     Traffic(List<String> urls, long seed) {
@@ -70,6 +74,17 @@ final class Traffic {
         repeat("dropped queries", 1000, this::dropQuery);
         repeat("dropped loads", 1000, this::dropLoad);
         repeat("dropped handshakes", 500, this::dropHandshake);
+    }
+
+    /** Waits for the statements under way, and holds back the next until {@link #resume}. */
+    void pause() throws InterruptedException {
+        if (!turns.writeLock().tryLock(PATIENCE.toSeconds(), TimeUnit.SECONDS)) {
+            throw new IllegalStateException("A statement has not ended in " + PATIENCE.toSeconds() + " s.");
+        }
+    }
+
+    void resume() {
+        turns.writeLock().unlock();
     }
 
     void stop() throws InterruptedException, SQLException {
@@ -210,13 +225,22 @@ final class Traffic {
             while (!stopping) {
                 try {
                     Thread.sleep(random.nextInt(2 * meanPauseMillis));
-                    step.take(random);
+                    take(step, random);
                     done.merge(name, 1L, Long::sum);
                 } catch (SQLException | IOException | InterruptedException | RuntimeException e) {
                     fail(name, e);
                 }
             }
         }));
+    }
+
+    private void take(Step step, SplittableRandom random) throws SQLException, IOException, InterruptedException {
+        turns.readLock().lock();
+        try {
+            step.take(random);
+        } finally {
+            turns.readLock().unlock();
+        }
     }
 
     private void fail(String name, Exception failure) {

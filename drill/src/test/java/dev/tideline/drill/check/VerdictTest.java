@@ -1,5 +1,6 @@
 package dev.tideline.drill.check;
 
+import java.time.Duration;
 import static dev.tideline.drill.history.Call.OK;
 import static dev.tideline.drill.history.Call.OUTCOME_UNKNOWN;
 import static dev.tideline.drill.history.Call.UNREACHABLE;
@@ -61,6 +62,16 @@ class VerdictTest {
         read(11, 12, OK, FILTER, answer(FILTER));
         read(13, 14, OK, FILTER, answer(FILTER, EVENTS));
         assertThat(brokenIfTheAuditFinds(EVENTS)).isEmpty();
+    }
+
+    @Test
+    void aCheckThatCannotFinishFails() {
+        for (int id = 100; id < 160; id++) {
+            write(10, 11, OUTCOME_UNKNOWN, new Load(id, Load.EVENTS, 5));
+        }
+        read(20, 21, OK, FILTER, List.of("1|2|3"));
+        assertThat(Verdict.on(new History(events), Duration.ofSeconds(1)).violations())
+                .anyMatch(violation -> violation.evidence().contains("not done in 1 s"));
     }
 
     @Test

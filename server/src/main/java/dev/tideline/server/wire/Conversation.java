@@ -57,10 +57,19 @@ final class Conversation implements AutoCloseable {
         return session;
     }
 
-    void run() throws IOException {
+    void run(Turnstile turnstile) throws IOException {
+        try {
+            answerAll(turnstile);
+        } finally {
+            turnstile.leave(this);
+        }
+    }
+
+    private void answerAll(Turnstile turnstile) throws IOException {
         sendReady();
         for (Message message = in.next(); message.type() != 'X'; message = in.next()) {
             if (idle) {
+                turnstile.enter(this);
                 // A cancel that came while nothing ran was meant for something that is over.
                 session.interruption().forgetCancel();
                 idle = false;
@@ -75,6 +84,9 @@ final class Conversation implements AutoCloseable {
                 } else {
                     skippingToSync = !succeeded;
                 }
+            }
+            if (idle) {
+                turnstile.leave(this);
             }
         }
     }

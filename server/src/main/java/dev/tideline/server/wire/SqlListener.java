@@ -49,6 +49,7 @@ public final class SqlListener implements AutoCloseable {
     private final Semaphore sockets = new Semaphore(MAX_SOCKETS);
     private final ScheduledThreadPoolExecutor evictions = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("sql-evictions").daemon().factory());
+    private final Turnstile turnstile = new Turnstile();
     private final SecureRandom random = new SecureRandom();
     private final Map<Long, Session> sessionsByKey = new ConcurrentHashMap<>();
     private final CompletableFuture<Database> served = new CompletableFuture<>();
@@ -70,7 +71,11 @@ public final class SqlListener implements AutoCloseable {
     }
 
     public boolean isServing() {
-        return served.isDone();
+        return served.isDone() && !turnstile.isClosed();
+    }
+
+    public Turnstile turnstile() {
+        return turnstile;
     }
 
     public int port() {
@@ -155,6 +160,9 @@ public final class SqlListener implements AutoCloseable {
         if (database == null) {
             throw new SqlException(SqlState.STARTING_UP, "This node is starting, or catching up with its cluster.");
         }
+        if (turnstile.isClosed()) {
+            throw new SqlException(SqlState.STARTING_UP, "This node is stopping. Try another.");
+        }
         return database;
     }
 
@@ -170,7 +178,7 @@ public final class SqlListener implements AutoCloseable {
                 new Conversation(in, out, database, account, startup, new TextAllowance(textMemory))) {
             sessionsByKey.put(key, conversation.session());
             out.begin('K').int64(key).end();
-            conversation.run();
+            conversation.run(turnstile);
         } finally {
             sessionsByKey.remove(key);
         }

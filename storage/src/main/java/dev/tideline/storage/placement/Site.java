@@ -18,8 +18,8 @@ final class Site {
 
     private static final int SMALLEST_DISTRICT = Cells.NODES_PER_CELL / 2;
 
-    /** By how much a rack's share of a district's nodes may exceed the share of copies that it may hold. */
-    private static final double RACK_SLACK = 0.12;
+    /** Keeping copies apart loads the nodes of small racks. In a district, it may not load them more than this. */
+    private static final double MOST_OVERLOAD = 1.15;
 
     private final int[] racks;
     private final int rackNumbers;
@@ -101,19 +101,29 @@ final class Site {
     private final class Tally {
         private final short[] inRack = new short[rackNumbers];
         private int size;
-        private int largestRack;
+        private int largest;
+        private int secondLargest;
 
         void add(int first, int end) {
             for (int node = first; node < end; node++) {
                 if (isPresent(node)) {
                     size++;
-                    largestRack = Math.max(largestRack, ++inRack[racks[node]]);
+                    int grown = ++inRack[racks[node]];
+                    // A rack that passes the largest either was the largest, or was level with it and leaves it second.
+                    secondLargest = grown > largest ? secondLargest : Math.max(secondLargest, grown);
+                    largest = Math.max(largest, grown);
                 }
             }
         }
 
         boolean suffices() {
-            return size >= SMALLEST_DISTRICT && largestRack <= size * ((double) mostPerRack / COPIES + RACK_SLACK);
+            return size >= SMALLEST_DISTRICT
+                    && canBear(size - largest, COPIES - mostPerRack)
+                    && canBear(size - largest - secondLargest, COPIES - 2 * mostPerRack);
+        }
+
+        private boolean canBear(int nodes, int copiesOfEachPartition) {
+            return MOST_OVERLOAD * nodes * COPIES >= size * copiesOfEachPartition;
         }
     }
 }

@@ -56,7 +56,6 @@ public final class Drains {
 
     private static boolean holdsNothing(int node, CatalogState state) {
         return state.snapshot().tables().values().stream()
-                .flatMap(table -> table.segments().stream())
-                .noneMatch(segment -> segment.replicas().contains(node));
+                .noneMatch(table -> table.holders().contains(node));
     }
 }
