@@ -1,6 +1,5 @@
 package dev.tideline.drill;
 
-import dev.tideline.drill.soak.Soak;
 import static dev.tideline.drill.faults.FaultKind.AMBUSH;
 import static dev.tideline.drill.faults.FaultKind.BLACKOUT;
 import static dev.tideline.drill.faults.FaultKind.FLIPPED_BYTES;
@@ -12,6 +11,7 @@ import dev.tideline.cli.LocalCluster;
 import dev.tideline.drill.check.Verdict;
 import dev.tideline.drill.faults.FaultKind;
 import dev.tideline.drill.history.History;
+import dev.tideline.drill.soak.Soak;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

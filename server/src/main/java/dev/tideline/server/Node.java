@@ -4,6 +4,7 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.columns.Heap;
+import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.chunk.Chunk;
@@ -34,6 +35,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -163,7 +165,8 @@ public final class Node {
 
         @Override
         public boolean isLeaving(int node) {
-            return !catalog.local().members().get(node).isActive();
+            List<Member> members = catalog.local().members();
+            return node < members.size() && !members.get(node).isActive();
         }
 
         @Override

@@ -148,7 +148,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
 
     private TableHealth health(TableSnapshot table, List<Member> members) {
         Survey survey = new Survey(table, members, peers, CompactionPolicy.AT_REST, memory.segmentBytes(), _ -> true);
-        long underReplicated = table.pages().flatMap(page -> page.segments().stream())
+        long underReplicated = table.pages()
+                .flatMap(page -> page.segments().stream())
                 .filter(segment ->
                         segment.replicas().stream().filter(peers::isUp).count() < Placement.COPIES)
                 .count();

@@ -29,9 +29,7 @@ class FormatsTest {
             """;
 
     private static final List<JavaField> CODECS = new ClassFileImporter()
-                    .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-                    .importPackages("dev.tideline")
-                    .stream()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS).importPackages("dev.tideline").stream()
                     .flatMap(type -> type.getFields().stream())
                     .filter(field -> field.getRawType().isEquivalentTo(Codec.class))
                     .toList();
@@ -51,7 +49,8 @@ class FormatsTest {
     }
 
     private static void check(String name, int version, List<JavaField> codecs) throws IOException {
-        List<String> shapes = Shapes.of(codecs.stream().map(FormatsTest::encodedType).toList());
+        List<String> shapes =
+                Shapes.of(codecs.stream().map(FormatsTest::encodedType).toList());
         Path file = RECORDED.resolve(name.toLowerCase() + "-" + version + ".txt");
         if (Boolean.getBoolean("tideline.record")) {
             Files.write(file, shapes);

@@ -25,11 +25,11 @@ class OperationsTest {
 
     @Test
     void theLeaderIsReplacedByANewNodeWhileAnotherCrashes() throws Exception {
-        try (TestCluster cluster = TestCluster.create(6, "768m")) {
+        try (TestCluster cluster = TestCluster.create(5, "768m")) {
             LocalCluster local = cluster.local().inRacks(List.of("a", "b", "c"));
-            local.start(List.of(0, 1, 2, 3, 4));
-            int leaver = Integer.parseInt(
-                    cluster.query(0, "SELECT node FROM system.nodes WHERE leader").getFirst());
+            local.start();
+            int leaver = Integer.parseInt(cluster.query(0, "SELECT node FROM system.nodes WHERE leader")
+                    .getFirst());
             int gateway = (leaver + 1) % 5;
             int unlucky = (leaver + 2) % 5;
             assertThat(assertFails("55000", () -> cluster.execute(gateway, "ALTER NODE " + leaver + " DRAIN")))
@@ -38,12 +38,15 @@ class OperationsTest {
             SteadyClients clients = new SteadyClients(cluster, () -> gateway);
 
             // The newcomer takes the leaver's rack, which may have had no other node.
-            local.inRacks(List.of("a", "b", "c", "a", "b", List.of("a", "b", "c").get(leaver % 3)));
+            local.inRacks(
+                    List.of("a", "b", "c", "a", "b", List.of("a", "b", "c").get(leaver % 3)));
+            local.addNode();
             local.start();
             cluster.execute(gateway, "ALTER NODE " + leaver + " DRAIN");
             cluster.kill(unlucky);
             cluster.restart(unlucky);
-            Finished drain = Finished.tideline("drain", "--dir", cluster.directory().toString(), "" + leaver);
+            Finished drain =
+                    Finished.tideline("drain", "--dir", cluster.directory().toString(), "" + leaver);
             assertThat(drain.output()).as(drain.errors()).contains("is drained and stopped");
             assertThat(cluster.query(gateway, "SELECT 1 FROM system.replicas WHERE node = " + leaver))
                     .isEmpty();

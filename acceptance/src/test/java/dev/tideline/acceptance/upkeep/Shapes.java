@@ -31,8 +31,11 @@ final class Shapes {
             case ParameterizedType generic ->
                 visit(generic.getRawType()) + "<" + join(generic.getActualTypeArguments(), this::visit) + ">";
             case WildcardType wildcard -> visit(wildcard.getUpperBounds()[0]);
-            case Class<?> own when own.getName().startsWith("dev.tideline.") -> {
-                String name = own.getName().substring(own.getPackageName().length() + 1).replace('$', '.');
+            case Class<?> own
+            when own.getName().startsWith("dev.tideline.") -> {
+                String name = own.getName()
+                        .substring(own.getPackageName().length() + 1)
+                        .replace('$', '.');
                 String key = own.getName().split("\\.")[2] + "/" + name;
                 if (lines.putIfAbsent(key, "") == null) {
                     lines.put(key, shape(own));

@@ -69,7 +69,8 @@ final class SteadyClients {
 
     private void read(int node) throws SQLException {
         long least = rows();
-        String[] row = cluster.query(node, "SELECT COUNT(*), SUM(n) FROM (SELECT k + 1, SUM(one) n FROM t GROUP BY 1) g")
+        String[] row = cluster.query(
+                        node, "SELECT COUNT(*), SUM(n) FROM (SELECT k + 1, SUM(one) n FROM t GROUP BY 1) g")
                 .getFirst()
                 .split("\\|");
         long count = Long.parseLong(row[0]);

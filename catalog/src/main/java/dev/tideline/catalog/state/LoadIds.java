@@ -63,25 +63,34 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest) {
                 .flatMapToLong(Arrays::stream)
                 .toArray();
         return new LoadIds(
-                Stream.concat(packs.stream(), Stream.of(new Pack(digests, clockMillis))).toList(), Recent.empty());
+                Stream.concat(packs.stream(), Stream.of(new Pack(digests, clockMillis)))
+                        .toList(),
+                Recent.empty());
     }
 
     LoadIds forgetBefore(long clockMillis) {
         boolean packExpired = !packs.isEmpty() && packs.getFirst().lastMillis() < clockMillis;
         return new LoadIds(
-                packExpired ? packs.stream().filter(pack -> pack.lastMillis() >= clockMillis).toList() : packs,
+                packExpired
+                        ? packs.stream()
+                                .filter(pack -> pack.lastMillis() >= clockMillis)
+                                .toList()
+                        : packs,
                 newest.forgetBefore(clockMillis));
     }
 
     Saved saved() {
         return new Saved(
                 packs,
-                newest.oldestFirst().stream().map(id -> new Loose(id.key(), id.stamp())).toList());
+                newest.oldestFirst().stream()
+                        .map(id -> new Loose(id.key(), id.stamp()))
+                        .toList());
     }
 
     private static long[] digest(String id) {
         try {
-            var bytes = ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(id.getBytes(StandardCharsets.UTF_8)));
+            var bytes =
+                    ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(id.getBytes(StandardCharsets.UTF_8)));
             return new long[] {bytes.getLong(), bytes.getLong()};
         } catch (NoSuchAlgorithmException impossible) {
             throw new IllegalStateException(impossible);

@@ -73,7 +73,10 @@ final class Seats {
         for (int offset = 0; offset < to - from; offset++) {
             int node = from + (startingAt - from + offset) % (to - from);
             boolean slow = query.options().hedging() && query.suspicion().isSlow(node);
-            if (node != query.host().self() && !query.host().isLeaving(node) && !slow && !query.suspicion().isDown(node)) {
+            if (node != query.host().self()
+                    && !query.host().isLeaving(node)
+                    && !slow
+                    && !query.suspicion().isDown(node)) {
                 healthy.add(node);
             }
         }

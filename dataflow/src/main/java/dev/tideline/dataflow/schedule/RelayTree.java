@@ -285,7 +285,8 @@ public final class RelayTree implements Coordinator {
         int self = switchboard.host().self();
         for (int offset = 0; attempt < MOST_RELAYS_TRIED && offset < Cells.NODES_PER_CELL; offset++) {
             int node = usualRelay(cell, query.gateway() + 5 * attempt + offset + (cellsPerBranch > 1 ? 15 : 0));
-            if (!switchboard.host().isLeaving(node) && !suspicion.isDown(node)
+            if (!switchboard.host().isLeaving(node)
+                    && !suspicion.isDown(node)
                     && !suspicion.isSlow(node)
                     && !client.shunned().contains(node)) {
                 return node;

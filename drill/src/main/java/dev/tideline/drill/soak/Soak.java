@@ -57,7 +57,9 @@ public record Soak(Path folder, Duration duration, long seed) {
                 for (Sample sample : sampleAtRest(cluster, traffic, 1 + 3 * round / ROUNDS)) {
                     samples.add(sample);
                     table.println(due.toSeconds() + "\t" + sample.node() + "\t"
-                            + sample.readings().values().stream().map(String::valueOf).collect(joining("\t")));
+                            + sample.readings().values().stream()
+                                    .map(String::valueOf)
+                                    .collect(joining("\t")));
                 }
             }
         }
@@ -69,7 +71,9 @@ public record Soak(Path folder, Duration duration, long seed) {
         traffic.pause();
         try {
             Thread.sleep(REST);
-            return cluster.nodes().parallelStream().map(node -> sample(cluster, node, third)).toList();
+            return cluster.nodes().parallelStream()
+                    .map(node -> sample(cluster, node, third))
+                    .toList();
         } finally {
             traffic.resume();
         }

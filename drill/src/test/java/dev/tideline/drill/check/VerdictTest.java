@@ -1,6 +1,5 @@
 package dev.tideline.drill.check;
 
-import java.time.Duration;
 import static dev.tideline.drill.history.Call.OK;
 import static dev.tideline.drill.history.Call.OUTCOME_UNKNOWN;
 import static dev.tideline.drill.history.Call.UNREACHABLE;
@@ -18,6 +17,7 @@ import dev.tideline.drill.model.Query;
 import dev.tideline.drill.model.Shape;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

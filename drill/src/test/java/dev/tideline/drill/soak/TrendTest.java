@@ -25,6 +25,7 @@ class TrendTest {
     }
 
     private static boolean levelsOff(Gauge gauge, LongUnaryOperator reading) {
-        return Trend.of(0, gauge, LongStream.range(0, 60).map(reading).boxed().toList()).levelsOff();
+        return Trend.of(0, gauge, LongStream.range(0, 60).map(reading).boxed().toList())
+                .levelsOff();
     }
 }

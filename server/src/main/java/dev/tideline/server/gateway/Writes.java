@@ -70,11 +70,7 @@ final class Writes {
                 catalog.submit(new Command.DropAggregate(name, ifExists)).orThrow();
                 yield "DROP AGGREGATE";
             }
-            case Statement.AlterNode(int node, boolean drain) -> {
-                catalog.submit(drain ? new Command.Drain(node) : new Command.Resume(node))
-                        .orThrow();
-                yield "ALTER NODE";
-            }
+            case Statement.AlterNode alter -> new NodeChanges(catalog).run(alter);
             case Statement.Insert insert -> {
                 Table table = target(insert.table(), view);
                 Source rows = result(request, planner.plan(insert, view.context(request)), view, caller);

@@ -4,6 +4,7 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.Pins;
 import java.util.HashMap;
 import java.util.Map;
@@ -56,6 +57,7 @@ public final class Drains {
 
     private static boolean holdsNothing(int node, CatalogState state) {
         return state.snapshot().tables().values().stream()
-                .noneMatch(table -> table.holders().contains(node));
+                .flatMap(TableSnapshot::pages)
+                .noneMatch(page -> page.isHeldBy(node));
     }
 }

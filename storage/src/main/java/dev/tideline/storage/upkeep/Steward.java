@@ -87,13 +87,8 @@ public final class Steward {
 
         int self = catalog.self();
         long startNanos = System.nanoTime();
-        Survey survey = new Survey(
-                content,
-                now.members(),
-                peers,
-                now.policy(),
-                mergeBytes,
-                page -> page.isHeldBy(self));
+        Survey survey =
+                new Survey(content, now.members(), peers, now.policy(), mergeBytes, page -> page.isHeldBy(self));
         Duration surveyTime = Duration.ofNanos(System.nanoTime() - startNanos);
         List<Survey.Move> moves =
                 survey.moves().stream().filter(move -> move.worker() == self).toList();

@@ -27,7 +27,11 @@ class RacksAndDrainsTest {
         found(nodes, node -> "rack " + node % racks);
         assertThat(homes()).allMatch(home -> racksOf(home) == 3);
         assertThat(homes())
-                .allMatch(home -> home.stream().map(node -> Cells.of(node, nodes)).distinct().count() == 1);
+                .allMatch(home -> home.stream()
+                                .map(node -> Cells.of(node, nodes))
+                                .distinct()
+                                .count()
+                        == 1);
         assertEven();
     }
 
@@ -70,7 +74,8 @@ class RacksAndDrainsTest {
         int replacements = 40;
         for (int round = 0; round < replacements; round++) {
             moved += movedBy(new Command.Join("new", round));
-            List<Member> active = state.members().stream().filter(Member::isActive).skip(1).toList();
+            List<Member> active =
+                    state.members().stream().filter(Member::isActive).skip(1).toList();
             int leaver = active.get(random.nextInt(active.size())).number();
             moved += movedBy(new Command.Drain(leaver));
             assertThat(loads()[leaver]).isZero();
@@ -91,7 +96,10 @@ class RacksAndDrainsTest {
         List<List<Integer>> homes = homes();
         for (int node = 0; node < nodes; node++) {
             int self = node;
-            assertThat(homes.stream().filter(home -> home.contains(self)).flatMap(List::stream).distinct())
+            assertThat(homes.stream()
+                            .filter(home -> home.contains(self))
+                            .flatMap(List::stream)
+                            .distinct())
                     .hasSizeGreaterThan(fewest);
         }
     }
@@ -132,7 +140,10 @@ class RacksAndDrainsTest {
     }
 
     private long racksOf(List<? extends Integer> nodes) {
-        return nodes.stream().map(node -> state.members().get(node).rack()).distinct().count();
+        return nodes.stream()
+                .map(node -> state.members().get(node).rack())
+                .distinct()
+                .count();
     }
 
     private List<List<Integer>> homes() {
