@@ -57,7 +57,8 @@ class RosterTest {
     private void assertRefused(Command command) {
         assertThat(apply(command))
                 .isInstanceOfSatisfying(
-                        Outcome.Refused.class, refused -> assertThat(refused.state()).isEqualTo(SqlState.WRONG_STATE));
+                        Outcome.Refused.class,
+                        refused -> assertThat(refused.state()).isEqualTo(SqlState.WRONG_STATE));
     }
 
     private Outcome apply(Command command) {

@@ -40,6 +40,9 @@ public final class ChunkCache {
         /** How many cached entries can be found only through this one. It stays until they have gone. */
         int dependents;
 
+        /** Its index among the entries, or -1 if it is not cached. */
+        int place = -1;
+
         abstract void evict();
     }
 
@@ -103,6 +106,14 @@ public final class ChunkCache {
         return usedBytes < limitBytes * 3 / 4;
     }
 
+    /** For a file that has been deleted. Otherwise what compaction and moves leave behind would fill the cache. */
+    public synchronized void forget(Path file, long checksum) {
+        if (shelves.get(new Key(file, checksum)) instanceof Shelf shelf) {
+            Arrays.stream(shelf.slots).forEach(this::remove);
+            remove(shelf);
+        }
+    }
+
     /** Null if it is not cached. */
     Shelf shelf(Key key) {
         Shelf shelf = shelves.get(key);
@@ -145,6 +156,7 @@ public final class ChunkCache {
             }
         }
         entry.bytes = bytes;
+        entry.place = entries.size();
         entries.add(entry);
         usedBytes += bytes;
     }
@@ -162,10 +174,18 @@ public final class ChunkCache {
         if (chosen < 0) {
             return false;
         }
-        Entry victim = entries.set(chosen, entries.getLast());
-        entries.removeLast();
-        usedBytes -= victim.bytes;
-        victim.evict();
+        remove(entries.get(chosen));
         return true;
+    }
+
+    private void remove(Entry victim) {
+        if (victim.place >= 0) {
+            entries.getLast().place = victim.place;
+            entries.set(victim.place, entries.getLast());
+            entries.removeLast();
+            victim.place = -1;
+            usedBytes -= victim.bytes;
+            victim.evict();
+        }
     }
 }

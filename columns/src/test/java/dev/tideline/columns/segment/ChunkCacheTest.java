@@ -44,6 +44,16 @@ class ChunkCacheTest {
     }
 
     @Test
+    void deletedFilesLeaveNothingBehind() {
+        ChunkCache cache = cacheFor(SEGMENTS);
+        hitsInScan(cache, 0, SEGMENTS);
+        IntStream.range(0, 30).forEach(number -> cache.forget(folder.resolve("" + number), checksums[number]));
+        assertThat(hitsInScan(cache, 30, SEGMENTS)).isEqualTo(SEGMENTS - 30);
+        IntStream.range(0, SEGMENTS).forEach(number -> cache.forget(folder.resolve("" + number), checksums[number]));
+        assertThat(cache.usedBytes()).isZero();
+    }
+
+    @Test
     void staysRightAndWithinItsLimitUnderManyThreads() {
         for (long limit : new long[] {0, 10_000, 200_000}) {
             ChunkCache cache = new ChunkCache(limit);

@@ -26,7 +26,9 @@ record NodeChanges(Catalog catalog) {
                 .filter(Member::isActive)
                 .map(Member::number)
                 .toList();
-        long left = active.stream().filter(node -> node != leaver && catalog.isUp(node)).count();
+        long left = active.stream()
+                .filter(node -> node != leaver && catalog.isUp(node))
+                .count();
         if (active.contains(leaver) && left < CatalogSettings.VOTERS) {
             throw new SqlException(
                     SqlState.WRONG_STATE,

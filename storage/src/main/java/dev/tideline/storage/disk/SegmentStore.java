@@ -125,6 +125,7 @@ public final class SegmentStore implements SegmentSource {
         if (isCurrent(copy)) {
             Files.deleteIfExists(copy.path());
             copies.remove(copy.segment());
+            cache.forget(copy.path(), copy.checksum());
         }
     }
 
