@@ -5,7 +5,6 @@ SELECT 1 & ~ 1
 SELECT |/ 4
 SELECT ||/ 8
 SELECT @ -1
-SELECT 2 ^ 3
 SELECT 'a' ~~ 'a'
 SELECT 'a' !~~ 'a', 'a' ~~* 'A'
 SELECT 'ab' ^@ 'a'
@@ -45,9 +44,6 @@ SELECT (i, s) IS NULL, (i, s) IS NOT NULL FROM c
 SELECT ROW(i) IS NULL FROM c
 SELECT (i, s) BETWEEN (0, 0) AND (2, 2) FROM c
 SELECT ctid FROM c
-SELECT * FROM generate_series(1, 3)
-SELECT * FROM generate_series(1, 3) g(n)
-SELECT * FROM c, LATERAL generate_series(1, 3) g
 SELECT * FROM unnest(ARRAY[1])
 SELECT * FROM abs(1)
 SELECT * FROM ROWS FROM (generate_series(1, 2))
@@ -61,10 +57,7 @@ SELECT overlay('abc' placing 'x' from 2)
 SELECT overlay('abc' placing 'x' from 2 for 1)
 SELECT substring('abc' similar 'a' escape '#')
 SELECT substring('abc' for 2 from 2)
-SELECT substring('abc' from 'b')
 SELECT substring('abc' from '%#"b#"%' for '#')
-SELECT substring('a2c', '2'), substr('a2c', '2')
-SELECT substring(t from t) FROM c
 SELECT trim(both from 'xax', 'x')
 SELECT trim(leading 'xax', 'x')
 SELECT 'a' IS NORMALIZED
@@ -73,8 +66,6 @@ SELECT xmlelement(name a)
 SELECT make_date(year => 2020, month => 1, day => 2)
 SELECT make_interval(days := 1)
 SELECT concat(VARIADIC '{a}'::text[])
-SELECT string_agg(t, ',' ORDER BY t) FROM c
-SELECT string_agg(t, ',') FROM c
 SELECT array_agg(t) FROM c
 SELECT corr(i, s) FROM c
 SELECT bit_xor(i) FROM c
@@ -86,11 +77,8 @@ SELECT regexp_replace('abc', 'b', 'x', 1)
 SELECT regexp_replace('abcb', 'b', 'x', 1, 2)
 SELECT regexp_replace('abcb', 'b', 'x', 1, 2, 'i')
 SELECT date_trunc('day', ts, 'UTC') FROM c
-SELECT date_trunc('day', ts - ts) FROM c
 SELECT to_char(ts - ts, 'HH') FROM c
 SELECT float8(1), int4(1.5), text(1)
-SELECT 1::real
-SELECT 1::float(10)
 SELECT 'a'::char
 SELECT 'abc'::national character varying(2)
 SELECT 'abc'::"char"
@@ -112,10 +100,8 @@ SELECT ts + '1'::interval day FROM c
 SELECT ts + CAST('1' AS interval day) FROM c
 SELECT ts + interval '1' second(0) FROM c
 SELECT ts + interval(0) '1 day' FROM c
-SELECT ts + interval '1' days FROM c
 SELECT ts + interval 'P1D' FROM c
 SELECT ts + interval '1-2' FROM c
-SELECT ts + interval '1 day ago' FROM c
 SELECT ts + interval '-1 2:03:04' FROM c
 SELECT date 'infinity'
 SELECT date 'epoch'
@@ -171,7 +157,6 @@ CREATE TABLE z11 (a int) INHERITS (nothing)
 CREATE TABLE z12 (a int) PARTITION BY HASH (a)
 CREATE TABLE z13 AS TABLE c
 CREATE INDEX ON nothing (i)
-CREATE VIEW v1 AS SELECT 1
 ALTER TABLE nothing ALTER i DROP NOT NULL
 UPDATE nothing SET i = 1
 DELETE FROM nothing
@@ -194,3 +179,18 @@ SELECT 'ab' ~ 'a(?=b)'
 SELECT p IS DISTINCT FROM p = p FROM c
 SELECT i IN (1)::int FROM c
 SELECT EXISTS (SELECT 1)::int
+SELECT -2 ^ 2
+SELECT -abs(i) ^ 2 FROM c
+SELECT generate_series(1, 3)
+SELECT * FROM c, generate_series(1, 9, id)
+SELECT ts - dt FROM a UNION SELECT interval '24 hours'
+SELECT sum(DISTINCT ts - dt) FROM a
+SELECT string_agg(t, ',') FROM (SELECT t FROM a ORDER BY id) q
+SELECT (SELECT random() + id) FROM c
+SELECT id FROM c WHERE EXISTS (SELECT 1 FROM a WHERE random() < 0.5 AND a.k = c.k)
+SELECT floor(random() * 3), count(*) FROM a GROUP BY floor(random() * 3)
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE random() < 0.5) SELECT * FROM r
+CREATE MATERIALIZED VIEW v1 AS SELECT 1
+CREATE TEMP VIEW v2 AS SELECT 1
+CREATE VIEW v3 AS SELECT * FROM c WITH CHECK OPTION
+SELECT a.id FROM a LEFT JOIN b ON EXISTS (SELECT 1 FROM c WHERE c.k = a.k AND c.i = b.i)

@@ -86,6 +86,18 @@ class PsqlTest extends SharedCluster {
         assertThat(run.lines()).containsExactly("listed|id|3|0", "id|bigint||not null|", "price|decimal(5,2)|||");
     }
 
+    @Test
+    void viewsCanBeListedAndDescribed() throws SQLException {
+        CLUSTER.execute(0, "CREATE VIEW shown (one) AS SELECT 1, 2::real AS two");
+        Finished run = psql(1, "\\dv\n\\d shown\n\\d\n");
+        assertThat(run.errors()).isEmpty();
+        assertThat(run.lines())
+                .startsWith("shown|view", "one|integer|||", "two|real|||")
+                .containsSubsequence("two|real|||", "shown|view");
+        assertThat(psql(1, "\\pset tuples_only off\n\\d+ shown\n").lines())
+                .contains("View \"public.shown\"", "SELECT 1, 2::real AS two");
+    }
+
     private static Finished psql(int node, String input, String... options) {
         List<String> command = List.of("psql", "-X", "-A", "-t", CLUSTER.url(node));
         return Finished.run(

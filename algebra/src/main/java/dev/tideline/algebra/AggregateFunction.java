@@ -22,6 +22,8 @@ public sealed interface AggregateFunction {
         VAR_SAMP,
         STDDEV_POP,
         STDDEV_SAMP,
+        /** A text, the delimiter that goes before it, and a text to sort by. */
+        STRING_AGG,
         /** The value of a scalar subquery: NULL for no row, and an error for more than one. */
         SINGLE_VALUE
     }

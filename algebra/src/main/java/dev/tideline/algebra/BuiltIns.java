@@ -9,6 +9,7 @@ import dev.tideline.algebra.state.Bitwise;
 import dev.tideline.algebra.state.Count;
 import dev.tideline.algebra.state.DoubleSum;
 import dev.tideline.algebra.state.IntegerSum;
+import dev.tideline.algebra.state.JoinedTexts;
 import dev.tideline.algebra.state.SingleValue;
 import dev.tideline.algebra.state.TextExtreme;
 import dev.tideline.algebra.state.Total;
@@ -43,12 +44,16 @@ final class BuiltIns {
             case STDDEV_POP -> variance(types.getFirst(), false, true);
             case STDDEV_SAMP -> variance(types.getFirst(), true, true);
             case SINGLE_VALUE -> singleValue(types);
+            case STRING_AGG ->
+                new ProvedAggregate(
+                        Type.TEXT, List.of(Type.TEXT), ProvedLaws.ofModel(JoinedTexts.MODEL), JoinedTexts::new);
         };
     }
 
     private static boolean accepts(BuiltIn function, List<Type> types) {
         return switch (function) {
             case COUNT -> true;
+            case STRING_AGG -> types.equals(Collections.nCopies(3, Type.TEXT));
             case MIN, MAX, SINGLE_VALUE -> types.size() == 1;
             case ARG_MIN, ARG_MAX -> types.size() == 2;
             case BOOL_AND, BOOL_OR -> types.equals(List.of(Type.BOOLEAN));

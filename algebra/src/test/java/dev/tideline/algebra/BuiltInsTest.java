@@ -193,7 +193,7 @@ class BuiltInsTest {
     }
 
     private static List<Call> calls() {
-        List<List<Type>> signatures = new ArrayList<>(List.of(List.of()));
+        List<List<Type>> signatures = new ArrayList<>(List.of(List.of(), List.of(Type.TEXT, Type.TEXT, Type.TEXT)));
         for (Type first : Samples.TYPES) {
             signatures.add(List.of(first));
             Samples.TYPES.forEach(second -> signatures.add(List.of(first, second)));

@@ -9,6 +9,7 @@ import java.math.BigInteger;
 import java.math.MathContext;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** What each aggregate means, said slowly with BigDecimal. An error is returned as its {@link SqlState}. */
 final class Reference {
@@ -39,9 +40,19 @@ final class Reference {
             case MAX, BOOL_OR, ARG_MAX -> rows.stream().max(order).orElseThrow().getFirst();
             case BIT_AND -> values.stream().mapToLong(Long.class::cast).reduce(-1, (a, b) -> a & b);
             case BIT_OR -> values.stream().mapToLong(Long.class::cast).reduce(0, (a, b) -> a | b);
+            case STRING_AGG -> joined(rows);
             case SUM, AVG -> total(function == BuiltIn.AVG, types.getFirst(), values);
             case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> spread(function, types.getFirst(), values);
         };
+    }
+
+    private static String joined(List<List<Object>> rows) {
+        List<List<Object>> sorted = rows.stream()
+                .sorted(Comparator.comparing(row -> row.get(2) + "\0\0" + row.get(0) + "\0\0" + row.get(1)))
+                .toList();
+        String all =
+                sorted.stream().map(row -> (String) row.get(1) + row.get(0)).collect(Collectors.joining());
+        return all.substring(((String) sorted.getFirst().get(1)).length());
     }
 
     private static int compare(Object left, Object right) {

@@ -1,5 +1,6 @@
 package dev.tideline.algebra;
 
+import dev.tideline.columns.Interval;
 import dev.tideline.columns.Type;
 import java.math.BigInteger;
 import java.util.List;
@@ -15,7 +16,9 @@ final class Samples {
             Type.decimal(38, 5),
             Type.DOUBLE,
             Type.TEXT,
-            Type.TIMESTAMP);
+            Type.TIMESTAMP,
+            Type.REAL,
+            Type.INTERVAL);
 
     private static final double[] EDGE_DOUBLES = {
         0,
@@ -57,6 +60,8 @@ final class Samples {
                 yield type.layout() == Type.Layout.LONG ? (Object) unscaled.longValueExact() : unscaled;
             }
             case DOUBLE -> random.nextBoolean() ? magnitude() : -magnitude();
+            case REAL -> (double) (float) random.nextGaussian();
+            case INTERVAL -> new Interval(random.nextInt(-2, 3), random.nextInt(-40, 40), random.nextInt()).pack();
             case TEXT -> TEXTS.get(random.nextInt(TEXTS.size()));
         };
     }

@@ -1,7 +1,12 @@
 package dev.tideline.columns;
 
-public record Column(String name, Type type, boolean nullable) {
+/** @param longest the n of a table's VARCHAR(n) column, which only writes look at; otherwise zero */
+public record Column(String name, Type type, boolean nullable, int longest) {
+    public Column(String name, Type type, boolean nullable) {
+        this(name, type, nullable, 0);
+    }
+
     public Column orNull() {
-        return new Column(name, type, true);
+        return new Column(name, type, true, longest);
     }
 }

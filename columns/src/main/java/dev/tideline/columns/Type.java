@@ -11,16 +11,18 @@ public record Type(Kind kind, int precision, int scale) {
         DOUBLE,
         TEXT,
         DATE,
-        TIMESTAMP
+        TIMESTAMP,
+        REAL,
+        INTERVAL
     }
 
     /** How values are held in a {@link Vector}, and boxed outside one. */
     public enum Layout {
         /** {@link Long}: booleans as 0 and 1, dates as days and timestamps as microseconds since 1970, decimals unscaled. */
         LONG,
-        /** {@link Double}. */
+        /** {@link Double}. A REAL is a double that a float can hold. */
         DOUBLE,
-        /** {@link java.math.BigInteger}: the unscaled value of a decimal too wide for a long. */
+        /** {@link java.math.BigInteger}: the unscaled value of a decimal too wide for a long, or a packed {@link Interval}. */
         WIDE,
         /** {@link String}. */
         TEXT
@@ -38,6 +40,9 @@ public record Type(Kind kind, int precision, int scale) {
     public static final Type DATE = new Type(Kind.DATE, 0, 0);
     public static final Type TIMESTAMP = new Type(Kind.TIMESTAMP, 0, 0);
 
+    public static final Type REAL = new Type(Kind.REAL, 0, 0);
+    public static final Type INTERVAL = new Type(Kind.INTERVAL, 0, 0);
+
     public static Type decimal(int precision, int scale) {
         return new Type(Kind.DECIMAL, precision, scale);
     }
@@ -46,7 +51,8 @@ public record Type(Kind kind, int precision, int scale) {
         return switch (kind) {
             case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP -> Layout.LONG;
             case DECIMAL -> precision <= MAX_LONG_PRECISION ? Layout.LONG : Layout.WIDE;
-            case DOUBLE -> Layout.DOUBLE;
+            case DOUBLE, REAL -> Layout.DOUBLE;
+            case INTERVAL -> Layout.WIDE;
             case TEXT -> Layout.TEXT;
         };
     }

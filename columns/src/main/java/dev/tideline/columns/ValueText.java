@@ -1,6 +1,7 @@
 package dev.tideline.columns;
 
 import dev.tideline.columns.text.DoubleText;
+import dev.tideline.columns.text.IntervalText;
 import dev.tideline.columns.text.NumberText;
 import dev.tideline.columns.text.TimeText;
 import dev.tideline.columns.text.Utf8;
@@ -36,6 +37,9 @@ public final class ValueText {
             case SMALLINT, INTEGER, BIGINT -> out.addLong(NumberText.parseInteger(type, bytes, from, to));
             case DECIMAL -> NumberText.parseDecimal(type, bytes, from, to, out);
             case DOUBLE -> out.addDouble(DoubleText.parse(bytes, from, to));
+            case REAL -> out.addDouble(DoubleText.parseReal(bytes, from, to));
+            case INTERVAL ->
+                out.add(IntervalText.parse(Utf8.string(bytes, from, to)).pack());
             case DATE -> out.addLong(TimeText.parseDate(bytes, from, to));
             case TIMESTAMP -> out.addLong(TimeText.parseTimestamp(bytes, from, to));
             case TEXT -> {
@@ -50,9 +54,12 @@ public final class ValueText {
         return switch (value) {
             case null -> null;
             case Long number -> formatLong(type, number);
-            case Double number -> DoubleText.format(number);
+            case Double number -> DoubleText.format(number, type.kind() == Type.Kind.REAL);
             case String text -> text;
-            default -> NumberText.formatDecimal(value.toString(), type.scale());
+            default ->
+                type.kind() == Type.Kind.INTERVAL
+                        ? IntervalText.format(Interval.unpack(value))
+                        : NumberText.formatDecimal(value.toString(), type.scale());
         };
     }
 

@@ -50,6 +50,27 @@ public enum Function {
     /** A timestamp, then a literal pattern. */
     TO_CHAR,
 
+    /** A text, then a literal pattern. */
+    TO_TIMESTAMP,
+    /** Months, days and microseconds. */
+    MAKE_INTERVAL,
+    /** The interval of so many microseconds, with its whole days taken out. */
+    ELAPSED,
+    AGE,
+    /** A timestamp plus an interval. */
+    SHIFT,
+    INTERVAL_ADD,
+    INTERVAL_NEGATE,
+    /** An interval, then a double. */
+    INTERVAL_MULTIPLY,
+    INTERVAL_DIVIDE,
+    /** A literal field, then an interval. Gives a BIGINT, which counts microseconds wherever a fraction is possible. */
+    INTERVAL_FIELD,
+    /** A seed, then values that identify a row. Gives a double in [0, 1) that depends on nothing else. */
+    RANDOM,
+    /** A value, then whether it sorts descending and whether NULLs come first. Such texts, joined, sort as the rows do. */
+    SORT_KEY,
+
     /** A correlated subquery's value, then how many rows it had: an error if more than one. */
     ONLY_VALUE,
 
@@ -63,6 +84,7 @@ public enum Function {
     BIT_AND,
     BIT_OR,
     BIT_XOR,
+    GCD,
 
     /** These take and give doubles. */
     SQRT,
@@ -78,6 +100,9 @@ public enum Function {
     ACOS,
     ATAN,
     ATAN2,
+    SINH,
+    COSH,
+    TANH,
 
     /** Two texts; NULL if either is. Positions and lengths in all text functions count code points. */
     CONCAT,
@@ -102,10 +127,13 @@ public enum Function {
     ASCII,
     CHR,
     MD5,
+    TRANSLATE,
     /** A text, a pattern and an escape character. */
     LIKE,
     /** A text, a pattern and flags. */
     REGEXP_LIKE,
     /** A text, a pattern, a replacement and flags. */
     REGEXP_REPLACE,
+    /** A text, a pattern and flags. The first group of the first match, or the match if there is no group, or NULL. */
+    REGEXP_EXTRACT,
 }

@@ -68,7 +68,7 @@ public sealed interface Plan {
     record Scan(Table table, List<Integer> ordinals) implements Leaf {
         @Override
         public List<Column> columns() {
-            return ordinals.stream().map(table.columns()::get).toList();
+            return ordinals.stream().map(table::column).toList();
         }
     }
 

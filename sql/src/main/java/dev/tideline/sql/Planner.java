@@ -10,8 +10,10 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.bind.Binding;
+import dev.tideline.sql.bind.Lookups;
 import dev.tideline.sql.bind.QueryBinder;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -26,18 +28,29 @@ public final class Planner {
      */
     public record Parameter(Type type, Object value) {}
 
-    /** @param now the one moment that now() gives, in every attempt at every piece of the query */
+    /** A view's query, and the names of its columns. */
+    public record View(String query, List<String> columns) {}
+
+    /**
+     * @param now the one moment that now() gives, in every attempt at every piece of the query
+     * @param seed likewise decides every value of random()
+     */
     public record Context(
             java.util.function.Function<String, Optional<Table>> tables,
+            java.util.function.Function<String, Optional<View>> views,
             java.util.function.Function<String, Optional<Defined>> aggregates,
             List<Parameter> parameters,
-            Instant now) {
-        /** Where no aggregates have been created. */
+            Instant now,
+            long seed) {
+        /** Where no views or aggregates have been created. */
         public Context(
                 java.util.function.Function<String, Optional<Table>> tables, List<Parameter> parameters, Instant now) {
-            this(tables, _ -> Optional.empty(), parameters, now);
+            this(tables, _ -> Optional.empty(), _ -> Optional.empty(), parameters, now, now.toEpochMilli());
         }
     }
+
+    /** A checked view: its columns, and what its own text names. */
+    public record ViewDescription(List<Column> columns, List<String> relations, List<String> aggregates) {}
 
     public record Description(List<Type> parameterTypes, List<Column> columns) {}
 
@@ -73,13 +86,30 @@ public final class Planner {
         return new Description(parameters.types(), List.of());
     }
 
+    public ViewDescription describe(Statement.CreateView view, Context context) {
+        Binding binding = binding(context, new Parameters(view.query(), List.of()));
+        List<Column> columns = new ArrayList<>(
+                guarded(() -> QueryBinder.plan(binding, view.query().tree())).columns());
+        if (view.columns().size() > columns.size()) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
+        }
+        for (int index = 0; index < view.columns().size(); index++) {
+            columns.set(
+                    index,
+                    new Column(view.columns().get(index), columns.get(index).type(), true));
+        }
+        ColumnLists.positions(columns.stream().map(Column::name).toList(), columns, view.name());
+        return new ViewDescription(
+                columns, binding.lookups().relationsNamed(), binding.lookups().aggregatesNamed());
+    }
+
     private Plan plan(Statement.Query query, Context context, Parameters parameters) {
         return guarded(() -> QueryBinder.plan(binding(context, parameters), query.tree()));
     }
 
     private Plan plan(Statement.Insert insert, Context context, Parameters parameters) {
         Binding binding = binding(context, parameters);
-        Table table = binding.table(insert.table());
+        Table table = binding.lookups().table(insert.table());
         boolean listed = !insert.columns().isEmpty();
         List<Integer> targets = listed
                 ? ColumnLists.positions(insert.columns(), table.columns(), table.name())
@@ -88,13 +118,14 @@ public final class Planner {
     }
 
     private Binding binding(Context context, Parameters parameters) {
-        return new Binding(
+        Lookups lookups = new Lookups(
                 context.tables(),
-                context.aggregates(),
-                parameters::term,
-                parameters.lackValues(),
-                context.now(),
-                folder);
+                name -> context.views()
+                        .apply(name)
+                        .map(view -> new Lookups.View(
+                                ((Statement.Query) Statements.parse(view.query())).tree(), view.columns())),
+                context.aggregates());
+        return new Binding(lookups, parameters::term, parameters.lackValues(), context.now(), context.seed(), folder);
     }
 
     private static Plan guarded(Supplier<Plan> binding) {

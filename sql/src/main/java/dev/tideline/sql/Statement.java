@@ -33,7 +33,13 @@ public sealed interface Statement {
     record CreateTableAs(String name, boolean ifNotExists, List<String> partitionKey, int partitions, Query query)
             implements Statement {}
 
-    record DropTable(List<String> names, boolean ifExists) implements Statement {}
+    record DropTable(List<String> names, boolean ifExists, boolean cascade) implements Statement {}
+
+    /** @param columns new names for the query's first few columns */
+    record CreateView(String name, boolean replace, List<String> columns, Query query, String queryText)
+            implements Statement {}
+
+    record DropView(List<String> names, boolean ifExists, boolean cascade) implements Statement {}
 
     record CreateAggregate(Definition definition) implements Statement {}
 

@@ -23,7 +23,10 @@ public final class Statements {
 
     private final Tokens tokens;
 
-    private Statements(Tokens tokens) {
+    private final String text;
+
+    private Statements(Tokens tokens, String text) {
+        this.text = text;
         this.tokens = tokens;
     }
 
@@ -51,7 +54,7 @@ public final class Statements {
         }
         Tokens tokens = new Tokens(all);
         try {
-            Statement statement = tokens.atEnd() ? new Statement.Empty() : new Statements(tokens).statement();
+            Statement statement = tokens.atEnd() ? new Statement.Empty() : new Statements(tokens, text).statement();
             if (!tokens.atEnd()) {
                 throw tokens.peek().syntaxError();
             }
@@ -76,7 +79,14 @@ public final class Statements {
             return TableStatements.create(tokens);
         }
         if (tokens.accept("drop", "table")) {
-            return TableStatements.drop(tokens);
+            return TableStatements.drop(tokens, false);
+        }
+        if (tokens.accept("drop", "view")) {
+            return TableStatements.drop(tokens, true);
+        }
+        boolean replace = tokens.accept("create", "or", "replace", "view");
+        if (replace || tokens.accept("create", "view")) {
+            return TableStatements.createView(tokens, replace, text);
         }
         if (tokens.accept("create", "aggregate")) {
             return AggregateStatements.create(tokens);

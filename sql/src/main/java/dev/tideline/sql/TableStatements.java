@@ -3,7 +3,6 @@ package dev.tideline.sql;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.Type;
 import dev.tideline.sql.syntax.Respelling;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Tokens;
@@ -11,7 +10,7 @@ import dev.tideline.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Parses CREATE TABLE, DROP TABLE and INSERT. */
+/** Parses INSERT, and CREATE and DROP of tables and views. */
 final class TableStatements {
     private static final List<String> CONSTRAINTS =
             List.of("primary", "unique", "check", "references", "foreign", "constraint", "default", "generated");
@@ -52,10 +51,10 @@ final class TableStatements {
     private static Column column(Tokens tokens) {
         refuseConstraint(tokens);
         String name = tokens.name();
-        Type type = TypeName.read(tokens).type();
+        TypeName type = TypeName.read(tokens);
         boolean nullable = tokens.accept("null") || !tokens.accept("not", "null");
         refuseConstraint(tokens);
-        return new Column(name, type, nullable);
+        return new Column(name, type.type(), nullable, type.longest());
     }
 
     private static void refuseConstraint(Tokens tokens) {
@@ -64,16 +63,34 @@ final class TableStatements {
         }
     }
 
-    static Statement drop(Tokens tokens) {
+    static Statement createView(Tokens tokens, boolean replace, String text) {
+        String name = TableNames.of(tokens.dottedName());
+        List<String> columns = tokens.list(tokens::name);
+        if (name.contains(".") || tokens.sees("with")) {
+            throw SqlException.notSupported("A view outside the schema public, or with options,");
+        }
+        tokens.expect("as");
+        int start = tokens.peek().offset();
+        Statement.Query query = QueryParser.parse(tokens);
+        if (query.parameterCount() > 0) {
+            throw new SqlException(SqlState.UNDEFINED_PARAMETER, "a view cannot have parameters");
+        }
+        return new Statement.CreateView(name, replace, columns, query, text.substring(start));
+    }
+
+    static Statement drop(Tokens tokens, boolean views) {
         boolean ifExists = tokens.accept("if", "exists");
         List<String> names = new ArrayList<>();
         do {
             names.add(TableNames.of(tokens.dottedName()));
         } while (tokens.accept(","));
-        if (!tokens.accept("cascade")) {
+        boolean cascade = tokens.accept("cascade");
+        if (!cascade) {
             tokens.accept("restrict");
         }
-        return new Statement.DropTable(names, ifExists);
+        return views
+                ? new Statement.DropView(names, ifExists, cascade)
+                : new Statement.DropTable(names, ifExists, cascade);
     }
 
     static Statement insert(Tokens tokens) {

@@ -2,6 +2,7 @@ package dev.tideline.storage;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Interval;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -62,8 +63,24 @@ final class RowChecks {
                         ? firstBeyond((WideVector) values, largest, limit)
                         : firstOutside((LongVector) values, -largest.longValue(), largest.longValue(), limit);
             }
+            case REAL, INTERVAL -> firstMalformed(type, values, limit);
             case BIGINT, DOUBLE, TEXT, TIMESTAMP -> limit;
         };
+    }
+
+    /** A loader sends these as bits, so nothing has parsed them. */
+    private static int firstMalformed(Type type, Vector values, int limit) {
+        for (int row = 0; row < limit; row++) {
+            Object value = values.get(row);
+            if (value != null
+                    && !value.equals(
+                            value instanceof Double number
+                                    ? (Object) (double) number.floatValue()
+                                    : Interval.unpack(value).pack())) {
+                return row;
+            }
+        }
+        return limit;
     }
 
     private static int firstOutside(LongVector vector, long least, long greatest, int limit) {

@@ -107,7 +107,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     public PinnedSnapshot pinSnapshot() {
         Pins.Pin pin = pins.pin();
         try {
-            return new PinnedSnapshot(catalog.snapshot(), pin::release);
+            return new PinnedSnapshot(catalog.read(), pin::release);
         } catch (RuntimeException failure) {
             pin.release();
             throw failure;

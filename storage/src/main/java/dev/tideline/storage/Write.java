@@ -47,7 +47,7 @@ public final class Write implements AutoCloseable {
         usable = false;
         RowChecks.check(table, batch);
         rows += batch.size();
-        cutter.add(batch);
+        cutter.add(TextLimits.fit(table, batch));
         usable = true;
     }
 

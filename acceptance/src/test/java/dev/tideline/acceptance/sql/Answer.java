@@ -24,7 +24,9 @@ record Answer(List<String> names, List<List<Object>> rows, String error, String 
     static Answer of(Connection connection, String query) {
         try (java.sql.Statement statement = connection.createStatement()) {
             statement.setEscapeProcessing(false);
-            return of(statement.executeQuery(query));
+            return statement.execute(query)
+                    ? of(statement.getResultSet())
+                    : new Answer(List.of(), List.of(), null, null);
         } catch (SQLException failure) {
             return new Answer(List.of(), List.of(), failure.getSQLState(), failure.getMessage());
         }
@@ -50,6 +52,9 @@ record Answer(List<String> names, List<List<Object>> rows, String error, String 
     private static Object value(String text, String type) {
         if (text == null) {
             return null;
+        }
+        if (type.equals("float4")) {
+            return "real " + (Float.parseFloat(text) + 0f);
         }
         if (type.equals("float8")) {
             return Double.parseDouble(text) + 0.0;

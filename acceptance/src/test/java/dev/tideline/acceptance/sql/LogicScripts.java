@@ -1,85 +1,166 @@
 package dev.tideline.acceptance.sql;
 
-import java.io.IOException;
 import java.net.JarURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Runs samples of SQLite's sqllogictest scripts on both servers. PostgreSQL is the judge, since the
- * scripts' own answers are SQLite's. A script ends where it first changes or removes rows.
+ * Runs samples of SQLite's sqllogictest scripts on both servers. PostgreSQL is the judge, since the scripts' own
+ * answers are SQLite's. Indexes and keys are left out, and a script ends where it first updates rows.
  */
 final class LogicScripts {
-    final List<String> differences = new ArrayList<>();
-    final Map<String, Integer> refusals = new TreeMap<>();
-    int same;
+    private static final Pattern CREATED = Pattern.compile("CREATE (TABLE|VIEW) (\\w+)");
+    private static final Pattern DELETE = Pattern.compile("(?s)DELETE FROM (\\w+)(?: WHERE (.*))?");
 
+    /** Other rows, or other column names. */
+    final List<String> wrong = Collections.synchronizedList(new ArrayList<>());
+
+    /** Queries that PostgreSQL answers and we do not, by the error. */
+    final Map<String, Integer> failed = Collections.synchronizedMap(new TreeMap<>());
+
+    final AtomicInteger same = new AtomicInteger();
+
+    private final List<Twins> clients;
     private final Twins twins;
     private final Random random;
 
-    LogicScripts(Twins twins, long seed) {
-        this.twins = twins;
+    LogicScripts(List<Twins> clients, long seed) {
+        this.clients = clients;
+        this.twins = clients.getFirst();
         this.random = new Random(seed);
     }
 
-    /** Some queries from one script of a family, such as "random/groupby". Leaves no tables behind. */
-    void run(String family, int queries) throws IOException, SQLException {
-        List<String> tables = new ArrayList<>();
-        List<String> candidates = new ArrayList<>();
-        for (String record : script(family).split("\\R\\R")) {
-            String sql = record.replaceFirst("(?s)^.*?(statement|query) [^\n]*\n", "")
-                    .split("\\R----")[0];
-            if (record.contains("onlyif") || record.contains("skipif postgresql")) {
-                continue;
-            } else if (sql.matches("(?s)(DELETE|UPDATE|DROP).*")) {
-                break;
-            } else if (sql.startsWith("CREATE TABLE")) {
-                tables.add(sql.split("[ (]")[2]);
-                twins.execute(sql.replace("PRIMARY KEY", ""));
-            } else if (sql.startsWith("INSERT")) {
-                twins.execute(sql);
-            } else if (sql.stripLeading().startsWith("SELECT")) {
-                candidates.add(sql);
+    int failures() {
+        return failed.values().stream().mapToInt(Integer::intValue).sum();
+    }
+
+    /** Some queries from each of some scripts of a family, such as "random/groupby". Leaves no tables behind. */
+    void run(String family, int scripts, int queries) throws Exception {
+        JarFile jar = ((JarURLConnection)
+                        LogicScripts.class.getResource("/test/select1.test").openConnection())
+                .getJarFile();
+        List<JarEntry> entries = new ArrayList<>(jar.stream()
+                .filter(entry -> entry.getName().matches("test/" + family + ".*\\.test"))
+                .toList());
+        Collections.shuffle(entries, random);
+        for (JarEntry entry : entries.subList(0, scripts)) {
+            play(statements(new String(jar.getInputStream(entry).readAllBytes(), StandardCharsets.UTF_8)), queries);
+        }
+    }
+
+    private static List<String> statements(String script) {
+        return Stream.of(script.split("\\R\\R"))
+                .filter(record -> !record.contains("onlyif") && !record.contains("skipif postgresql"))
+                .map(record -> record.replaceFirst("(?s)^.*?(statement|query) [^\n]*\n", "")
+                        .split("\\R----")[0]
+                        .strip())
+                .filter(sql -> sql.matches("(?s)(SELECT|INSERT|DELETE|UPDATE|REPLACE|(CREATE|DROP) (TABLE|VIEW))\\b.*"))
+                .takeWhile(sql -> !sql.matches("(?s)(UPDATE|REPLACE|INSERT OR).*"))
+                .toList();
+    }
+
+    /** Where a script keeps changing its tables or views, its first queries are taken. Otherwise any may be. */
+    private void play(List<String> script, int queries) throws Exception {
+        List<Integer> chosen = new ArrayList<>(IntStream.range(0, script.size())
+                .filter(at -> script.get(at).startsWith("SELECT"))
+                .boxed()
+                .toList());
+        if (script.stream().noneMatch(sql -> sql.startsWith("DROP"))) {
+            Collections.shuffle(chosen, random);
+        }
+        TreeSet<Integer> sample = new TreeSet<>(chosen.subList(0, Math.min(queries, chosen.size())));
+        Set<String> drops = new LinkedHashSet<>();
+        List<String> pending = new ArrayList<>();
+        for (int at = 0; sample.ceiling(at) != null; at++) {
+            String sql = script.get(at);
+            if (sample.contains(at)) {
+                pending.add(sql);
+            } else if (!sql.startsWith("SELECT")) {
+                compareAll(pending);
+                Matcher created = CREATED.matcher(sql);
+                if (change(sql.replaceAll("PRIMARY KEY|UNIQUE(?! \\()", "")) && created.lookingAt()) {
+                    drops.add("DROP %s IF EXISTS %s CASCADE".formatted(created.group(1), created.group(2)));
+                }
             }
         }
-        Collections.shuffle(candidates, random);
-        candidates.stream().limit(queries).forEach(this::compare);
-        for (String table : tables) {
-            twins.execute("DROP TABLE " + table);
+        compareAll(pending);
+        for (String drop : drops) {
+            twins.execute(drop);
+        }
+    }
+
+    /** Skips what PostgreSQL refuses. Our tables are append-only, so a DELETE becomes a copy of the other rows. */
+    private boolean change(String sql) throws SQLException {
+        try {
+            twins.postgres().createStatement().execute(sql);
+        } catch (SQLException _) {
+            return false;
+        }
+        Matcher delete = DELETE.matcher(sql);
+        twins.tideline()
+                .createStatement()
+                .execute(
+                        !delete.matches()
+                                ? sql
+                                : """
+                CREATE TABLE kept AS SELECT * FROM %1$s WHERE (%2$s) IS NOT TRUE; DROP TABLE %1$s;
+                CREATE TABLE %1$s AS SELECT * FROM kept; DROP TABLE kept""".formatted(delete.group(1), Objects.requireNonNullElse(delete.group(2), "true")));
+        return true;
+    }
+
+    private void compareAll(List<String> queries) throws Exception {
+        Queue<String> left = new ConcurrentLinkedQueue<>(queries);
+        queries.clear();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<?>> running = new ArrayList<>();
+            for (Twins client : clients) {
+                running.add(threads.submit(() -> Stream.generate(left::poll)
+                        .takeWhile(Objects::nonNull)
+                        .forEach(query -> compare(client, query))));
+            }
+            for (Future<?> one : running) {
+                one.get();
+            }
         }
     }
 
     /** The scripts' ORDER BYs leave ties, so rows are compared in any order. */
-    private void compare(String query) {
-        Answer expected = Answer.of(twins.postgres(), query);
+    private void compare(Twins client, String query) {
+        Answer expected = Answer.of(client.postgres(), query);
         if (expected.error() != null) {
             return;
         }
-        Answer actual = Answer.of(twins.tideline(), query);
-        if ("0A000".equals(actual.error())) {
-            refusals.merge(actual.message(), 1, Integer::sum);
+        Answer actual = Answer.of(client.tideline(), query);
+        if (actual.error() != null) {
+            failed.merge(
+                    actual.error() + " " + ("0A000".equals(actual.error()) ? actual.message() : query),
+                    1,
+                    Integer::sum);
         } else {
             expected.difference(actual, false)
-                    .ifPresentOrElse(how -> differences.add(query + "\n    " + how), () -> same++);
+                    .ifPresentOrElse(how -> wrong.add(query + "\n    " + how), same::incrementAndGet);
         }
-    }
-
-    private String script(String family) throws IOException {
-        JarURLConnection archive = (JarURLConnection)
-                LogicScripts.class.getResource("/test/select1.test").openConnection();
-        JarFile jar = archive.getJarFile();
-        List<JarEntry> scripts = jar.stream()
-                .filter(entry -> entry.getName().matches("test/" + family + ".*\\.test"))
-                .toList();
-        return new String(
-                jar.getInputStream(scripts.get(random.nextInt(scripts.size()))).readAllBytes(), StandardCharsets.UTF_8);
     }
 }

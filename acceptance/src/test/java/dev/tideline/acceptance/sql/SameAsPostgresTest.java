@@ -53,7 +53,7 @@ class SameAsPostgresTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"expressions", "queries", "windows", "corners"})
+    @ValueSource(strings = {"expressions", "queries", "windows", "corners", "intervals", "functions", "traps"})
     void writtenCases(String file) throws IOException {
         assertThat(differences(twins, cases(file))).isEmpty();
     }
@@ -91,13 +91,67 @@ class SameAsPostgresTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"select3", "random/expr", "random/select", "random/aggregates", "random/groupby", "index/in/10/"
+            strings = {
+                "select3",
+                "random/expr",
+                "random/select",
+                "random/aggregates",
+                "random/groupby",
+                "index/in/10/",
+                "index/view/10/"
             })
-    void sqlLogicScripts(String family) throws IOException, SQLException {
-        LogicScripts scripts = new LogicScripts(twins, FIRST_SEED);
-        scripts.run(family, COUNT / 5);
-        assertThat(scripts.differences).isEmpty();
-        assertThat(scripts.same).as("refused: %s", scripts.refusals).isGreaterThan(COUNT / 5 * 9 / 10);
+    void sqlLogicScripts(String family) throws Exception {
+        LogicScripts scripts = new LogicScripts(List.of(twins), FIRST_SEED);
+        scripts.run(family, 1, COUNT / 5);
+        assertThat(scripts.wrong).isEmpty();
+        assertThat(scripts.failed.keySet()).allMatch(error -> error.startsWith("0A000"));
+        assertThat(scripts.same).as("refused: %s", scripts.failed).hasValueGreaterThan(COUNT / 5 * 9 / 10);
+    }
+
+    /** Each line may be any statement, and must succeed or fail as in PostgreSQL. */
+    @ParameterizedTest
+    @ValueSource(strings = {"views", "columns"})
+    void writtenScripts(String file) throws IOException {
+        assertThat(differences(twins, cases(file))).isEmpty();
+    }
+
+    @Test
+    void realsAndIntervalsTravelInBinary() throws SQLException {
+        List<Answer> answers = new ArrayList<>();
+        for (Connection connection : List.of(twins.postgres(), twins.tideline())) {
+            try (PreparedStatement statement =
+                    connection.prepareStatement("SELECT ? * f::real, ? + (ts - dt) FROM c ORDER BY id")) {
+                statement.unwrap(org.postgresql.PGStatement.class).setPrepareThreshold(-1);
+                statement.setFloat(1, 0.1f);
+                statement.setObject(2, new org.postgresql.util.PGInterval("1 mon -2 days 03:00:00"));
+                answers.add(Answer.of(statement.executeQuery()));
+            }
+        }
+        assertThat(answers.getFirst().difference(answers.getLast(), true)).isEmpty();
+    }
+
+    /** Retries, hedges, second passes and each use of a WITH query must all see one value for a row. */
+    @Test
+    void randomGivesEachRowOneValueInEveryAttempt() throws SQLException {
+        twins.tideline()
+                .createStatement()
+                .execute(
+                        "CREATE TABLE alike PARTITION BY HASH (k) PARTITIONS 16 AS SELECT n % 50 AS k FROM generate_series(1, 300000) n");
+        try (Connection connection = cluster.connect(3)) {
+            connection.createStatement().execute("SET tideline.task_failure_rate = 0.3");
+            String query = """
+                    WITH drawn AS (SELECT k, random() AS r FROM alike)
+                    SELECT (SELECT count(*) FROM drawn x JOIN drawn y USING (k, r)), count(DISTINCT r), sum(r) - (SELECT sum(r) FROM drawn),
+                      abs(avg(r) - 0.5) < 0.01 AND abs(variance(r) - 1 / 12.0) < 0.01 AND min(r) >= 0 AND max(r) < 1, sum(r) FROM drawn""";
+            List<List<Object>> runs = Stream.generate(() -> Answer.of(connection, query))
+                    .limit(2)
+                    .peek(answer -> assertThat(answer.message()).isNull())
+                    .map(answer -> answer.rows().getFirst())
+                    .toList();
+            BigDecimal all = new BigDecimal(300_000);
+            assertThat(runs).allSatisfy(row -> assertThat(row).startsWith(all, all, 0.0, "t"));
+            assertThat(runs.getFirst().getLast()).isNotEqualTo(runs.getLast().getLast());
+        }
     }
 
     @Test
@@ -231,7 +285,7 @@ class SameAsPostgresTest {
 
     private static List<String> differences(Twins twins, Stream<String> queries) {
         return queries.flatMap(query -> twins.difference(query).stream())
-                .limit(10)
+                .limit(30)
                 .toList();
     }
 }

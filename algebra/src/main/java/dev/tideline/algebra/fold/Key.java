@@ -22,7 +22,8 @@ public enum Key {
             case BOOLEAN, SMALLINT, INTEGER, DATE -> NARROW;
             case BIGINT, TIMESTAMP -> LONG;
             case DECIMAL -> type.layout() == Type.Layout.LONG ? NARROW : WIDE;
-            case DOUBLE -> DOUBLE;
+            case DOUBLE, REAL -> DOUBLE;
+            case INTERVAL -> WIDE;
             case TEXT -> throw new IllegalArgumentException("Text does not fit in words");
         };
     }

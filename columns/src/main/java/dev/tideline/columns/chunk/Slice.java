@@ -96,7 +96,7 @@ public final class Slice {
     }
 
     /** The slice's rows, numbered within the chunk. */
-    int[] rows() {
+    public int[] rows() {
         if (!listed) {
             int at = 0;
             for (int block = firstBlock; block < endBlock; block++) {

@@ -1,6 +1,7 @@
 package dev.tideline.columns.table;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
 import java.util.List;
 
 /**
@@ -9,4 +10,18 @@ import java.util.List;
  * @param id never reused, so a table dropped and created again is another table
  * @param partitionKey the columns whose hash picks a row's partition; empty if rows go anywhere
  */
-public record Table(long id, String name, List<Column> columns, List<Integer> partitionKey, int partitions) {}
+public record Table(long id, String name, List<Column> columns, List<Integer> partitionKey, int partitions) {
+    /**
+     * A column that a scan may ask for after the real ones. It tells each stored row from every other, on whichever
+     * replica it is read. It has no statistics.
+     */
+    public static final Column PLACE = new Column("place", Type.BIGINT, false);
+
+    public int placeOrdinal() {
+        return columns.size();
+    }
+
+    public Column column(int ordinal) {
+        return ordinal == placeOrdinal() ? PLACE : columns.get(ordinal);
+    }
+}

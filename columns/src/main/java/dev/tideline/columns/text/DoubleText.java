@@ -33,19 +33,35 @@ public final class DoubleText {
         return value;
     }
 
-    /** The fewest digits that read back the same, with an exponent below 1e-4 and from 1e15. */
-    public static String format(double value) {
-        String java = Double.toString(value);
-        if (java.indexOf('E') < 0) {
+    /** Rounds once, straight from the text. */
+    public static double parseReal(byte[] bytes, int from, int to) {
+        double wide = parse(bytes, from, to);
+        if (wide == 0 || !Double.isFinite(wide)) {
+            return wide;
+        }
+        String text = Utf8.string(bytes, from, to);
+        float value = Float.parseFloat(text);
+        if (value == 0 || Float.isInfinite(value)) {
+            throw NumberText.outOfRange(Type.REAL, text);
+        }
+        return value;
+    }
+
+    /** The fewest digits that read back the same, with an exponent below 1e-4 and from 1e15, or 1e6 for a REAL. */
+    public static String format(double value, boolean real) {
+        String java = real ? Float.toString((float) value) : Double.toString(value);
+        int plainDigits = real ? 6 : 15;
+        if (!Double.isFinite(value) || java.indexOf('E') < 0 && Math.abs(value) < 1e6) {
             return java.endsWith(".0") ? java.substring(0, java.length() - 2) : java;
         }
         BigDecimal decimal = new BigDecimal(java).stripTrailingZeros();
-        if (decimal.precision() == 2 && decimal.round(new MathContext(1)).doubleValue() == value) {
+        BigDecimal oneDigit = decimal.round(new MathContext(1));
+        if (decimal.precision() == 2 && (real ? oneDigit.floatValue() : oneDigit.doubleValue()) == value) {
             // Java prints two digits even where one is enough, as for the very smallest doubles.
-            decimal = decimal.round(new MathContext(1));
+            decimal = oneDigit;
         }
         int exponent = decimal.precision() - decimal.scale() - 1;
-        if (exponent >= -4 && exponent < 15) {
+        if (exponent >= -4 && exponent < plainDigits) {
             return decimal.toPlainString();
         }
         String sign = exponent < 0 ? "e-" : "e+";

@@ -14,6 +14,7 @@ final class Casts extends Evaluator {
     /** PostgreSQL keeps this much of a double that becomes a decimal. */
     private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
 
+    private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
     private static final long LARGEST_EXACT_DOUBLE = 1L << 53;
 
     private final Type from;
@@ -28,7 +29,9 @@ final class Casts extends Evaluator {
 
     static Evaluator of(Type from, Type to, Evaluator operand) {
         boolean widens = from.isInteger() && to.isInteger() && Exact.greatest(from) <= Exact.greatest(to);
-        return from.equals(to) || widens ? operand : new Casts(from, to, operand);
+        return from.equals(to) || widens || from.equals(Type.REAL) && to.equals(Type.DOUBLE)
+                ? operand
+                : new Casts(from, to, operand);
     }
 
     @Override
@@ -40,7 +43,11 @@ final class Casts extends Evaluator {
 
     /** The common conversions, without boxing. Null if this is not one, or a value is too large. */
     private Vector inLongs(Vector source, int size) {
-        if (from.equals(Type.TEXT) || from.equals(Type.DOUBLE) || to.equals(Type.TEXT) || to.equals(Type.BOOLEAN)) {
+        if (from.equals(Type.TEXT)
+                || from.layout() == Type.Layout.DOUBLE
+                || to.equals(Type.REAL)
+                || to.equals(Type.TEXT)
+                || to.equals(Type.BOOLEAN)) {
             return null;
         }
         long[] values = Exact.longs(source);
@@ -98,6 +105,10 @@ final class Casts extends Evaluator {
             case TEXT -> from.equals(Type.BOOLEAN) ? String.valueOf((long) value != 0) : ValueText.format(from, value);
             case BOOLEAN -> (long) value != 0 ? 1L : 0L;
             case DOUBLE -> Exact.number(value, from).doubleValue();
+            case REAL ->
+                value instanceof Double number
+                        ? narrowed(number)
+                        : (double) Exact.number(value, from).floatValue();
             default -> Exact.box(value instanceof Double number ? exact(number) : Exact.number(value, from), to);
         };
     }
@@ -106,6 +117,16 @@ final class Casts extends Evaluator {
         if (!Double.isFinite(number)) {
             throw Exact.outOfRange(to);
         }
-        return to.isInteger() ? new BigDecimal(Math.rint(number)) : new BigDecimal(number, DOUBLE_DIGITS);
+        return to.isInteger()
+                ? new BigDecimal(Math.rint(number))
+                : new BigDecimal(number, from.equals(Type.REAL) ? REAL_DIGITS : DOUBLE_DIGITS);
+    }
+
+    private static double narrowed(double number) {
+        float real = (float) number;
+        if (Float.isInfinite(real) && Double.isFinite(number) || real == 0 && number != 0) {
+            throw Exact.outOfRange(Type.REAL);
+        }
+        return real;
     }
 }

@@ -48,7 +48,12 @@ final class Compiler {
                         : new ExactArithmetic(call, arguments.get(0), arguments.get(1));
             case NEGATE, ABS, SIGN, ROUND, TRUNC, FLOOR, CEIL -> NumberFunctions.rounding(call, arguments);
             case BIT_AND, BIT_OR, BIT_XOR -> NumberFunctions.bitwise(call, arguments);
-            case SQRT, CBRT, EXP, LN, LOG10, SIN, COS, TAN, ASIN, ACOS, ATAN ->
+            case GCD ->
+                new RowByRow(
+                        call.type(),
+                        arguments,
+                        values -> NumberFunctions.gcd((long) values[0], (long) values[1], call.type()));
+            case SQRT, CBRT, EXP, LN, LOG10, SIN, COS, TAN, ASIN, ACOS, ATAN, SINH, COSH, TANH ->
                 NumberFunctions.onDoubles(call.function(), arguments.getFirst());
             case POWER ->
                 new RowByRow(
@@ -62,7 +67,19 @@ final class Compiler {
             case CASE, COALESCE -> new Choice(call, arguments);
             case GREATEST, LEAST -> new Extreme(call, arguments);
             case ONLY_VALUE -> new OnlyValue(arguments.get(0), arguments.get(1));
-            case DATE_TRUNC, EXTRACT, ADD_MONTHS, MAKE_DATE, TO_CHAR -> TimeFunctions.of(call, arguments);
+            case DATE_TRUNC, EXTRACT, ADD_MONTHS, MAKE_DATE, TO_CHAR, TO_TIMESTAMP -> TimeFunctions.of(call, arguments);
+            case MAKE_INTERVAL,
+                    ELAPSED,
+                    AGE,
+                    SHIFT,
+                    INTERVAL_ADD,
+                    INTERVAL_NEGATE,
+                    INTERVAL_MULTIPLY,
+                    INTERVAL_DIVIDE,
+                    INTERVAL_FIELD -> new RowByRow(call.type(), arguments, IntervalFunctions.of(call.function()));
+            case RANDOM -> new Chance(arguments);
+            case SORT_KEY -> new SortKeyText(call, arguments.getFirst());
+            case REGEXP_EXTRACT -> new RowByRow(Type.TEXT, arguments, new RegularExpressions()::extract);
             case LIKE -> new Like(arguments);
             case REGEXP_LIKE -> new RowByRow(Type.BOOLEAN, arguments, new RegularExpressions()::like);
             case REGEXP_REPLACE -> new RowByRow(Type.TEXT, arguments, new RegularExpressions()::replace);
@@ -87,6 +104,7 @@ final class Compiler {
                     REPEAT,
                     ASCII,
                     CHR,
+                    TRANSLATE,
                     MD5 -> new RowByRow(call.type(), arguments, TextFunctions.of(call.function()));
         };
     }

@@ -8,8 +8,11 @@ import dev.tideline.columns.Vector;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Computes an expression for a batch of rows at a time. Only the columns that the expression names
@@ -17,6 +20,9 @@ import java.util.List;
  */
 public abstract class Evaluator {
     private static final Batch ONE_ROW = new Batch(1, List.of());
+
+    private static final Set<Function> ARITHMETIC =
+            EnumSet.of(Function.ADD, Function.SUBTRACT, Function.MULTIPLY, Function.DIVIDE, Function.MODULO);
 
     Evaluator() {}
 
@@ -38,13 +44,27 @@ public abstract class Evaluator {
         }
         Call folded = new Call(call.function(), arguments, call.type());
         if (!Compiler.references(folded).isEmpty()) {
-            return folded;
+            return isSurelyNull(folded) ? new Literal(null, call.type()) : folded;
         }
         try {
             return new Literal(of(folded).evaluate(ONE_ROW).get(0), call.type());
         } catch (SqlException _) {
             return folded;
         }
+    }
+
+    /** As in PostgreSQL, a NULL constant spares the other operand of arithmetic, which then cannot overflow. */
+    private static boolean isSurelyNull(Call call) {
+        return ARITHMETIC.contains(call.function())
+                && call.arguments().stream()
+                        .anyMatch(argument -> argument instanceof Literal literal && literal.value() == null)
+                && !hasFailingConstant(call);
+    }
+
+    private static boolean hasFailingConstant(Expression folded) {
+        return folded instanceof Call call
+                && (Compiler.references(call).isEmpty()
+                        || call.arguments().stream().anyMatch(Evaluator::hasFailingConstant));
     }
 
     public final Vector evaluate(Batch batch) {

@@ -8,6 +8,7 @@ import dev.tideline.columns.Vector;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Function;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
@@ -87,8 +88,15 @@ final class NumberFunctions {
                     case TAN -> value -> defined(StrictMath.tan(value), value);
                     case ASIN -> value -> defined(StrictMath.asin(value), value);
                     case ACOS -> value -> defined(StrictMath.acos(value), value);
+                    case SINH -> StrictMath::sinh;
+                    case COSH -> StrictMath::cosh;
+                    case TANH -> StrictMath::tanh;
                     default -> StrictMath::atan;
                 });
+    }
+
+    static Object gcd(long first, long second, Type type) {
+        return Exact.box(new BigDecimal(BigInteger.valueOf(first).gcd(BigInteger.valueOf(second))), type);
     }
 
     static double power(double base, double exponent) {

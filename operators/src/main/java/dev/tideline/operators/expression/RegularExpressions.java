@@ -18,6 +18,11 @@ final class RegularExpressions {
         return matcher(values).find() ? 1L : 0L;
     }
 
+    Object extract(Object[] values) {
+        Matcher match = matcher(new Object[] {values[0], values[1], "\\1", values[2]});
+        return match.find() ? match.group(Math.min(1, match.groupCount())) : null;
+    }
+
     Object replace(Object[] values) {
         String text = (String) values[0];
         Matcher match = matcher(values);

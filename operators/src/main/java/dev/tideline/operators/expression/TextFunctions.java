@@ -52,6 +52,7 @@ final class TextFunctions {
             case REPEAT -> repeat(text, (long) values[1]);
             case ASCII -> text.isEmpty() ? 0L : (long) text.codePointAt(0);
             case MD5 -> md5(text);
+            case TRANSLATE -> translate(text, (String) values[1], (String) values[2]);
             default -> throw new IllegalArgumentException(function + " is no function of text");
         };
     }
@@ -63,6 +64,21 @@ final class TextFunctions {
         }
         RowByRow.checkGrowth(added);
         return text.replace(from, to);
+    }
+
+    /** A character of {@code from} that has no partner is removed. */
+    private static String translate(String text, String from, String to) {
+        int[] partners = to.codePoints().toArray();
+        StringBuilder result = new StringBuilder();
+        text.codePoints().forEach(point -> {
+            int at = from.indexOf(point);
+            if (at < 0) {
+                result.appendCodePoint(point);
+            } else if (from.codePointCount(0, at) < partners.length) {
+                result.appendCodePoint(partners[from.codePointCount(0, at)]);
+            }
+        });
+        return result.toString();
     }
 
     private static long length(String text) {

@@ -28,6 +28,10 @@ final class TimeFunctions {
                 TimePattern pattern = new TimePattern(Objects.requireNonNullElse(literal(call, 1), ""));
                 yield new RowByRow(Type.TEXT, arguments, values -> pattern.format((long) values[0]));
             }
+            case TO_TIMESTAMP -> {
+                TimeReader reader = new TimeReader(Objects.requireNonNullElse(literal(call, 1), ""));
+                yield new RowByRow(Type.TIMESTAMP, arguments, values -> reader.read((String) values[0]));
+            }
             case ADD_MONTHS ->
                 new RowByRow(Type.TIMESTAMP, arguments, values -> addMonths((long) values[0], (long) values[1]));
             default ->
@@ -98,7 +102,7 @@ final class TimeFunctions {
         return count > 0 ? count : count - 1;
     }
 
-    private static long addMonths(long micros, long months) {
+    static long addMonths(long micros, long months) {
         try {
             long day = LocalDate.ofEpochDay(Math.floorDiv(micros, DAY))
                     .plusMonths(months)
@@ -110,7 +114,7 @@ final class TimeFunctions {
         }
     }
 
-    private static long makeDate(long year, long month, long day) {
+    static long makeDate(long year, long month, long day) {
         if (year == 0) {
             throw Exact.outOfRange(Type.DATE);
         }

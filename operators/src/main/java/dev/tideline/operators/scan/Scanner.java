@@ -32,7 +32,7 @@ public final class Scanner {
 
     /** The condition, the output columns and the key filters number the scan's columns. */
     public Scanner(Plan.Scan scan, Expression condition, List<Integer> outputColumns, List<KeyFilter> keyFilters) {
-        this.stripe = new Stripe(scan.ordinals());
+        this.stripe = new Stripe(scan);
         this.outputColumns = outputColumns.stream().mapToInt(Integer::intValue).toArray();
         Map<Integer, Sieve.Packed> packed = new LinkedHashMap<>();
         List<Sieve> general = new ArrayList<>();
@@ -52,13 +52,13 @@ public final class Scanner {
     }
 
     /** Scans from a multiple of {@link Chunk#MAX_ROWS}. Sends no empty batch, and does not finish the sink. */
-    public void scan(SegmentReader segment, int fromRow, int toRow, Sink sink) {
+    public void scan(long segmentId, SegmentReader segment, int fromRow, int toRow, Sink sink) {
         if (fromRow % Chunk.MAX_ROWS != 0 || toRow > segment.rows()) {
             throw new IllegalArgumentException(
                     "Cannot scan rows " + fromRow + " to " + toRow + " of " + segment.rows());
         }
         for (int number = fromRow / Chunk.MAX_ROWS; number < Math.ceilDiv(toRow, Chunk.MAX_ROWS); number++) {
-            stripe.moveTo(segment, number, Math.min(Chunk.MAX_ROWS, toRow - number * Chunk.MAX_ROWS));
+            stripe.moveTo(segmentId, segment, number, Math.min(Chunk.MAX_ROWS, toRow - number * Chunk.MAX_ROWS));
             for (int i = 0; i < sieves.size() && stripe.selection.count() > 0; i++) {
                 sieves.get(i).apply(stripe);
             }

@@ -2,11 +2,14 @@ package dev.tideline.operators.scan;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Heap;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.Selection;
 import dev.tideline.columns.chunk.Slice;
 import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.plan.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,15 +24,19 @@ final class Stripe {
 
     private final List<Integer> ordinals;
     private final Chunk[] chunks;
+    private final int placeColumn;
     private SegmentReader segment;
     private int number;
+    private long firstPlace;
 
-    Stripe(List<Integer> ordinals) {
-        this.ordinals = ordinals;
+    Stripe(Plan.Scan scan) {
+        ordinals = scan.ordinals();
+        placeColumn = ordinals.indexOf(scan.table().placeOrdinal());
         chunks = new Chunk[ordinals.size()];
     }
 
-    void moveTo(SegmentReader segment, int number, int rows) {
+    void moveTo(long segmentId, SegmentReader segment, int number, int rows) {
+        firstPlace = RowHash.mix(segmentId) + (long) number * Chunk.MAX_ROWS;
         this.segment = segment;
         this.number = number;
         Arrays.fill(chunks, null);
@@ -54,8 +61,15 @@ final class Stripe {
     Batch read(int[] columns) {
         List<Vector> vectors = new ArrayList<>(columns.length);
         for (int column : columns) {
-            vectors.add(chunk(column).read(slice));
+            vectors.add(column == placeColumn ? places() : chunk(column).read(slice));
         }
         return new Batch(slice.size(), vectors);
+    }
+
+    private Vector places() {
+        int[] rows = slice.rows();
+        long[] places = new long[slice.size()];
+        Arrays.setAll(places, index -> firstPlace + rows[index]);
+        return new LongVector(places, null, places.length);
     }
 }

@@ -281,7 +281,7 @@ class ScannerTest {
 
     private static List<Batch> scan(Scanner scanner, SegmentReader segment, int from, int to) {
         List<Batch> batches = new ArrayList<>();
-        scanner.scan(segment, from, to, new Sink() {
+        scanner.scan(1, segment, from, to, new Sink() {
             @Override
             public void accept(Batch batch) {
                 assertThat(batch.size()).isPositive();

@@ -6,6 +6,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Function;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -23,6 +24,8 @@ public final class Ranges {
         return switch (expression) {
             case Reference reference -> columns.apply(reference.column());
             case Literal literal -> Range.exactly(literal.value());
+            case Call call
+            when call.function() == Function.RANDOM -> new Range(0.0, Math.nextDown(1.0), true, false, false);
             case Call call -> of(call, columns);
         };
     }
@@ -96,6 +99,7 @@ public final class Ranges {
                     LTRIM,
                     RTRIM,
                     ASCII,
+                    TRANSLATE,
                     MD5 -> true;
             case BIT_AND, BIT_OR, BIT_XOR -> true;
             case SUBSTRING -> arguments[2].low() instanceof Long length && length >= 0;
@@ -156,6 +160,9 @@ public final class Ranges {
         }
         if (from.isInteger() && to.kind() == Type.Kind.DOUBLE) {
             return map(value, number -> ((Long) number).doubleValue());
+        }
+        if (from.equals(Type.REAL) && to.equals(Type.DOUBLE)) {
+            return value;
         }
         if (to.kind() == Type.Kind.TEXT || (Casts.isExact(from) && to.kind() == Type.Kind.DOUBLE)) {
             return new Range(null, null, true, value.nullable(), value.mayFail());

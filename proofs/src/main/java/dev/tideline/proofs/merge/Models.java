@@ -5,6 +5,7 @@ import com.microsoft.z3.Context;
 import com.microsoft.z3.IntExpr;
 import dev.tideline.algebra.Law;
 import dev.tideline.algebra.ProvedLaws;
+import dev.tideline.algebra.state.JoinedTexts;
 import dev.tideline.algebra.state.TextExtreme;
 import java.util.Collections;
 import java.util.List;
@@ -109,6 +110,27 @@ final class Models {
 
         private List<IntExpr> kept(IntExpr rows) {
             return List.of(choose(z3.mkLt(rows, limit), rows, limit));
+        }
+    }
+
+    /** Rows kept with their repeats: how many equal some row. */
+    static final class Bag extends Model {
+        Bag(Context z3) {
+            super(z3, JoinedTexts.MODEL, 1);
+        }
+
+        @Override
+        List<IntExpr> merge(List<IntExpr> left, List<IntExpr> right) {
+            return List.of(plus(left.getFirst(), right.getFirst()));
+        }
+
+        /** Merging in one more copy of the row adds exactly one. */
+        @Override
+        Map<Law, List<BoolExpr>> meaning() {
+            List<IntExpr> held = state("held");
+            return Map.of(
+                    Law.SPECIFIED,
+                    List.of(z3.mkEq(z3.mkSub(merge(held, List.of(number(1))).getFirst(), held.getFirst()), number(1))));
         }
     }
 

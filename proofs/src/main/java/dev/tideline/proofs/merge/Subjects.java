@@ -43,6 +43,7 @@ final class Subjects {
         all.add(Models.AtMost::distinctSet);
         all.add(Models.MapOfSums::new);
         all.add(z3 -> Models.AtMost.topK(z3, z3.mkIntConst("k")));
+        all.add(Models.Bag::new);
         return all;
     }
 }

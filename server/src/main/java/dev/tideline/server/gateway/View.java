@@ -2,6 +2,8 @@ package dev.tideline.server.gateway;
 
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.StoredView;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -15,6 +17,7 @@ import dev.tideline.storage.Storage;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The one snapshot that a statement sees. It is taken when the first table is named, so a statement
@@ -38,13 +41,31 @@ final class View implements AutoCloseable {
     Planner.Context context(Request request) {
         return new Planner.Context(
                 name -> SystemTables.find(name).or(() -> table(name)),
+                name -> SystemTables.find(name).isPresent()
+                        ? Optional.empty()
+                        : storedView(name).map(View::forPlanner),
                 this::aggregate,
                 request.parameters(),
-                Instant.now());
+                Instant.now(),
+                ThreadLocalRandom.current().nextLong());
     }
 
     Optional<Table> table(String name) {
         return Optional.ofNullable(take().tables().get(name)).map(TableSnapshot::table);
+    }
+
+    Optional<StoredView> storedView(String name) {
+        return Optional.ofNullable(views().get(name));
+    }
+
+    Map<String, StoredView> views() {
+        take();
+        return pinned.views();
+    }
+
+    private static Planner.View forPlanner(StoredView view) {
+        return new Planner.View(
+                view.query(), view.columns().stream().map(Column::name).toList());
     }
 
     private Optional<Defined> aggregate(String name) {

@@ -6,6 +6,7 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -61,9 +62,14 @@ final class Writes {
         return switch (request.statement()) {
             case Statement.CreateTable create -> createTable(create);
             case Statement.CreateTableAs create -> createTableAs(create, request, view, loadId, caller);
-            case Statement.DropTable(List<String> names, boolean ifExists) -> {
-                catalog.submit(new Command.DropTable(names, ifExists, false)).orThrow();
+            case Statement.DropTable(List<String> names, boolean ifExists, boolean cascade) -> {
+                catalog.submit(new Command.DropTable(names, ifExists, cascade)).orThrow();
                 yield "DROP TABLE";
+            }
+            case Statement.CreateView create -> createView(create, request, caller);
+            case Statement.DropView(List<String> names, boolean ifExists, boolean cascade) -> {
+                catalog.submit(new Command.DropView(names, ifExists, cascade)).orThrow();
+                yield "DROP VIEW";
             }
             case Statement.CreateAggregate create -> createAggregate(create.definition(), request.text(), caller);
             case Statement.DropAggregate(String name, boolean ifExists) -> {
@@ -104,6 +110,28 @@ final class Writes {
                 .orThrow();
         caller.client().notice(saved.verdict());
         return "CREATE AGGREGATE";
+    }
+
+    /** If something was dropped between the check and the commit, the view is checked again. */
+    private String createView(Statement.CreateView create, Request request, Caller caller) {
+        while (true) {
+            try (View view = new View(catalog, storage, caller.interruption())) {
+                long version = view.take().version();
+                Planner.ViewDescription checked = planner.describe(create, view.context(request));
+                StoredView stored = new StoredView(
+                        create.name(),
+                        create.queryText(),
+                        checked.columns(),
+                        checked.relations(),
+                        checked.aggregates());
+                caller.interruption().check();
+                Outcome outcome = catalog.submit(new Command.CreateView(stored, create.replace(), version));
+                if (!(outcome instanceof Outcome.Refused refused && refused.state() == SqlState.CONCURRENT_CHANGE)) {
+                    outcome.orThrow();
+                    return "CREATE VIEW";
+                }
+            }
+        }
     }
 
     private String createTable(Statement.CreateTable create) {
@@ -178,8 +206,8 @@ final class Writes {
     }
 
     private static Table target(String name, View view) {
-        if (SystemTables.find(name).isPresent()) {
-            throw SqlException.notSupported("Writing to a system table");
+        if (SystemTables.find(name).isPresent() || view.storedView(name).isPresent()) {
+            throw SqlException.notSupported("Writing to a system table or a view");
         }
         return view.table(name)
                 .orElseThrow(

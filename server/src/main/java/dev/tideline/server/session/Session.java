@@ -125,13 +125,15 @@ public final class Session implements AutoCloseable {
             case Statement.AboutUsers _,
                     Statement.CreateTable _,
                     Statement.DropTable _,
+                    Statement.CreateView _,
+                    Statement.DropView _,
                     Statement.CreateAggregate _,
                     Statement.DropAggregate _,
                     Statement.AlterNode _ -> {
                 return write(request, Optional.empty());
             }
             default -> {
-                return write(request, settings().takeLoadId());
+                return writeOnce(request);
             }
         }
     }
@@ -159,6 +161,22 @@ public final class Session implements AutoCloseable {
     public void close() {
         cursors.values().forEach(Rows::close);
         cursors.clear();
+    }
+
+    /** The load id lasts until a write under it succeeds, so a client may simply repeat one that failed. */
+    private String writeOnce(Request request) throws IOException {
+        List<Object> write = List.of(request.text(), request.parameters());
+        Optional<String> loadId = settings().loadIdFor(write);
+        try {
+            String tag = write(request, loadId);
+            settings().reset(Setting.LOAD_ID.label);
+            return tag;
+        } catch (SqlException e) {
+            if (e.state() == SqlState.OUTCOME_UNKNOWN || e.state() == SqlState.UNREACHABLE) {
+                settings().reserveLoadIdFor(write);
+            }
+            throw e;
+        }
     }
 
     private String write(Request request, Optional<String> loadId) throws IOException {

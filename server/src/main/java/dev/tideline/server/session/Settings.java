@@ -18,6 +18,9 @@ public final class Settings {
     private final Map<Setting, String> initial = new EnumMap<>(Setting.class);
     private final Map<Setting, String> values = new EnumMap<>(Setting.class);
 
+    /** The write in doubt under the current load id, or null. */
+    private Object loadIdOwner;
+
     Settings(Map<String, String> startup) {
         for (Setting setting : Setting.values()) {
             values.put(setting, setting.initial);
@@ -56,9 +59,16 @@ public final class Settings {
         return Setting.duration(values.get(Setting.STATEMENT_TIMEOUT));
     }
 
-    /** The write that asks uses the id up, even if it fails: otherwise a different write could be dropped as its repeat. */
-    Optional<String> takeLoadId() {
-        return Optional.of(values.put(Setting.LOAD_ID, "")).filter(id -> !id.isEmpty());
+    /** An id that one write may have been saved under is never given to another, which would be dropped as its repeat. */
+    Optional<String> loadIdFor(Object write) {
+        if (loadIdOwner != null && !loadIdOwner.equals(write)) {
+            reset(Setting.LOAD_ID.label);
+        }
+        return Optional.of(values.get(Setting.LOAD_ID)).filter(id -> !id.isEmpty());
+    }
+
+    void reserveLoadIdFor(Object write) {
+        loadIdOwner = write;
     }
 
     /** The settings that the protocol announces to clients. */
@@ -72,6 +82,7 @@ public final class Settings {
         Setting setting = Setting.named(name);
         try {
             values.put(setting, setting.check.apply(value));
+            loadIdOwner = setting == Setting.LOAD_ID ? null : loadIdOwner;
         } catch (IllegalArgumentException e) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER,

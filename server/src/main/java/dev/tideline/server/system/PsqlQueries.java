@@ -15,6 +15,10 @@ public final class PsqlQueries {
     private static final Pattern NAME_FILTER =
             Pattern.compile("\\.(relname|nspname) OPERATOR\\(pg_catalog\\.~\\) " + LITERAL);
     private static final Pattern TABLE_ID = Pattern.compile("WHERE a\\.attrelid = " + LITERAL);
+    private static final Pattern RELATION_ID = Pattern.compile("(?:WHERE c\\.oid = |viewdef\\()" + LITERAL);
+    private static final String VIEWS = "SELECT view_name AS table_name, 'view' AS kind FROM system.views";
+    private static final String RELATIONS = "(" + VIEWS + " UNION ALL SELECT table_name, 'table' FROM system.tables) r";
+
     /** Policies, statistics, publications, parents and children: no table has any. */
     private static final List<String> ALWAYS_EMPTY = List.of(
             "SELECT pol.polname, pol.polpermissive,",
@@ -27,21 +31,31 @@ public final class PsqlQueries {
 
     /** Any other text is returned as it is. */
     public static String translate(String text) {
-        if (!text.contains("FROM pg_catalog.")) {
+        if (!text.contains("pg_catalog.")) {
             return text;
         }
         if (text.startsWith("SELECT n.nspname as \"Schema\",\n  c.relname as \"Name\",")
-                && text.contains("relkind IN ('r',")) {
+                && text.contains("relkind IN ('r',")
+                && !text.contains("'v',")) {
             return """
                     SELECT table_name AS "Name", partition_key AS "Partition key", partitions AS "Partitions", row_count AS "Rows" \
-                    """ + matchingTables(text);
+                    FROM system.tables""" + matching(text);
+        }
+        if (text.startsWith("SELECT n.nspname as \"Schema\",\n  c.relname as \"Name\",") && text.contains("'v',")) {
+            return "SELECT table_name AS \"Name\", kind AS \"Type\" FROM "
+                    + (text.contains("IN ('r',") ? RELATIONS : "(" + VIEWS + ") v") + matching(text);
         }
         if (text.startsWith("SELECT c.oid,\n  n.nspname,\n  c.relname\nFROM")) {
-            return "SELECT table_name AS id, 'public' AS schema_name, table_name " + matchingTables(text);
+            return "SELECT table_name AS id, 'public' AS schema_name, table_name FROM " + RELATIONS + matching(text);
         }
-        if (text.startsWith("SELECT c.relchecks, c.relkind, c.relhasindex,")) {
-            // An ordinary, permanent table with no indexes, rules or triggers.
-            return "VALUES (0, 'r', false, false, false, false, false, false, false, '', 0, '', 'p', 'd', '')";
+        Matcher relation = RELATION_ID.matcher(text);
+        if (text.startsWith("SELECT c.relchecks, c.relkind, c.relhasindex,") && relation.find()) {
+            // A view, or an ordinary, permanent table, with no indexes, rules or triggers.
+            return "SELECT 0, CASE kind WHEN 'view' THEN 'v' ELSE 'r' END, false, false, false, false, false, false, false, '', 0, '', 'p', 'd', ''"
+                    + " FROM " + RELATIONS + " WHERE table_name = " + relation.group(1);
+        }
+        if (text.startsWith("SELECT pg_catalog.pg_get_viewdef(") && relation.find()) {
+            return "SELECT definition FROM system.views WHERE view_name = " + relation.group(1);
         }
         Matcher table = TABLE_ID.matcher(text);
         if (text.startsWith("SELECT a.attname,\n  pg_catalog.format_type(") && table.find()) {
@@ -52,8 +66,8 @@ public final class PsqlQueries {
         return ALWAYS_EMPTY.stream().anyMatch(text::startsWith) ? "VALUES (1) LIMIT 0" : text;
     }
 
-    private static String matchingTables(String text) {
-        StringBuilder query = new StringBuilder("FROM system.tables WHERE true");
+    private static String matching(String text) {
+        StringBuilder query = new StringBuilder(" WHERE true");
         for (MatchResult filter : NAME_FILTER.matcher(text).results().toList()) {
             query.append(filter.group(1).equals("relname") ? " AND table_name ~ " : " AND 'public' ~ ")
                     .append(filter.group(2));

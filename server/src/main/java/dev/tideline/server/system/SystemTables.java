@@ -10,6 +10,7 @@ import static dev.tideline.columns.Type.TIMESTAMP;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.User;
+import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
@@ -128,8 +129,13 @@ public final class SystemTables {
                                     "partitions",
                                     INTEGER,
                                     content -> content.table().partitions())
+
                             .column("row_count", BIGINT, TableSnapshot::rows)
                             .column("bytes", BIGINT, TableSnapshot::bytes),
+new SystemTable<StoredView>("system.views", (system, _) -> system.views())
+                            .column("view_name", TEXT, StoredView::name)
+                            .column("definition", TEXT, StoredView::query),
+
                     new SystemTable<SavedAggregate>("system.aggregates", (system, _) -> system.aggregates())
                             .column(
                                     "name",
@@ -138,14 +144,17 @@ public final class SystemTables {
                             .column("proved", BOOLEAN, SavedAggregate::isProved)
                             .column("verdict", TEXT, SavedAggregate::verdict)
                             .column("definition", TEXT, SavedAggregate::text),
-                    new SystemTable<TableColumn>("system.columns", (_, snapshot) -> columns(snapshot.get()))
+                    new SystemTable<TableColumn>("system.columns", (system, snapshot) -> system.columns(snapshot.get()))
                             .column("table_name", TEXT, entry -> entry.table().name())
                             .column("ordinal_position", INTEGER, entry -> entry.ordinal() + 1)
                             .column("column_name", TEXT, entry -> entry.column().name())
                             .column(
                                     "data_type",
                                     TEXT,
-                                    entry -> entry.column().type().toString())
+                                    entry -> entry.column().longest() > 0
+                                            ? "CHARACTER VARYING("
+                                                    + entry.column().longest() + ")"
+                                            : entry.column().type().toString())
                             .column(
                                     "kind",
                                     TEXT,
@@ -188,8 +197,12 @@ public final class SystemTables {
                     scan.table().name(), name -> ALL.get(name).rows(this, snapshot, account));
             return new Plan.Rows(
                     scan.columns(),
-                    rows.stream()
-                            .map(row -> scan.ordinals().stream().map(row::get).toList())
+                    IntStream.range(0, rows.size())
+                            .mapToObj(row -> scan.ordinals().stream()
+                                    .map(ordinal -> ordinal == scan.table().placeOrdinal()
+                                            ? (Object) (long) row
+                                            : rows.get(row).get(ordinal))
+                                    .toList())
                             .toList());
         });
     }
@@ -226,9 +239,19 @@ public final class SystemTables {
                                 segment.replicas().stream().map(node -> new Replica(content.table(), segment, node))));
     }
 
-    private static Stream<TableColumn> columns(Snapshot snapshot) {
-        return tables(snapshot)
-                .map(TableSnapshot::table)
+    private Stream<StoredView> views() {
+        return catalog.read().views().values().stream();
+    }
+
+    private Stream<TableColumn> columns(Snapshot snapshot) {
+        return Stream.concat(
+                        tables(snapshot).map(TableSnapshot::table),
+                        views().map(view -> new Table(
+                                -1,
+                                view.name(),
+                                view.columns().stream().map(Column::orNull).toList(),
+                                List.of(),
+                                1)))
                 .flatMap(table -> IntStream.range(0, table.columns().size())
                         .mapToObj(ordinal ->
                                 new TableColumn(table, ordinal, table.columns().get(ordinal))));

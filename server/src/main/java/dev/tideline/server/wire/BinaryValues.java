@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -56,6 +57,7 @@ final class BinaryValues {
             case FLOAT8 -> in.getDouble();
             case DATE -> finite(in.getInt(), Integer.MIN_VALUE, Integer.MAX_VALUE, EPOCH_DAYS);
             case TIMESTAMP -> finite(in.getLong(), Long.MIN_VALUE, Long.MAX_VALUE, EPOCH_MICROS);
+            case INTERVAL -> new Interval(in.getInt(12), in.getInt(8), in.getLong(0)).pack();
             case NUMERIC -> readDecimal(in);
             case TEXT, VARCHAR, BPCHAR, NAME, UNKNOWN -> Message.utf8(bytes);
         };

@@ -26,7 +26,7 @@ final class Parameters {
         return switch (type) {
             case UNKNOWN -> text;
             case NUMERIC -> parseDecimal(text);
-            case FLOAT4 -> (double) ((Double) ValueText.parse(Type.DOUBLE, text)).floatValue();
+
             default -> ValueText.parse(type.type, text);
         };
     }

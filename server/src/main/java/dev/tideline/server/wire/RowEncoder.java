@@ -4,6 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.Interval;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -73,7 +74,9 @@ final class RowEncoder {
             } else if (binary[column]) {
                 writeBinary(types[column], vector, row);
             } else if (!(vector instanceof LongVector longs && wroteUsual(types[column], longs.values()[row])
-                    || vector instanceof DoubleVector doubles && wroteUsual(doubles.values()[row]))) {
+                    || vector instanceof DoubleVector doubles
+                            && types[column].kind() == Type.Kind.DOUBLE
+                            && wroteUsual(doubles.values()[row]))) {
                 out.bytes(ValueText.utf8(types[column], vector, row));
             }
             out.endLength(length);
@@ -150,6 +153,12 @@ final class RowEncoder {
             case DATE -> out.int32((int) (value - BinaryValues.EPOCH_DAYS));
             case TIMESTAMP -> out.int64(value - BinaryValues.EPOCH_MICROS);
             case DOUBLE -> out.int64(Double.doubleToRawLongBits(((DoubleVector) vector).values()[row]));
+            case REAL -> out.int32(Float.floatToRawIntBits((float) ((DoubleVector) vector).values()[row]));
+            case INTERVAL -> {
+                Interval interval = Interval.unpack(vector.get(row));
+                out.int64(interval.micros());
+                out.int32(interval.days()).int32(interval.months());
+            }
             case DECIMAL ->
                 BinaryValues.writeDecimal(
                         out,

@@ -11,6 +11,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
+import dev.tideline.sql.typing.Intervals;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.Term;
 import java.util.ArrayList;
@@ -45,7 +46,8 @@ final class AggregateCalls {
             BuiltIn.VAR_POP,
             BuiltIn.VAR_SAMP,
             BuiltIn.STDDEV_POP,
-            BuiltIn.STDDEV_SAMP);
+            BuiltIn.STDDEV_SAMP,
+            BuiltIn.STRING_AGG);
 
     static {
         for (BuiltIn function : BuiltIn.values()) {
@@ -69,6 +71,8 @@ final class AggregateCalls {
         return BY_NAME.containsKey(name)
                 || name.equals("grouping")
                 || name.equals("cast")
+                || name.equals("random")
+                || name.equals("generate_series")
                 || name.equals("median")
                 || Library.has(name);
     }
@@ -78,7 +82,7 @@ final class AggregateCalls {
         String name = Syntax.functionName(node);
         return name.isEmpty() || isBuiltIn(name)
                 ? Optional.ofNullable(BY_NAME.get(name))
-                : binding.definedAggregate(name);
+                : binding.lookups().aggregate(name);
     }
 
     /** The aggregate calls in a clause. One that runs over a window is not among them, but those inside it are. */
@@ -113,10 +117,10 @@ final class AggregateCalls {
     }
 
     /** A FILTER makes the arguments NULL in the rows that fail it, and every aggregate skips those. */
-    static Measure read(SqlCall node, Scope scope) {
+    static Compound read(SqlCall node, Scope scope, List<WindowStep.Key> windowOrder) {
         boolean filtered = node.getKind() == SqlKind.FILTER;
         SqlCall call = filtered ? node.operand(0) : node;
-        Measure measure = isPercentile(call) ? percentile(call, scope) : ordinary(call, scope);
+        Measure measure = isPercentile(call) ? percentile(call, scope) : ordinary(call, scope, windowOrder);
         List<Expression> arguments = new ArrayList<>(measure.arguments());
         if (filtered) {
             Expression condition = new ExpressionBinder(scope).condition(node.operand(1), "FILTER");
@@ -126,12 +130,25 @@ final class AggregateCalls {
             arguments.replaceAll(
                     argument -> Conditions.choose(condition, argument, new Literal(null, argument.type())));
         }
-        return new Measure(measure.function(), arguments, measure.distinct(), measure.percentile());
+        return Compound.of(new Measure(measure.function(), arguments, measure.distinct(), measure.percentile()));
     }
 
-    private static Measure ordinary(SqlCall call, Scope scope) {
+    static boolean isChangedByRepeats(AggregateFunction function) {
+        return function instanceof Defined || COUNTING.contains(function);
+    }
+
+    private static Measure ordinary(SqlCall call, Scope scope, List<WindowStep.Key> windowOrder) {
         AggregateFunction function = function(call, scope.binding())
                 .orElseThrow(() -> SqlException.notSupported("The aggregate function " + Syntax.functionName(call)));
+        SqlLiteral quantifier = call.getFunctionQuantifier();
+        boolean distinct = quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
+        if (function == BuiltIn.STRING_AGG) {
+            return new Measure(
+                    function,
+                    StringAggregate.arguments(call.getOperandList(), distinct, scope, windowOrder),
+                    distinct,
+                    null);
+        }
         int expected = function instanceof Defined defined
                 ? defined.definition().parameters().size()
                 : function == BuiltIn.ARG_MIN || function == BuiltIn.ARG_MAX ? 2 : 1;
@@ -148,10 +165,8 @@ final class AggregateCalls {
         List<Expression> arguments = call.getOperandList().stream()
                 .map(operand -> new ExpressionBinder(scope).term(operand).value())
                 .toList();
-        SqlLiteral quantifier = call.getFunctionQuantifier();
-        boolean distinct = quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
-        return new Measure(
-                function, arguments, distinct && (function instanceof Defined || COUNTING.contains(function)), null);
+
+        return new Measure(function, arguments, distinct && isChangedByRepeats(function), null);
     }
 
     /** {@code median(x)}, or {@code percentile_cont} or {@code percentile_disc} WITHIN GROUP. */
@@ -167,9 +182,9 @@ final class AggregateCalls {
             throw SqlException.notSupported("This use of " + name);
         }
         ExpressionBinder binder = new ExpressionBinder(scope);
-        WindowStep.Key key = Ordering.key(
-                order.getFirst(),
-                Term.of(binder.term(Ordering.withoutDirection(order.getFirst())).value()));
+        Term sorted =
+                Term.of(binder.term(Ordering.withoutDirection(order.getFirst())).value());
+        WindowStep.Key key = Ordering.key(order.getFirst(), sorted);
         boolean continuous = !name.equals("percentile_disc");
         Column number = new Column(name, Type.DOUBLE, true);
         double fraction = 0.5;
@@ -184,7 +199,7 @@ final class AggregateCalls {
         if (!(fraction >= 0 && fraction <= 1)) {
             throw new SqlException(SqlState.OVERFLOW, "percentile value " + fraction + " is not between 0 and 1");
         }
-        Expression value = continuous ? Coercions.assign(Term.of(key.value()), number) : key.value();
+        Expression value = continuous && !Intervals.is(sorted) ? Coercions.assign(sorted, number) : sorted.value();
         return new Measure(
                 key.descending() ? BuiltIn.MAX : BuiltIn.MIN,
                 List.of(value),

@@ -10,7 +10,9 @@ import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
+import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Literals;
+import dev.tideline.sql.typing.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -58,6 +60,23 @@ final class Aggregation {
         return new Relation.With(joined, values);
     }
 
+    /** As {@link #of}, but intervals of the same length are one key, however they are spelled. The least spelling stands for it. */
+    static Relation.With byValue(Relation input, List<Expression> keys, List<Measure> measures) {
+        List<Measure> withSpellings = new ArrayList<>(measures);
+        keys.stream()
+                .filter(key -> key.type().equals(Type.INTERVAL))
+                .forEach(key -> withSpellings.add(Measure.of(BuiltIn.MIN, key)));
+        Relation.With groups =
+                of(input, keys.stream().map(Term::of).map(Coercions::sortable).toList(), withSpellings);
+        List<Expression> values = new ArrayList<>(groups.values());
+        for (int key = 0; key < keys.size(); key++) {
+            if (keys.get(key).type().equals(Type.INTERVAL)) {
+                values.set(key, values.remove(keys.size() + measures.size()));
+            }
+        }
+        return new Relation.With(groups.relation(), values);
+    }
+
     private static List<Object> preparation(Measure measure) {
         if (measure.percentile() != null) {
             return List.of(measure.arguments(), measure.function());
@@ -75,7 +94,7 @@ final class Aggregation {
     private static Relation.With distinct(Relation input, List<Expression> keys, List<Measure> measures) {
         List<Expression> finer = new ArrayList<>(keys);
         finer.addAll(measures.getFirst().arguments());
-        Relation.With once = plain(input, finer, List.of());
+        Relation.With once = byValue(input, finer, List.of());
         List<Measure> overDistinct = measures.stream()
                 .map(measure -> new Measure(measure.function(), once.values().subList(keys.size(), finer.size())))
                 .toList();

@@ -4,7 +4,6 @@ import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Reference;
@@ -13,7 +12,6 @@ import dev.tideline.sql.typing.Term;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -23,8 +21,8 @@ public final class Binding {
     /** Common tables are expanded at each use, so a short text can describe an enormous plan. */
     private static final int MOST_VARIABLES = 200_000;
 
-    private final java.util.function.Function<String, Optional<Table>> tables;
-    private final java.util.function.Function<String, Optional<Defined>> aggregates;
+    private final Lookups lookups;
+    private final Draws draws;
     private final IntFunction<Term> parameters;
     private final boolean describing;
     private final UnaryOperator<Expression> folder;
@@ -34,28 +32,26 @@ public final class Binding {
 
     /** @param parameters by order of appearance in the text, from zero */
     public Binding(
-            java.util.function.Function<String, Optional<Table>> tables,
-            java.util.function.Function<String, Optional<Defined>> aggregates,
+            Lookups lookups,
             IntFunction<Term> parameters,
             boolean describing,
             Instant now,
+            long seed,
             UnaryOperator<Expression> folder) {
-        this.tables = tables;
-        this.aggregates = aggregates;
+        this.lookups = lookups;
+        this.draws = new Draws(seed);
         this.parameters = parameters;
         this.describing = describing;
         this.folder = folder;
         this.library = new Library(now, folder);
     }
 
-    public Table table(String name) {
-        return tables.apply(name)
-                .orElseThrow(
-                        () -> new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+    public Lookups lookups() {
+        return lookups;
     }
 
-    Optional<Defined> definedAggregate(String name) {
-        return aggregates.apply(name);
+    Draws draws() {
+        return draws;
     }
 
     Term parameter(int occurrence) {

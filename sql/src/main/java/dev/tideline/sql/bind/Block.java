@@ -6,6 +6,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plans;
 import java.util.IdentityHashMap;
@@ -23,6 +24,12 @@ final class Block {
     private Relation ungrouped;
     private Map<Expression, Expression> groupKeys = Map.of();
     private final Map<SqlNode, Expression> alreadyBound = new IdentityHashMap<>();
+
+    /** What tells the current rows apart, once random() has needed that. */
+    private List<Expression> identity;
+
+    private boolean hasDrawn;
+    private boolean keysAreDrawn;
 
     Block(Relation relation) {
         this.relation = relation;
@@ -62,6 +69,12 @@ final class Block {
         relation = readyToJoin().joinAsItIs(kind, right, Expression.TRUE);
     }
 
+    private static boolean isDrawn(Expression expression) {
+        return expression instanceof Call call
+                && (call.function() == Function.RANDOM
+                        || call.arguments().stream().anyMatch(Block::isDrawn));
+    }
+
     private Relation readyToJoin() {
         Relation filled = Decorrelation.filled(relation);
         beforeSubqueries = beforeSubqueries == null ? filled : beforeSubqueries;
@@ -79,7 +92,31 @@ final class Block {
         beforeSubqueries = null;
         relation = groups;
         groupKeys = keys;
+        identity = null;
+        keysAreDrawn = keys.keySet().stream().anyMatch(Block::isDrawn);
         remember(bound);
+    }
+
+    List<Expression> identity(java.util.function.Function<Relation, Relation.With> finder) {
+        if (identity == null) {
+            Relation.With identified = finder.apply(relation);
+            relation = identified.relation();
+            identity = identified.values();
+        }
+        return identity;
+    }
+
+    void noteDraw() {
+        if (keysAreDrawn) {
+            throw SqlException.notSupported(
+                    "random() both in GROUP BY and after it (group by the output's position or alias)");
+        }
+        hasDrawn = true;
+    }
+
+    /** Whether random() was called for these rows or groups. */
+    boolean hasDrawn() {
+        return hasDrawn;
     }
 
     /** Says what some aggregate or window calls stand for, by identity. */

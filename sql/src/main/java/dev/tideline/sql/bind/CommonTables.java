@@ -149,6 +149,7 @@ final class CommonTables {
                     .toList();
             if (needed.equals(columns)) {
                 boolean distinct = !operator.isAll() || best.isPresent();
+                SetOperations.refuseIntervals(columns, distinct);
                 Plan checked = Linearity.checked(sides.getLast(), id, name, distinct);
                 Plan.Recursion recursion = new Plan.Recursion(id, sides.getFirst(), checked, distinct, columns, best);
                 best.ifPresent(_ -> Improvement.check(recursion));

@@ -66,6 +66,13 @@ final class ExpressionBinder {
             case SqlCall call when Syntax.isQuery(call) -> Term.of(new Subqueries(scope).scalar(call));
             case SqlCall call when Subqueries.isTest(call) -> Term.of(new Subqueries(scope).truth(call));
             case SqlCall call
+            when Draws.isDraw(call) -> Term.of(scope.binding().draws().draw(call, scope.block()));
+            case SqlCall call
+            when Syntax.isPower(call) ->
+                scope.binding()
+                        .library()
+                        .call("power", all(List.of(((SqlCall) call.operand(0)).operand(0), call.operand(1))));
+            case SqlCall call
             when OutputNames.isCast(call) ->
                 Coercions.explicit(bind(call.operand(0)), TypeName.read(new Tokens(Syntax.string(call.operand(1)))));
             case SqlCall call
@@ -147,12 +154,10 @@ final class ExpressionBinder {
             case AND -> Expressions.and(conditions(Syntax.flatten(call, kind), "AND"));
             case OR -> Conditions.or(conditions(Syntax.flatten(call, kind), "OR"));
             case NOT -> Conditions.not(truth(call));
-            case IS_NULL, IS_NOT_NULL -> {
-                Term operand = bind(call.operand(0));
-                yield Expressions.test(
+            case IS_NULL, IS_NOT_NULL ->
+                Expressions.test(
                         kind == SqlKind.IS_NULL ? Function.IS_NULL : Function.IS_NOT_NULL,
-                        operand instanceof Term.Interval interval ? interval.micros() : operand.value());
-            }
+                        bind(call.operand(0)).value());
             case IS_TRUE, IS_NOT_TRUE ->
                 Conditions.notIf(kind == SqlKind.IS_NOT_TRUE, Expressions.test(Function.IS_TRUE, truth(call)));
             case IS_FALSE, IS_NOT_FALSE ->

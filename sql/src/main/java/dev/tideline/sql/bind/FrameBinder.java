@@ -13,6 +13,7 @@ import dev.tideline.sql.syntax.TypeName;
 import dev.tideline.sql.typing.Arithmetic;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
+import dev.tideline.sql.typing.Intervals;
 import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.Term;
 import java.util.ArrayList;
@@ -96,7 +97,7 @@ final class FrameBinder {
         if (offset instanceof Term.Untyped && (keyType.equals(Type.DATE) || keyType.equals(Type.TIMESTAMP))) {
             offset = Coercions.explicit(offset, new TypeName("interval", List.of()));
         }
-        Term zero = offset instanceof Term.Interval ? new Term.Untyped("0 days") : Term.of(Literals.bigint(0));
+        Term zero = Intervals.is(offset) ? new Term.Untyped("0 days") : Term.of(Literals.bigint(0));
         Expression negative = scope.binding().fold(Conditions.compare(Function.LESS, offset, zero));
         if (!(negative instanceof Literal) || Expressions.isTrue(negative)) {
             throw new SqlException(

@@ -2,7 +2,6 @@ package dev.tideline.sql.bind;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
@@ -13,6 +12,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Term;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,10 +92,16 @@ final class FromBinder {
             List<String> aliases = Syntax.simpleNames(parts.subList(1, parts.size()));
             Source source = item(parts.getFirst(), lateral);
             Result result = new Result(source.relation(), source.names().columns());
-            return named(result.renamed(aliases.subList(1, aliases.size())), aliases.getFirst());
+            // A function's one column takes the alias too.
+            boolean namesColumn = aliases.size() == 1 && parts.getFirst().getKind() == SqlKind.COLLECTION_TABLE;
+            return named(
+                    result.renamed(namesColumn ? aliases : aliases.subList(1, aliases.size())), aliases.getFirst());
+        }
+        if (node.getKind() == SqlKind.COLLECTION_TABLE) {
+            return named(Series.bind(lateral, ((SqlCall) node).operand(0)), Series.NAME);
         }
         if (node instanceof SqlIdentifier name) {
-            return named(table(name.names), name.names.getLast());
+            return named(table(name), name.names.getLast());
         }
         boolean isLateral = node.getKind() == SqlKind.LATERAL;
         Result result = QueryBinder.bind(isLateral ? lateral : outer, isLateral ? ((SqlCall) node).operand(0) : node)
@@ -110,14 +116,24 @@ final class FromBinder {
                 .within(block, () -> combine.apply(block, item(right, lateral.inside(block, left.names()))));
     }
 
-    private Result table(List<String> path) {
+    private Result table(SqlIdentifier place) {
+        List<String> path = place.names;
         if (path.size() == 1 && outer.commonTables().containsKey(path.getFirst())) {
             return outer.commonTables().get(path.getFirst()).get();
         }
-        Table table = outer.binding().table(TableNames.of(path));
-        return Result.of(
+        String name = TableNames.of(path);
+        return outer.binding()
+                .lookups()
+                .view(place, name, outer.binding())
+                .orElseGet(() -> scan(outer.binding().lookups().table(name)));
+    }
+
+    private Result scan(Table table) {
+        int width = table.columns().size();
+        Result all = Result.of(
                 outer.binding(),
-                new Plan.Scan(table, Plans.positions(0, table.columns().size())));
+                new Plan.Scan(table, Plans.positions(0, outer.binding().draws().areExpected() ? width + 1 : width)));
+        return new Result(all.relation(), all.fields().subList(0, width));
     }
 
     private static Source named(Result result, String name) {
@@ -170,7 +186,7 @@ final class FromBinder {
                             .term())
                     .toList();
             List<Expression> pair = Coercions.unify(terms, "JOIN/USING");
-            equalities.add(new Call(Function.EQUAL, pair, Type.BOOLEAN));
+            equalities.add(Conditions.compare(Function.EQUAL, Term.of(pair.getFirst()), Term.of(pair.getLast())));
             merged.add(
                     switch (join.getJoinType()) {
                         case RIGHT -> pair.getLast();

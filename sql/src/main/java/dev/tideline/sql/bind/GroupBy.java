@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -48,18 +49,23 @@ final class GroupBy {
         }
         List<Measure> measures = new ArrayList<>();
         List<List<Integer>> groupingCalls = new ArrayList<>();
-        Map<SqlNode, Integer> measureOfCall = new IdentityHashMap<>();
+        Map<SqlNode, Compound> compounds = new IdentityHashMap<>();
         List<SqlNode> groupingNodes =
                 aggregates.stream().filter(AggregateCalls::isGrouping).toList();
         groupingNodes.forEach(call -> groupingCalls.add(groupingArguments(call)));
         for (SqlNode call : aggregates) {
             if (!AggregateCalls.isGrouping(call)) {
-                measureOfCall.put(call, indexOf(measures, AggregateCalls.read((SqlCall) call, scope)));
+                Compound compound = AggregateCalls.read((SqlCall) call, scope, List.of());
+                compound.parts().forEach(part -> indexOf(measures, part));
+                compounds.put(call, compound);
             }
         }
 
         Relation rows = scope.block().relation();
         for (Measure measure : measures) {
+            if (measure.function() == BuiltIn.STRING_AGG) {
+                StringAggregate.refuseImpliedOrder(measure, rows.plan());
+            }
             if (!measure.arguments().stream().allMatch(rows::covers)
                     && measure.arguments().stream().allMatch(argument -> Decorrelation.isOuter(argument, rows))) {
                 throw SqlException.notSupported("An aggregate over only an enclosing query's columns");
@@ -74,7 +80,8 @@ final class GroupBy {
         keys.forEach(key -> keyValues.put(key, values.get(keys.indexOf(key))));
         Map<SqlNode, Expression> bound = new IdentityHashMap<>();
         keyOfOutput.forEach((node, key) -> bound.put(node, values.get(key)));
-        measureOfCall.forEach((node, measure) -> bound.put(node, values.get(keys.size() + measure)));
+        compounds.forEach((node, compound) ->
+                bound.put(node, compound.value(part -> values.get(keys.size() + measures.indexOf(part)))));
         for (int index = 0; index < groupingNodes.size(); index++) {
             bound.put(groupingNodes.get(index), values.get(keys.size() + measures.size() + index));
         }
@@ -87,7 +94,7 @@ final class GroupBy {
         List<Integer> present = set.stream().sorted().toList();
         List<Measure> computed = present.isEmpty() && measures.isEmpty() ? List.of(Measure.ROW_COUNT) : measures;
         Relation.With groups =
-                Aggregation.of(rows, present.stream().map(keys::get).toList(), computed);
+                Aggregation.byValue(rows, present.stream().map(keys::get).toList(), computed);
         List<Expression> values = new ArrayList<>();
         for (int key = 0; key < keys.size(); key++) {
             values.add(
@@ -146,7 +153,8 @@ final class GroupBy {
                             keys.get(key),
                             new Literal(null, keys.get(key).type())));
         }
-        Relation.With groups = Aggregation.of(rows.join(JoinKind.INNER, described, Expression.TRUE), masked, measures);
+        Relation.With groups =
+                Aggregation.byValue(rows.join(JoinKind.INNER, described, Expression.TRUE), masked, measures);
         List<Expression> values = new ArrayList<>(groups.values().subList(0, keys.size()));
         values.addAll(groups.values().subList(masked.size(), groups.values().size()));
         values.addAll(groups.values().subList(keys.size(), masked.size() - 1));

@@ -17,7 +17,8 @@ final class Nullability {
             case Literal literal -> literal.value() == null;
             case Call call ->
                 switch (call.function()) {
-                    case IS_NULL, IS_NOT_NULL, IS_TRUE, NOT_DISTINCT -> false;
+                    case IS_NULL, IS_NOT_NULL, IS_TRUE, NOT_DISTINCT, RANDOM, SORT_KEY -> false;
+                    case REGEXP_EXTRACT -> true;
                     case COALESCE -> call.arguments().stream().allMatch(argument -> of(argument, columns));
                     default -> call.arguments().stream().anyMatch(argument -> of(argument, columns));
                 };

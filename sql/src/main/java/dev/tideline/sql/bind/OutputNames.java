@@ -58,6 +58,7 @@ final class OutputNames {
 
     static boolean isCast(SqlNode node) {
         return (node.getKind() == SqlKind.ITEM || Syntax.functionName(node).equals("cast"))
+                && !Syntax.isPower(node)
                 && ((SqlCall) node).operandCount() == 2
                 && ((SqlCall) node).operand(1) instanceof SqlCharStringLiteral;
     }

@@ -8,8 +8,10 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Frame;
 import dev.tideline.plan.Function;
+import dev.tideline.sql.typing.Arithmetic;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
+import dev.tideline.sql.typing.Term;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -68,8 +70,10 @@ record Percentile(double fraction, boolean continuous) {
     }
 
     private static Expression between(Expression low, Expression high, Expression share) {
-        Expression interpolated =
-                real(Function.ADD, low, real(Function.MULTIPLY, share, real(Function.SUBTRACT, high, low)));
+        Term gap = Arithmetic.apply(Function.SUBTRACT, Term.of(high), Term.of(low));
+        Expression interpolated = Arithmetic.apply(
+                        Function.ADD, Term.of(low), Arithmetic.apply(Function.MULTIPLY, Term.of(share), gap))
+                .value();
         return Conditions.choose(
                 Expressions.test(Function.EQUAL, share, new Literal(0.0, Type.DOUBLE)), low, interpolated);
     }

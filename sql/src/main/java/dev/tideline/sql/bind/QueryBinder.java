@@ -21,7 +21,7 @@ public final class QueryBinder {
     private QueryBinder() {}
 
     public static Plan plan(Binding binding, SqlNode query) {
-        Result result = bind(Scope.top(binding), query);
+        Result result = bind(Scope.top(binding, query), query);
         return result.relation().project(result.values(), result.names(), "a query");
     }
 
@@ -32,7 +32,7 @@ public final class QueryBinder {
      * @param allNeeded whether the query must have an output for each target
      */
     public static Plan rowsFor(Binding binding, SqlNode query, Table table, List<Integer> targets, boolean allNeeded) {
-        Scope scope = Scope.top(binding);
+        Scope scope = Scope.top(binding, query);
         List<Column> columns = targets.stream().map(table.columns()::get).toList();
         Result result = query.getKind() == SqlKind.VALUES
                 ? ValuesBinder.bind(scope, (SqlCall) query, columns)

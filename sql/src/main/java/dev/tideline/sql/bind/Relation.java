@@ -10,6 +10,7 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.typing.BareColumns;
+import dev.tideline.sql.typing.FixedLengths;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -190,7 +191,7 @@ record Relation(Binding binding, Plan plan, List<Reference> variables, List<Expr
     }
 
     private Expression simplified(Expression expression) {
-        return BareColumns.expose(binding.fold(expression));
+        return BareColumns.expose(FixedLengths.lower(binding.fold(expression)));
     }
 
     /** The expression over the plan's column positions. */

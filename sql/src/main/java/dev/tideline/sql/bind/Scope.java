@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.apache.calcite.sql.SqlNode;
 
 /**
  * What names mean at one place in a query.
@@ -21,7 +22,8 @@ record Scope(Binding binding, Scope outer, Block block, Names names, Map<String,
     private static final Set<String> BUILT_IN =
             Set.of("ctid", "tableoid", "user", "current_role", "current_time", "localtime");
 
-    static Scope top(Binding binding) {
+    static Scope top(Binding binding, SqlNode query) {
+        binding.draws().prepareFor(query);
         return new Scope(binding, null, null, Names.NONE, Map.of());
     }
 

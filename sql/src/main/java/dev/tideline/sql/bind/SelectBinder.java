@@ -4,10 +4,12 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.plan.Expression;
 import dev.tideline.sql.syntax.Respelling;
+import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Term;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -16,6 +18,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.util.Litmus;
 
 /** Binds one SELECT, clause by clause in the order in which they take effect. */
 final class SelectBinder {
@@ -33,7 +36,17 @@ final class SelectBinder {
                 ? new FromBinder.Source(Relation.unit(outer.binding()), Names.NONE)
                 : new FromBinder(outer).list(select.getFrom());
         Scope scope = outer.inside(new Block(from.relation()), from.names());
-        return outer.binding().within(scope.block(), () -> bindClauses(scope, select, ordering));
+        Result result = outer.binding().within(scope.block(), () -> bindClauses(scope, select, ordering));
+        Relation rows = result.relation();
+        if (scope.block().hasDrawn()
+                && (rows.isCorrelated()
+                        || !result.terms().stream()
+                                .allMatch(term ->
+                                        !(term instanceof Term.Typed(Expression value)) || rows.covers(value)))) {
+            // It runs once, as a join, where PostgreSQL would draw again for each outer row.
+            throw SqlException.notSupported("random() in a correlated subquery");
+        }
+        return result;
     }
 
     private static Result bindClauses(Scope scope, SqlSelect select, Ordering ordering) {
@@ -60,7 +73,7 @@ final class SelectBinder {
         List<Field> fields = items.stream()
                 .map(item -> new Field(item.name(), item.bind(scope)))
                 .toList();
-        List<Term> sortValues = ordering.values(fields, new ExpressionBinder(scope)::term);
+        List<Term> sortValues = ordering.values(fields, key -> sortValue(key, scope, items, fields));
         if (isDistinctOn(select.getSelectList().getFirst())) {
             Ordering on = new Ordering(
                     SqlNodeList.of(
@@ -69,7 +82,7 @@ final class SelectBinder {
                     null,
                     null);
             List<Expression> partition = on.values(fields, new ExpressionBinder(scope)::term).stream()
-                    .map(Term::value)
+                    .map(Coercions::sortable)
                     .toList();
             scope.block()
                     .replace(
@@ -81,9 +94,18 @@ final class SelectBinder {
                 : ordering.apply(scope, result, sortValues);
     }
 
+    /** A key that repeats an output's text sorts by that output, and does not draw afresh. */
+    private static Term sortValue(SqlNode key, Scope scope, List<Item> items, List<Field> fields) {
+        return IntStream.range(0, Draws.occursIn(key) ? items.size() : 0)
+                .filter(index -> key.equalsDeep(items.get(index).node(), Litmus.IGNORE))
+                .mapToObj(index -> fields.get(index).term())
+                .findFirst()
+                .orElseGet(() -> new ExpressionBinder(scope).term(key));
+    }
+
     private static Result distinct(Scope scope, Result result, List<Term> sortValues, Ordering ordering) {
         List<Expression> values = result.values();
-        Relation.With groups = Aggregation.of(result.relation(), values, List.of());
+        Relation.With groups = Aggregation.byValue(result.relation(), values, List.of());
         List<Term> sortKeys = new ArrayList<>();
         for (Term sortValue : sortValues) {
             int output = values.indexOf(sortValue.value());

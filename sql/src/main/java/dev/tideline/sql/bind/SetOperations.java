@@ -1,6 +1,8 @@
 package dev.tideline.sql.bind;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
@@ -19,6 +21,7 @@ final class SetOperations {
         List<Plan> sides = aligned(left, right);
         Plan first = sides.getFirst();
         Plan second = sides.getLast();
+        refuseIntervals(first.columns(), !operator.isAll() || operator.getKind() != SqlKind.UNION);
         boolean intersects = operator.getKind() == SqlKind.INTERSECT;
         Plan plan;
         if (operator.getKind() == SqlKind.UNION) {
@@ -37,6 +40,13 @@ final class SetOperations {
                     Expression.TRUE);
         }
         return Result.of(left.relation().binding(), plan);
+    }
+
+    /** These steps compare bits, and equal intervals can differ in them. */
+    static void refuseIntervals(List<Column> columns, boolean comparesRows) {
+        if (comparesRows && columns.stream().anyMatch(column -> column.type().equals(Type.INTERVAL))) {
+            throw SqlException.notSupported("An interval in a set operation other than UNION ALL");
+        }
     }
 
     /** Both sides' outputs, converted to the same types and named as on the left. */

@@ -2,6 +2,7 @@ package dev.tideline.sql.bind;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.sql.syntax.Respelling;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.Predicate;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -36,6 +38,14 @@ final class Syntax {
             return path.size() == 2 && path.getFirst().equals("pg_catalog") ? path.getLast() : String.join(".", path);
         }
         return "";
+    }
+
+    static boolean isPower(SqlNode node) {
+        return node.getKind() == SqlKind.ITEM
+                && children(node).getFirst() instanceof SqlCall base
+                && base.getKind() == SqlKind.ITEM
+                && base.operand(1) instanceof SqlCharStringLiteral mark
+                && string(mark).equals(Respelling.POWER);
     }
 
     static List<SqlNode> children(SqlNode node) {

@@ -48,7 +48,7 @@ final class WindowBinder {
     private Expression bind(SqlCall over) {
         SqlWindow window = resolve(over.operand(1), namedWindows);
         List<Expression> partition = window.getPartitionList().stream()
-                .map(node -> binder.term(node).value())
+                .map(node -> Coercions.sortable(binder.term(node)))
                 .toList();
         List<WindowStep.Key> written = window.getOrderList().stream()
                 .map(key -> Ordering.key(key, binder.term(Ordering.withoutDirection(key))))
@@ -65,7 +65,10 @@ final class WindowBinder {
                     step,
                     frame);
         }
-        Measure measure = AggregateCalls.read(call, scope);
+        return AggregateCalls.read(call, scope, written).value(measure -> total(measure, step, frame));
+    }
+
+    private static Expression total(Measure measure, WindowStep step, Frame frame) {
         if (measure.distinct()
                 || measure.percentile() != null
                 || !measure.aggregate().mergeable()) {

@@ -21,7 +21,7 @@ public final class RareForms {
             new Form("A query without outputs", "select (from(?! from)|where|\\)|\\$)"),
             new Form("TABLE as a query", "(\\^|\\(|as|union|intersect|except|all) table \\S+"),
             new Form("A keyword as an alias without AS", "(0|') (left|right|and|or|not|null|end|in|is|all) (,|from)"),
-            new Form("A function in FROM", "lateral \\w+ \\(|rows from \\("),
+            new Form("A function in FROM", "rows from \\("),
             new Form("An alias for USING", "using \\( [^()]*\\) as"),
             new Form(
                     "A join inside a join, without parentheses,",
@@ -49,6 +49,7 @@ public final class RareForms {
             new Form(
                     "This form of CREATE TABLE",
                     "\\^ create table .*(\\) (with|inherits|using|tablespace|as)|\\( \\)|collate|with (no )?data|partition of|hash \\( [^()]*\\) \\$)"),
+            new Form("WITH CHECK OPTION", "check option"),
             new Form("An alias in INSERT", "\\^ insert into \\S+ (as|overriding)"),
             new Form("This command", "\\^ (analyse|load|import|reassign|security|discard (plans|temp\\w*|sequences))"),
             new Form("This form of SET", "\\^ set (session )?(role|authorization|schema|names|constraints)"),

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  *       addition's level, as {@code a ^ '||' ^ b}, and addition moves one up, as {@code a & '+' & b}.
  *   <li>Calls with keywords inside, such as {@code extract(day FROM x)}, become plain calls.
  *   <li>{@code DISTINCT ON (...)} and {@code USING KEY (...)} become calls at the head of a select list.
+ *   <li>{@code a ^ b} becomes {@code a['^'][b]}. PostgreSQL applies a sign before the power, so {@code -a ^ b} is refused.
  *   <li>A number after a unary plus is wrapped in a call, or Calcite would make {@code ORDER BY +1} a position.
  * </ul>
  */
@@ -25,6 +26,7 @@ public final class Respelling {
     public static final String UNFOLDED = "unfolded number";
     public static final String USING_KEY = "using key";
 
+    public static final String POWER = keyword("^");
     private static final int MOST_PARAMETERS = 65535;
 
     private final Tokens tokens;
@@ -35,6 +37,7 @@ public final class Respelling {
     private boolean afterUnaryPlus;
     private boolean inWindow;
     private boolean lacksFrom;
+    private boolean operandHasSign;
 
     /** Reads up to the end, or to a closing parenthesis that the query did not open. */
     public Respelling(Tokens tokens) {
@@ -68,6 +71,7 @@ public final class Respelling {
     private void spellGroup(String function) {
         boolean wasInWindow = inWindow;
         boolean lackedFrom = lacksFrom;
+        boolean hadSign = operandHasSign;
         lacksFrom = false;
         inWindow = tokens.peek(-1).is("over") || tokens.peek(-1).is("as") && !startsQuery(tokens.peek(1));
         tokens.expect("(");
@@ -80,6 +84,7 @@ public final class Respelling {
         write(")");
         inWindow = wasInWindow;
         lacksFrom = lackedFrom;
+        operandHasSign = hadSign;
     }
 
     public static boolean startsQuery(Token token) {
@@ -100,6 +105,14 @@ public final class Respelling {
             write("'" + keyword("from") + "',");
         } else if (function.equals("trim") && tokens.peek(-1).is("(") && isTrimSide(tokens.peek())) {
             write("'" + keyword(tokens.next().text()) + "',");
+        } else if (function.equals("string_agg") && tokens.accept("order", "by")) {
+            write(", '" + keyword("order") + "',");
+        } else if (function.equals("string_agg") && tokens.accept("nulls", "first")) {
+            write(", '" + keyword("first") + "'");
+        } else if (function.equals("string_agg") && tokens.accept("nulls", "last")) {
+            write(", '" + keyword("last") + "'");
+        } else if (function.equals("string_agg") && (tokens.sees("asc") || tokens.sees("desc"))) {
+            write(", '" + keyword(tokens.next().text()) + "'");
         } else if (tokens.sees("order", "by")) {
             throw SqlException.notSupported("ORDER BY inside a call of " + function);
         } else {
@@ -156,6 +169,8 @@ public final class Respelling {
     private void spellSymbol(Token symbol) {
         if (symbol.is("::")) {
             writeCast(TypeName.read(tokens).toString());
+        } else if (symbol.is("^") && afterOperand) {
+            spellExponent();
         } else if (Vocabulary.LOOSE_OPERATORS.contains(symbol.text()) && afterOperand) {
             write("^ '" + symbol.text() + "' ^");
         } else if ((symbol.is("+") || symbol.is("-")) && afterOperand) {
@@ -167,6 +182,21 @@ public final class Respelling {
         } else {
             throw symbol.syntaxError();
         }
+    }
+
+    private void spellExponent() {
+        boolean baseIsUnclear = operandHasSign || tokens.peek(-2).is("end");
+        write("['" + POWER + "'] [");
+        while (tokens.sees("-") || tokens.sees("+")) {
+            spellNext();
+        }
+        if (baseIsUnclear || tokens.sees("case")) {
+            throw SqlException.notSupported("A sign before a power, or a CASE beside ^, without parentheses,");
+        }
+        do {
+            spellNext();
+        } while (tokens.sees(".") || tokens.sees("::") || tokens.peek(-1).is("."));
+        write("]");
     }
 
     private void spellWord() {
@@ -182,6 +212,13 @@ public final class Respelling {
                 write(String.join(" ", phrase));
                 return;
             }
+        }
+        if (word.equals("lateral")
+                && tokens.peek(1).kind() == Kind.WORD
+                && tokens.peek(2).is("(")) {
+            // A function in FROM is lateral anyway, and Calcite would not read the word.
+            tokens.next();
+            return;
         }
         Token following = tokens.peek(1);
         boolean called = following.is("(");
@@ -285,6 +322,8 @@ public final class Respelling {
         out.append(piece).append('\n');
         lines.add(source);
         afterOperand = endsOperand(piece);
+        operandHasSign =
+                piece.equals("-") || operandHasSign && (afterOperand || Vocabulary.WITHIN_OPERAND.contains(piece));
         afterUnaryPlus = piece.equals("+") || afterUnaryPlus && (piece.equals("(") || piece.equals("-"));
         for (int at = piece.indexOf('\n'); at >= 0; at = piece.indexOf('\n', at + 1)) {
             lines.add(source);

@@ -1,6 +1,7 @@
 package dev.tideline.sql.syntax;
 
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -11,6 +12,8 @@ import java.util.stream.Collectors;
  * @param modifiers a precision and scale, or a length
  */
 public record TypeName(String name, List<Integer> modifiers) {
+    private static final int REAL_BITS = 24;
+
     public static TypeName read(Tokens tokens) {
         String written = tokens.dottedName().getLast();
         if (written.equals("double")) {
@@ -28,16 +31,29 @@ public record TypeName(String name, List<Integer> modifiers) {
             case "int", "integer" -> "int4";
             case "bigint" -> "int8";
             case "decimal", "dec" -> "numeric";
-            case "double", "float" -> "float8";
+            case "real" -> "float4";
+            case "double" -> "float8";
+            case "float" -> modifiers.isEmpty() || modifiers.getFirst() > REAL_BITS ? "float8" : "float4";
             case "char", "character" -> varying ? "varchar" : "char";
             default -> written;
         };
-        return new TypeName(name, modifiers);
+        return new TypeName(name, written.equals("float") ? List.of() : modifiers);
     }
 
     /** Whether it is NUMERIC without a precision, which takes its scale from the value. */
     public boolean isOpenDecimal() {
         return name.equals("numeric") && modifiers.isEmpty();
+    }
+
+    /** The n of VARCHAR(n), or else zero. */
+    public int longest() {
+        if (!name.equals("varchar") || modifiers.isEmpty()) {
+            return 0;
+        }
+        if (modifiers.getFirst() < 1) {
+            throw new SqlException(SqlState.INVALID_PARAMETER, "length for type varchar must be at least 1");
+        }
+        return modifiers.getFirst();
     }
 
     public Type type() {
@@ -52,7 +68,9 @@ public record TypeName(String name, List<Integer> modifiers) {
             case "int2" -> Type.SMALLINT;
             case "int4" -> Type.INTEGER;
             case "int8" -> Type.BIGINT;
+            case "float4" -> Type.REAL;
             case "float8" -> Type.DOUBLE;
+            case "interval" -> Type.INTERVAL;
             case "text", "varchar" -> Type.TEXT;
             case "date" -> Type.DATE;
             case "timestamp" -> Type.TIMESTAMP;

@@ -38,6 +38,8 @@ final class Vocabulary {
     static final Set<String> INTERVAL_UNITS = Set.of("year", "month", "day", "hour", "minute", "second");
     static final Set<String> OPERAND_WORDS = Set.of("null", "true", "false", "end");
 
+    static final Set<String> WITHIN_OPERAND = Set.of("+", ".", "over", "filter", "within group");
+
     private Vocabulary() {}
 
     /** Says that valid SQL is unsupported, where Calcite would call it a syntax error or read it otherwise. */

@@ -20,7 +20,7 @@ public final class Arithmetic {
 
     public static Term apply(Function function, Term left, Term right) {
         boolean additive = function == Function.ADD || function == Function.SUBTRACT;
-        if (left instanceof Term.Interval || right instanceof Term.Interval) {
+        if (Intervals.is(left) || Intervals.is(right)) {
             return Intervals.apply(function, left, right);
         }
         if (additive && (isTime(left) || isTime(right))) {
@@ -34,6 +34,9 @@ public final class Arithmetic {
         Type type = Types.common(first.type(), second.type())
                 .filter(Types::isNumber)
                 .orElseThrow(() -> undefined(function, left, right));
+        if (type.equals(Type.REAL)) {
+            return onReals(function, first, second);
+        }
         if (type.kind() == Kind.DECIMAL) {
             return Term.of(new Call(function, List.of(first, second), decimalResult(function, first, second)));
         }
@@ -42,14 +45,29 @@ public final class Arithmetic {
 
     /** Unary minus or plus. */
     public static Term sign(boolean negative, Term operand) {
-        if (operand instanceof Term.Interval) {
-            return negative ? operand.map(part -> new Call(Function.NEGATE, List.of(part), Type.BIGINT)) : operand;
+        if (Intervals.is(operand)) {
+            return negative ? operand.map(Intervals::negate) : operand;
+        }
+        if (operand.is(Kind.REAL)) {
+            return Coercions.throughDouble(operand, value -> sign(negative, value));
         }
         Expression value = Coercions.typed(operand, Type.INTEGER);
         if (!Types.isNumber(value.type())) {
             throw Coercions.undefined(negative ? "operator -" : "operator +", List.of(operand));
         }
         return Term.of(negative ? new Call(Function.NEGATE, List.of(value), value.type()) : value);
+    }
+
+    /** A double holds enough digits that rounding its result again gives the right REAL. Any other operand makes the result a double. */
+    private static Term onReals(Function function, Expression first, Expression second) {
+        if (function == Function.MODULO) {
+            throw undefined(function, Term.of(first), Term.of(second));
+        }
+        Expression result = new Call(
+                function,
+                List.of(Coercions.cast(first, Type.DOUBLE), Coercions.cast(second, Type.DOUBLE)),
+                Type.DOUBLE);
+        return Term.of(first.type().equals(second.type()) ? Coercions.cast(result, Type.REAL) : result);
     }
 
     static boolean isTime(Term term) {
@@ -62,10 +80,10 @@ public final class Arithmetic {
                     Coercions.tryToUnify(List.of(time, other)).orElseThrow(() -> undefined(function, time, other));
             return both.getFirst().type().equals(Type.DATE)
                     ? Term.of(new Call(function, both, Type.INTEGER))
-                    : new Term.Interval(Literals.bigint(0), new Call(function, both, Type.BIGINT));
+                    : Term.of(Intervals.elapsed(new Call(function, both, Type.BIGINT)));
         }
         if (time.is(Kind.TIMESTAMP) && other instanceof Term.Untyped) {
-            return Intervals.apply(function, time, Intervals.of(other));
+            return Intervals.apply(function, time, other);
         }
         Expression days = Coercions.typed(other, Type.INTEGER);
         if (!time.is(Kind.DATE) || !days.type().isInteger()) {

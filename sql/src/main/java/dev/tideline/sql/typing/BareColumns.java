@@ -1,5 +1,6 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.columns.Interval;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
@@ -18,7 +19,7 @@ import java.util.Optional;
  * exactly the same. Pruning and scans recognise only a bare column, an operator and a literal.
  */
 public final class BareColumns {
-    private static final BigDecimal DAY = BigDecimal.valueOf(Intervals.DAY);
+    private static final BigDecimal DAY = BigDecimal.valueOf(Interval.DAY);
 
     private BareColumns() {}
 
@@ -81,11 +82,11 @@ public final class BareColumns {
 
     /** Compares a timestamp's date with a day by comparing the timestamp with that day's bounds. */
     private static Optional<Expression> withinDay(Function function, Expression time, long day) {
-        if (Math.abs(day) >= Long.MAX_VALUE / Intervals.DAY - 1) {
+        if (Math.abs(day) >= Long.MAX_VALUE / Interval.DAY - 1) {
             return Optional.empty();
         }
-        Literal start = new Literal(day * Intervals.DAY, Type.TIMESTAMP);
-        Literal end = new Literal((day + 1) * Intervals.DAY, Type.TIMESTAMP);
+        Literal start = new Literal(day * Interval.DAY, Type.TIMESTAMP);
+        Literal end = new Literal((day + 1) * Interval.DAY, Type.TIMESTAMP);
         return Optional.ofNullable(
                 switch (function) {
                     case LESS, GREATER_OR_EQUAL -> Expressions.test(function, time, start);
@@ -130,8 +131,8 @@ public final class BareColumns {
     }
 
     private static boolean isLossless(Type from, Type to) {
-        if (to.equals(Type.DOUBLE)) {
-            return from.equals(Type.SMALLINT) || from.equals(Type.INTEGER);
+        if (to.layout() == Type.Layout.DOUBLE) {
+            return from.equals(Type.SMALLINT) || from.equals(Type.INTEGER) && to.equals(Type.DOUBLE);
         }
         boolean mixes = Types.isExact(from) || from.equals(Type.DATE);
         return mixes && Types.common(from, to).equals(Optional.of(to));

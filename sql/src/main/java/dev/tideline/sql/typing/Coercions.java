@@ -12,6 +12,7 @@ import dev.tideline.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** Conversions: those that happen by themselves, those on storing a value, and those asked for. */
@@ -86,9 +87,18 @@ public final class Coercions {
         return term instanceof Term.Untyped untyped ? untyped.as(fallback) : term.value();
     }
 
-    /** A value that sorts as the term does. */
+    /** A value that sorts as the term does, and is the same for terms that SQL holds equal. */
     public static Expression sortable(Term term) {
-        return term instanceof Term.Interval interval ? Intervals.length(interval) : term.value();
+        return Intervals.is(term) ? Intervals.span(term.value()) : term.value();
+    }
+
+    /** Any other term is left as it is. */
+    public static Term realAsDouble(Term term) {
+        return term.is(Type.Kind.REAL) ? term.map(real -> cast(real, Type.DOUBLE)) : term;
+    }
+
+    static Term throughDouble(Term real, UnaryOperator<Term> function) {
+        return function.apply(realAsDouble(real)).map(result -> cast(result, Type.REAL));
     }
 
     public static Expression assign(Term term, Column column) {
@@ -107,9 +117,7 @@ public final class Coercions {
     }
 
     public static Term explicit(Term term, TypeName name) {
-        if (name.name().equals("interval")) {
-            return Intervals.of(term);
-        }
+
         Type type = name.isOpenDecimal() ? openDecimal(term) : name.type();
         Expression value = typed(term, type);
         if (name.isOpenDecimal() && value.type().kind() == Type.Kind.DECIMAL) {

@@ -8,24 +8,37 @@ import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Comparisons and logic. */
 public final class Conditions {
     private Conditions() {}
 
     public static Expression compare(Function function, Term left, Term right) {
-        if (left instanceof Term.Interval || right instanceof Term.Interval) {
-            return Expressions.test(
-                    function, Intervals.length(Intervals.of(left)), Intervals.length(Intervals.of(right)));
-        }
-        return new Call(function, comparable(List.of(left, right)), Type.BOOLEAN);
+
+        // A REAL meets another kind of number as a double, though a CASE or a UNION would make both REAL.
+        boolean mixed = left instanceof Term.Typed
+                && right instanceof Term.Typed
+                && left.is(Type.Kind.REAL) != right.is(Type.Kind.REAL);
+        return new Call(
+                function,
+                comparable(
+                        mixed
+                                ? List.of(Coercions.realAsDouble(left), Coercions.realAsDouble(right))
+                                : List.of(left, right)),
+                Type.BOOLEAN);
     }
 
     /** IN, with a list. */
     public static Expression in(Term value, List<Term> list, UnaryOperator<Expression> folder) {
         List<Term> terms = new ArrayList<>(List.of(value));
         terms.addAll(list);
+        if (terms.stream().anyMatch(term -> term.is(Type.Kind.REAL))) {
+            return inWithReals(value, list, folder);
+        }
         List<Expression> operands = comparable(terms);
         List<Expression> members = operands.subList(1, operands.size());
         members.replaceAll(folder);
@@ -37,8 +50,31 @@ public final class Conditions {
                 .toList());
     }
 
+    /** PostgreSQL gives two or more constants one type, in which the value has a say, and compares with all else one by one. */
+    private static Expression inWithReals(Term value, List<Term> list, UnaryOperator<Expression> folder) {
+        Map<Boolean, List<Term>> members = list.stream()
+                .collect(Collectors.partitioningBy(member -> !(member instanceof Term.Typed(Expression typed))
+                        || Expressions.columnsUsed(typed).isEmpty()));
+        List<Term> constants = members.get(true);
+        if (constants.size() > 1) {
+            constants = comparable(
+                            Stream.concat(Stream.of(value), constants.stream()).toList())
+                    .stream()
+                    .skip(1)
+                    .map(folder)
+                    .map(Term::of)
+                    .toList();
+        }
+        return or(Stream.concat(constants.stream(), members.get(false).stream())
+                .map(member -> compare(Function.EQUAL, value, member))
+                .toList());
+    }
+
     private static List<Expression> comparable(List<Term> terms) {
-        return Coercions.tryToUnify(terms).orElseThrow(() -> Coercions.undefined("comparison", terms));
+        List<Expression> values =
+                Coercions.tryToUnify(terms).orElseThrow(() -> Coercions.undefined("comparison", terms));
+        values.replaceAll(value -> Coercions.sortable(Term.of(value)));
+        return values;
     }
 
     public static Expression or(List<Expression> alternatives) {

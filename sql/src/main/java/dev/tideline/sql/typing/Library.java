@@ -9,40 +9,41 @@ import dev.tideline.plan.Function;
 import dev.tideline.sql.syntax.Respelling;
 import dev.tideline.sql.syntax.TypeName;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The scalar functions and the rarer operators, by name. Many are spelled out in terms of others. */
 public final class Library {
     /** The functions written out in this class. The rest are in {@link Signatures}. */
     private static final Set<String> NAMES = Set.of("""
             nullif mod abs sign floor ceil round trunc ceiling log radians degrees + - || & | # ~ ~* !~ !~* position \
-            btrim trim substring date date_trunc extract date_part to_char coalesce greatest least concat \
-            concat_ws now current_timestamp localtimestamp statement_timestamp transaction_timestamp \
-            current_date pi version current_schema current_database current_catalog current_user session_user""".split(" "));
+            btrim trim substring date coalesce greatest least concat concat_ws pi version current_schema \
+            current_database current_catalog current_user session_user""".split(" "));
 
-    private static final Set<String> TRUNCATION_UNITS =
-            Set.of("microsecond millisecond second minute hour day week month quarter year decade century".split(" "));
-    private static final Set<String> OTHER_FIELDS = Set.of("dow", "isodow", "doy", "isoyear", "epoch");
-
-    private final Instant now;
+    private final Times times;
     private final UnaryOperator<Expression> folder;
 
     public Library(Instant now, UnaryOperator<Expression> folder) {
-        this.now = now;
+        this.times = new Times(now, folder);
         this.folder = folder;
     }
 
     public static boolean has(String name) {
-        return NAMES.contains(name) || Signatures.has(name);
+        return NAMES.contains(name) || Times.has(name) || Derived.has(name) || Signatures.has(name);
     }
 
     public Term call(String name, List<Term> arguments) {
+        if (Times.has(name)) {
+            return times.call(name, arguments);
+        }
+        if (Derived.has(name)) {
+            return new Derived(this, folder).call(name, arguments);
+        }
         if (!NAMES.contains(name)) {
             return Signatures.call(name, arguments);
         }
@@ -80,15 +81,7 @@ public final class Library {
             case "trim/1", "trim/2", "trim/3", "trim/4" -> trim(arguments);
             case "substring/2", "substring/3", "substring/4" -> substring(arguments);
             case "date/1" -> Coercions.explicit(first, new TypeName("date", List.of()));
-            case "date_trunc/2" -> truncate(first, last);
-            case "extract/2" -> extract(first, last);
-            case "date_part/2" -> extract(first, last).map(field -> Coercions.cast(field, Type.DOUBLE));
-            case "to_char/2" -> {
-                if (!Arithmetic.isTime(first)) {
-                    throw SqlException.notSupported("to_char of anything but a date or a timestamp");
-                }
-                yield Term.of(new Call(Function.TO_CHAR, List.of(time(name, first), literal(last, name)), Type.TEXT));
-            }
+
             default -> variadic(name, arguments);
         };
     }
@@ -108,11 +101,8 @@ public final class Library {
     }
 
     private Term constant(String name) {
-        long micros = ChronoUnit.MICROS.between(Instant.EPOCH, now);
+
         return switch (name) {
-            case "now", "current_timestamp", "localtimestamp", "statement_timestamp", "transaction_timestamp" ->
-                Term.of(new Literal(micros, Type.TIMESTAMP));
-            case "current_date" -> Term.of(new Literal(Math.floorDiv(micros, Intervals.DAY), Type.DATE));
             case "pi" -> number(Math.PI);
             case "version" -> text("PostgreSQL 15.0 (Tideline)");
             case "current_schema" -> text("public");
@@ -125,8 +115,11 @@ public final class Library {
         Expression result = value instanceof Term.Untyped
                 ? Coercions.unify(List.of(value, other), "NULLIF").getFirst()
                 : value.value();
-        if (other.is(Type.Kind.DOUBLE)
-                || other.is(Type.Kind.DECIMAL) && result.type().isInteger()) {
+        if (other.is(Type.Kind.DOUBLE) || other.is(Type.Kind.REAL)) {
+            result = value.is(Type.Kind.REAL) || !Types.isNumber(result.type()) || value instanceof Term.Untyped
+                    ? result
+                    : Coercions.cast(result, Type.DOUBLE);
+        } else if (other.is(Type.Kind.DECIMAL) && result.type().isInteger()) {
             result = Coercions.unify(List.of(value, other), "NULLIF").getFirst();
         }
         Expression same = Conditions.compare(Function.EQUAL, value, other);
@@ -136,7 +129,10 @@ public final class Library {
     /** ABS, SIGN and the functions that round. Like PostgreSQL, the latter take a lone integer as a double. */
     private Term rounding(String name, List<Term> arguments) {
         Function function = Function.valueOf(name.toUpperCase(Locale.ROOT));
-        Expression value = Coercions.typed(arguments.getFirst(), Type.DOUBLE);
+        if (function == Function.ABS && arguments.getFirst().is(Type.Kind.REAL)) {
+            return Coercions.throughDouble(arguments.getFirst(), value -> rounding(name, List.of(value)));
+        }
+        Expression value = Coercions.typed(Coercions.realAsDouble(arguments.getFirst()), Type.DOUBLE);
         if (!Types.isNumber(value.type())) {
             throw Coercions.undefined(name, arguments);
         }
@@ -216,8 +212,15 @@ public final class Library {
         } else if (plain.size() == 4 && isWord(plain.get(2), "for")) {
             plain.remove(2);
         }
+        if (plain.size() == 2 && isText(plain.getLast())) {
+            List<Expression> texts = Stream.of(plain.getFirst(), plain.getLast(), text(""))
+                    .map(term -> Coercions.implicit(term, Type.TEXT)
+                            .orElseThrow(() -> Coercions.undefined("substring", plain)))
+                    .toList();
+            return Term.of(new Call(Function.REGEXP_EXTRACT, texts, Type.TEXT));
+        }
         if (plain.stream().skip(1).allMatch(Library::isText) || isWord(plain.get(1), "for")) {
-            throw SqlException.notSupported("substring with a pattern, or with FOR before FROM,");
+            throw SqlException.notSupported("substring with SIMILAR's patterns, or with FOR before FROM,");
         }
         return Signatures.call("substring", plain);
     }
@@ -229,56 +232,6 @@ public final class Library {
     private static boolean isWord(Term term, String... words) {
         return term instanceof Term.Untyped untyped
                 && Arrays.stream(words).map(Respelling::keyword).anyMatch(word -> word.equals(untyped.text()));
-    }
-
-    private Term truncate(Term unit, Term time) {
-        if (time instanceof Term.Interval) {
-            throw SqlException.notSupported("date_trunc of an interval");
-        }
-        return Term.of(byUnit(Function.DATE_TRUNC, unit(unit, Set.of()), time("date_trunc", time), Type.TIMESTAMP));
-    }
-
-    private Term extract(Term field, Term source) {
-        String unit = unit(field, OTHER_FIELDS);
-        if (source instanceof Term.Interval interval) {
-            if (!"epoch".equals(unit)) {
-                throw SqlException.notSupported("Extracting anything but the epoch from an interval");
-            }
-            return Intervals.seconds(interval);
-        }
-        Type type = switch (String.valueOf(unit)) {
-            case "epoch" -> Type.decimal(Type.MAX_LONG_PRECISION, 6);
-            case "second" -> Type.decimal(8, 6);
-            case "millisecond" -> Type.decimal(8, 3);
-            default -> Type.decimal(8, 0);
-        };
-        return Term.of(byUnit(Function.EXTRACT, unit, time("extract", source), type));
-    }
-
-    private static Expression byUnit(Function function, String unit, Expression time, Type type) {
-        return unit == null ? new Literal(null, type) : new Call(function, List.of(Literals.text(unit), time), type);
-    }
-
-    private String unit(Term term, Set<String> alsoAllowed) {
-        if (!(literal(term, "a unit of time").value() instanceof String written)) {
-            return null;
-        }
-        String unit = Units.canonical(written);
-        if (!TRUNCATION_UNITS.contains(unit) && !alsoAllowed.contains(unit)) {
-            throw SqlException.notSupported("The unit \"" + written + "\"");
-        }
-        return unit;
-    }
-
-    private Literal literal(Term term, String purpose) {
-        if (folder.apply(asText(term)) instanceof Literal literal) {
-            return literal;
-        }
-        throw SqlException.notSupported("Anything but a constant for " + purpose);
-    }
-
-    private static Expression time(String function, Term term) {
-        return Coercions.implicit(term, Type.TIMESTAMP).orElseThrow(() -> Coercions.undefined(function, List.of(term)));
     }
 
     private static Expression asText(Term term) {

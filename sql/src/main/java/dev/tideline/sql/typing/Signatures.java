@@ -27,7 +27,7 @@ final class Signatures {
     private static final Map<String, Signature> BY_NAME = new HashMap<>();
 
     static {
-        for (String name : "sqrt cbrt exp ln log10 sin cos tan asin acos atan".split(" ")) {
+        for (String name : "sqrt cbrt exp ln log10 sin cos tan asin acos atan sinh cosh tanh".split(" ")) {
             define(name, DOUBLE, List.of(DOUBLE));
         }
         for (String name : "lower upper initcap reverse md5".split(" ")) {
@@ -50,12 +50,14 @@ final class Signatures {
         define("rtrim", TEXT, List.of(TEXT, TEXT), " ");
         define("lpad", TEXT, List.of(TEXT, BIGINT, TEXT), " ");
         define("rpad", TEXT, List.of(TEXT, BIGINT, TEXT), " ");
+        define("translate", TEXT, List.of(TEXT, TEXT, TEXT));
+        define("age", Type.INTERVAL, List.of(Type.TIMESTAMP, Type.TIMESTAMP));
         define("chr", TEXT, List.of(BIGINT));
         define("like", BOOLEAN, List.of(TEXT, TEXT, TEXT), "\\");
         define("regexp_like", BOOLEAN, List.of(TEXT, TEXT, TEXT), "");
         define("regexp_replace", TEXT, List.of(TEXT, TEXT, TEXT, TEXT), "");
         define("make_date", DATE, List.of(BIGINT, BIGINT, BIGINT));
-        BY_NAME.put("pow", BY_NAME.get("power"));
+
         BY_NAME.put("substr", BY_NAME.get("substring"));
         BY_NAME.put("char_length", BY_NAME.get("length"));
         BY_NAME.put("character_length", BY_NAME.get("length"));

@@ -1,6 +1,5 @@
 package dev.tideline.sql.typing;
 
-import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.ValueText;
 import dev.tideline.plan.Expression;
@@ -8,7 +7,7 @@ import dev.tideline.plan.Expression.Literal;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
-/** What an expression in a query stands for. Only some of these can be values in a plan. */
+/** What an expression in a query stands for.  */
 public sealed interface Term {
     record Typed(Expression expression) implements Term {}
 
@@ -32,9 +31,6 @@ public sealed interface Term {
         }
     }
 
-    /** A length of time, as two BIGINTs. It can be added, scaled and compared, but not stored or returned. */
-    record Interval(Expression months, Expression micros) implements Term {}
-
     static Term of(Expression expression) {
         return new Typed(expression);
     }
@@ -44,8 +40,6 @@ public sealed interface Term {
         return switch (this) {
             case Typed typed -> typed.expression();
             case Untyped untyped -> untyped.as(Type.TEXT);
-            case Interval _ ->
-                throw SqlException.notSupported("An interval as a value (try extract(epoch FROM interval))");
         };
     }
 
@@ -57,7 +51,6 @@ public sealed interface Term {
         return switch (this) {
             case Typed typed -> new Typed(change.apply(typed.expression()));
             case Untyped _ -> this;
-            case Interval interval -> new Interval(change.apply(interval.months()), change.apply(interval.micros()));
         };
     }
 
@@ -65,7 +58,6 @@ public sealed interface Term {
         return switch (this) {
             case Typed typed -> typed.expression().type().toString();
             case Untyped _ -> "unknown";
-            case Interval _ -> "INTERVAL";
         };
     }
 }

@@ -16,7 +16,7 @@ public final class Types {
     }
 
     static boolean isNumber(Type type) {
-        return isExact(type) || type.kind() == Kind.DOUBLE;
+        return isExact(type) || type.layout() == Type.Layout.DOUBLE;
     }
 
     static boolean isTime(Type type) {
@@ -49,7 +49,7 @@ public final class Types {
             return Optional.empty();
         }
         if (!isExact(left) || !isExact(right)) {
-            return Optional.of(Type.DOUBLE);
+            return Optional.of(left.equals(Type.DOUBLE) || right.equals(Type.DOUBLE) ? Type.DOUBLE : Type.REAL);
         }
         if (left.isInteger() && right.isInteger()) {
             return Optional.of(wholeDigits(left) > wholeDigits(right) ? left : right);

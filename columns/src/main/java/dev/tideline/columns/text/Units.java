@@ -1,12 +1,12 @@
-package dev.tideline.sql.typing;
+package dev.tideline.columns.text;
 
 import java.util.Locale;
 
 /** The many spellings of units of time. */
-final class Units {
+public final class Units {
     private Units() {}
 
-    static String canonical(String written) {
+    public static String canonical(String written) {
         String unit = written.toLowerCase(Locale.ROOT);
         return switch (unit) {
             case "us", "usec", "usecs" -> "microsecond";

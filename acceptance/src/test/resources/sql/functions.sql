@@ -1,0 +1,50 @@
+-- One query to a line. string_agg, generate_series, random and the rarer functions.
+SELECT string_agg(t, ',' ORDER BY t), string_agg(t, '' ORDER BY id DESC), string_agg(t, t ORDER BY id), string_agg(t, NULL ORDER BY id) FROM a
+SELECT k, string_agg(id::text, ',' ORDER BY t DESC, f NULLS FIRST, w DESC NULLS LAST, ts - dt ASC, p, id) FROM a GROUP BY k
+SELECT string_agg(id::text, ' ' ORDER BY f, id), string_agg(id::text, ' ' ORDER BY w DESC, l, id), string_agg(id::text, ' ' ORDER BY t, dt DESC, id) FROM x
+SELECT p, string_agg(DISTINCT t, '|'), string_agg(DISTINCT t, '|' ORDER BY t DESC), string_agg(t, ';' ORDER BY id) FILTER (WHERE i > 0), count(*) FROM a GROUP BY ROLLUP (p)
+SELECT length(string_agg(t, ',')), string_agg(t, ',') FILTER (WHERE false) FROM a
+SELECT string_agg(t, ',') FROM nothing
+SELECT id, (SELECT string_agg(b.t, ',' ORDER BY b.id) FROM b WHERE b.k = a.k) FROM a
+SELECT id, string_agg(t, ',') OVER (PARTITION BY k ORDER BY id DESC), string_agg(t, '-') OVER (ORDER BY id ROWS 2 PRECEDING) FROM a
+SELECT a.k, string_agg(b.t, ',' ORDER BY b.id) FROM a JOIN b USING (k) GROUP BY a.k HAVING string_agg(a.t, '' ORDER BY a.id) > 'a'
+SELECT string_agg(DISTINCT t, ',' ORDER BY id) FROM a
+SELECT string_agg(i, ',') FROM a
+SELECT string_agg(t) FROM a
+SELECT * FROM generate_series(1, 3)
+SELECT n, g.n FROM generate_series(10, -10, -7) AS g(n)
+SELECT g FROM generate_series(2147483646, 2147483647) g
+SELECT * FROM generate_series(3, 1) x, generate_series(1, NULL) y
+SELECT * FROM generate_series(1, 3, 0)
+SELECT count(*), sum(n), min(n), max(n), count(DISTINCT n) FROM generate_series(5, 1000003, 7) n
+SELECT * FROM generate_series(0, 1, 0.25)
+SELECT * FROM generate_series(timestamp '2024-01-31', '2024-06-30', '1 month') ORDER BY 1
+SELECT day::date, count(a.id) FROM generate_series((SELECT min(dt) FROM a), (SELECT max(dt) FROM a), interval '1 day') day LEFT JOIN a ON a.dt = day::date GROUP BY 1
+SELECT * FROM generate_series(date '2024-01-02', date '2024-01-01', interval '-5 hours') t
+SELECT id, g FROM a, LATERAL generate_series(i, k) g
+SELECT id, g FROM a LEFT JOIN generate_series(1, a.i, 2) g ON g > 1
+SELECT id, (SELECT sum(g) FROM generate_series(1, i) g) FROM a
+SELECT count(*), count(DISTINCT r), bool_and(r >= 0 AND r < 1) FROM (SELECT random() r FROM (SELECT k FROM a UNION ALL SELECT k FROM a) u) q
+SELECT count(DISTINCT random()), count(*) FILTER (WHERE random() = random()) FROM a LEFT JOIN b USING (k), generate_series(1, 3)
+SELECT count(DISTINCT random()) FROM (VALUES (1), (1), (1)) v, a FULL JOIN b USING (i)
+SELECT count(DISTINCT r) FROM (SELECT k, random() + count(*) AS r FROM a GROUP BY k) q
+SELECT count(DISTINCT r) FROM (SELECT (SELECT random()) AS r FROM a) q
+SELECT sum(n) FROM (SELECT floor(random() * 3), count(*) n FROM a GROUP BY 1) q
+SELECT count(*) FROM (SELECT * FROM a WHERE random() < 2 ORDER BY random() LIMIT 5) q
+WITH s AS (SELECT id FROM x WHERE random() < 0.5) SELECT (SELECT count(*) FROM s) = count(*), count(*) BETWEEN 20 AND 130 FROM s JOIN s t USING (id)
+WITH s AS (SELECT id FROM x ORDER BY random() LIMIT 9) SELECT count(*) FROM s JOIN s t USING (id)
+SELECT count(*) FROM (SELECT random() r, id FROM x) q WHERE r < 0.5 AND r >= 0.5
+SELECT count(DISTINCT now()), bool_and(current_date = now()::date), bool_and(clock_timestamp() >= now()) FROM a
+SELECT id, 2 ^ 3, 2 ^ -1, 2 * 3 ^ 2, 2 ^ 3 ^ 2, 1 - a.i ^ 2, (-i) ^ 2, -(i ^ 2), 2 ^ a.i::int, abs(i) ^ abs(s) / 2, 2 ^ (1 + 1) FROM a
+SELECT id, power(d, 2), d ^ 3, power(d * 123456.789, 2) - 0.0001, pow(f, 2), power(1.1, 8) FROM a
+SELECT id, div(d, 0.3), div(l, 2), gcd(i, l), gcd(s, 6), lcm(i, 6), lcm(i, k), cot(nullif(f, 0)), sinh(s), cosh(s), tanh(f) FROM a
+SELECT gcd(-2147483648, 0)
+SELECT id, width_bucket(f, 0, 3, 6), width_bucket(d, -1, 2, 9), width_bucket(i, 0, 7, 3), bit_length(t), num_nulls(i, t, p), num_nonnulls(i, t, p) FROM a
+SELECT id, translate(t, 'a𝄞bé', 'é1'), substring(t from '[a-z]+'), substring(t from '.(.)'), substring(t from 'x') IS NULL FROM a
+SELECT substring('abc' from 'b') IS NULL, substring('abc' from 'x') IS NULL, substring('a2c', '2'), 'b' NOT IN (SELECT substring(id::text from 'x') FROM c)
+SELECT to_date('2024-02-29', 'YYYY-MM-DD'), to_date('20240229', 'YYYYMMDD'), to_date('5 Dec 2000', 'DD Mon YYYY'), to_timestamp('03/04/2024 5:06:07', 'dd/mm/yyyy hh24:mi:ss'), to_date('2024-03', 'YYYY-MM')
+SELECT to_date('2023-02-29', 'YYYY-MM-DD')
+SELECT to_date('soon', 'YYYY-MM-DD')
+SELECT id, to_timestamp(f), to_timestamp(l), to_timestamp(1700000000.25), make_timestamp(2024, 2, 29, k, 7, 1.5), date_bin('7 hours', ts, timestamp '2025-01-01 00:00:01') FROM a
+SELECT make_timestamp(2024, 1, 1, 25, 0, 0)
+SELECT i * 2147483647 + NULL FROM a

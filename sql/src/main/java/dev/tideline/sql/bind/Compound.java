@@ -1,0 +1,61 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Function;
+import dev.tideline.sql.typing.Arithmetic;
+import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.Intervals;
+import dev.tideline.sql.typing.Term;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An aggregate as a query calls it: one or more measures, and how their results make its value. */
+record Compound(List<Measure> parts, java.util.function.Function<List<Expression>, Expression> finish) {
+    static Compound of(Measure measure) {
+        Type type = measure.arguments().isEmpty()
+                ? Type.BIGINT
+                : measure.arguments().getFirst().type();
+        boolean sums = measure.function() == BuiltIn.SUM;
+        if (type.equals(Type.INTERVAL) && (sums || measure.function() == BuiltIn.AVG)) {
+            return ofIntervals(measure, sums);
+        }
+        if (measure.arguments().stream().anyMatch(argument -> argument.type().equals(Type.REAL))
+                && AggregateCalls.isChangedByRepeats(measure.function())) {
+            List<Expression> doubles = measure.arguments().stream()
+                    .map(argument -> Coercions.realAsDouble(Term.of(argument)).value())
+                    .toList();
+            return new Compound(
+                    List.of(new Measure(measure.function(), doubles, measure.distinct(), null)),
+                    results -> sums ? Coercions.cast(results.getFirst(), Type.REAL) : results.getFirst());
+        }
+        return new Compound(List.of(measure), List::getFirst);
+    }
+
+    Expression value(java.util.function.Function<Measure, Expression> result) {
+        return finish.apply(parts.stream().map(result).toList());
+    }
+
+    /** Months, days and microseconds are summed apart. */
+    private static Compound ofIntervals(Measure measure, boolean sums) {
+        if (measure.distinct()) {
+            throw SqlException.notSupported("A DISTINCT sum or average of intervals");
+        }
+        List<Expression> fields = Intervals.parts(measure.arguments().getFirst());
+        List<Measure> parts = new ArrayList<>(
+                fields.stream().map(field -> Measure.of(BuiltIn.SUM, field)).toList());
+        if (sums) {
+            return new Compound(parts, Intervals::fromParts);
+        }
+        parts.add(Measure.of(BuiltIn.COUNT, fields.getFirst()));
+        return new Compound(
+                parts,
+                results -> Arithmetic.apply(
+                                Function.DIVIDE,
+                                Term.of(Intervals.fromParts(results.subList(0, fields.size()))),
+                                Term.of(results.getLast()))
+                        .value());
+    }
+}

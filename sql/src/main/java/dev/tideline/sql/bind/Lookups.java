@@ -1,0 +1,79 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.algebra.AggregateFunction.Defined;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Table;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.apache.calcite.sql.SqlNode;
+
+/** Finds what the catalog holds, and remembers what the statement itself named, as opposed to its views. */
+public final class Lookups {
+    public record View(SqlNode query, List<String> columns) {}
+
+    private final Function<String, Optional<Table>> tables;
+    private final Function<String, Optional<View>> views;
+    private final Function<String, Optional<Defined>> aggregates;
+
+    /** A WITH query is bound at each use. A view inside it must be the same tree each time, to draw the same random(). */
+    private final Map<SqlNode, Optional<View>> viewAt = new IdentityHashMap<>();
+
+    private final Set<String> relationsNamed = new TreeSet<>();
+    private final Set<String> aggregatesNamed = new TreeSet<>();
+    private int openViews;
+
+    public Lookups(
+            Function<String, Optional<Table>> tables,
+            Function<String, Optional<View>> views,
+            Function<String, Optional<Defined>> aggregates) {
+        this.tables = tables;
+        this.views = views;
+        this.aggregates = aggregates;
+    }
+
+    public Table table(String name) {
+        note(relationsNamed, name);
+        return tables.apply(name)
+                .orElseThrow(
+                        () -> new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+    }
+
+    /** The rows of the view that a place in the text names, if it names one. A view sees no name from around that place. */
+    Optional<Result> view(SqlNode place, String name, Binding binding) {
+        return viewAt.computeIfAbsent(place, _ -> views.apply(name)).map(view -> {
+            note(relationsNamed, name);
+            openViews++;
+            Result result = QueryBinder.bind(Scope.top(binding, view.query()), view.query())
+                    .computed()
+                    .renamed(view.columns());
+            openViews--;
+            return result;
+        });
+    }
+
+    Optional<Defined> aggregate(String name) {
+        Optional<Defined> found = aggregates.apply(name);
+        found.ifPresent(_ -> note(aggregatesNamed, name));
+        return found;
+    }
+
+    public List<String> relationsNamed() {
+        return List.copyOf(relationsNamed);
+    }
+
+    public List<String> aggregatesNamed() {
+        return List.copyOf(aggregatesNamed);
+    }
+
+    private void note(Set<String> named, String name) {
+        if (openViews == 0) {
+            named.add(name);
+        }
+    }
+}

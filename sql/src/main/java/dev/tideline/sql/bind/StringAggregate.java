@@ -1,0 +1,90 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.Plan;
+import dev.tideline.sql.syntax.Respelling;
+import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.Literals;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.sql.SqlCharStringLiteral;
+import org.apache.calcite.sql.SqlNode;
+
+/** Reads {@code string_agg(text, delimiter ORDER BY ...)}. Its sort keys become one text, so the aggregate always has three arguments. */
+final class StringAggregate {
+    private static final Literal UNORDERED = Literals.text("");
+
+    private StringAggregate() {}
+
+    /** The respelling has made the words of ORDER BY into arguments, each after the key that it belongs to. */
+    static List<Expression> arguments(
+            List<SqlNode> operands, boolean distinct, Scope scope, List<WindowStep.Key> windowOrder) {
+        if (operands.size() < 2 || operands.size() > 2 && !isWord(operands, 2, "order")) {
+            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "string_agg takes a text and a delimiter");
+        }
+        ExpressionBinder binder = new ExpressionBinder(scope);
+        Expression text = binder.term(operands.get(0)).value();
+        Expression delimiter = binder.term(operands.get(1)).value();
+        List<WindowStep.Key> keys = new ArrayList<>(windowOrder);
+        for (int at = 3; at < operands.size(); at++) {
+            Expression key = Coercions.sortable(binder.term(operands.get(at)));
+            if (distinct && !key.equals(text) && !key.equals(delimiter)) {
+                throw new SqlException(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+            }
+            boolean descending = isWord(operands, at + 1, "desc");
+            at += descending || isWord(operands, at + 1, "asc") ? 1 : 0;
+            boolean nullsFirst = isWord(operands, at + 1, "first");
+            boolean placesNulls = nullsFirst || isWord(operands, at + 1, "last");
+            at += placesNulls ? 1 : 0;
+            keys.add(new WindowStep.Key(key, descending, placesNulls ? nullsFirst : descending));
+        }
+        if (distinct) {
+            // As in PostgreSQL. It also keeps a NULL delimiter distinct from an empty one.
+            keys.addAll(List.of(new WindowStep.Key(text, false, false), new WindowStep.Key(delimiter, false, false)));
+        }
+        if (!text.type().equals(Type.TEXT) || !delimiter.type().equals(Type.TEXT)) {
+            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "string_agg takes texts. An explicit cast may help.");
+        }
+        Expression order = keys.stream()
+                .map(StringAggregate::spelled)
+                .reduce((left, right) -> new Call(Function.CONCAT, List.of(left, right), Type.TEXT))
+                .orElse(UNORDERED);
+        return List.of(text, new Call(Function.COALESCE, List.of(delimiter, Literals.text("")), Type.TEXT), order);
+    }
+
+    /** In PostgreSQL a sorted subquery usually orders the aggregate above it. Here it would not, and nobody would be told. */
+    static void refuseImpliedOrder(Measure measure, Plan input) {
+        switch (input) {
+            case Plan.Sort _
+            when measure.arguments().getLast().equals(UNORDERED) ->
+                throw SqlException.notSupported("string_agg over a sorted subquery, without an ORDER BY in the call,");
+            case Plan.Project _, Plan.Filter _, Plan.Limit _ ->
+                refuseImpliedOrder(measure, input.inputs().getFirst());
+            default -> {}
+        }
+    }
+
+    private static Expression spelled(WindowStep.Key key) {
+        return new Call(
+                Function.SORT_KEY,
+                List.of(
+                        key.value(),
+                        key.descending() ? Expression.TRUE : Literals.FALSE,
+                        key.nullsFirst() ? Expression.TRUE : Literals.FALSE),
+                Type.TEXT);
+    }
+
+    private static boolean isWord(List<SqlNode> operands, int at, String word) {
+        return at < operands.size()
+                && operands.get(at) instanceof SqlCharStringLiteral literal
+                && Syntax.string(literal).equals(Respelling.keyword(word));
+    }
+}
