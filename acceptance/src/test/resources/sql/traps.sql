@@ -35,3 +35,11 @@ SELECT sum(2147483647), avg(id) FROM a
 SELECT id, CASE WHEN p THEN 'a' ELSE 'long' END || '.', 'Zoë 𝄞', 1::int8, 'x'::text FROM a
 SELECT ID, I FROM A ORDER BY I, Id
 SELECT date_trunc('month', ts), now() IS NULL, ts + interval '1 day' FROM a
+-- A correlated subquery in the condition of an outer join.
+SELECT a.id, b.id FROM a LEFT JOIN b ON EXISTS (SELECT 1 FROM c WHERE c.k = a.k AND c.i = b.i)
+SELECT a.id, b.id FROM a LEFT JOIN b ON a.k = b.k AND b.id = (SELECT max(id) FROM b n WHERE n.k = a.k)
+SELECT a.id, b.id FROM a LEFT JOIN b ON a.k = b.k AND b.i NOT IN (SELECT i FROM c WHERE i > 0) AND a.s IN (SELECT s FROM c)
+SELECT a.id, b.id FROM a LEFT JOIN b ON a.i NOT IN (SELECT s FROM c WHERE s > 1) AND b.k = 1 OR b.id < (SELECT count(*) FROM c WHERE c.k > a.k)
+SELECT a.id, b.id FROM a LEFT JOIN b ON a.i NOT IN (SELECT s FROM c WHERE s > 1) AND b.k = 1
+SELECT a.id, b.id, c.id FROM a RIGHT JOIN b ON a.k = b.k AND NOT EXISTS (SELECT 1 FROM c WHERE c.id < a.id AND c.s = b.s) LEFT JOIN c ON c.id = (SELECT min(n.id) FROM c n WHERE n.k = a.k)
+SELECT id, (SELECT count(b.id) FROM a LEFT JOIN b ON a.k = b.k AND b.i > (SELECT min(i) FROM b n WHERE n.k = c.k)) FROM c

@@ -62,7 +62,7 @@ class StatementsTest {
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
             0A000; UPDATE t SET a = 1
-            0A000; CREATE VIEW v AS SELECT 1
+            0A000; CREATE MATERIALIZED VIEW v AS SELECT 1
             0A000; CREATE TABLE t (a INT PRIMARY KEY)
             0A000; CREATE TABLE t (a CHAR(3))
             0A000; CREATE TABLE t (a NUMERIC)
@@ -71,9 +71,9 @@ class StatementsTest {
             0A000; BEGIN ISOLATION LEVEL SERIALIZABLE
             0A000; SELECT a FROM t FOR UPDATE
             0A000; SELECT ARRAY[1]
-            0A000; SELECT 2 ^ 3
+            0A000; SELECT -2 ^ 3
             0A000; SELECT 1 << 3
-            0A000; SELECT string_agg(a, ',' ORDER BY a) FROM t
+            0A000; SELECT array_agg(a ORDER BY a) FROM t
             0A000; SELECT a FROM t ORDER BY a USING <
             0A000; SELECT a FROM t LIMIT 1 + 1
             0A000; INSERT INTO t VALUES (1) RETURNING a

@@ -62,7 +62,7 @@ final class LogicScripts {
                         LogicScripts.class.getResource("/test/select1.test").openConnection())
                 .getJarFile();
         List<JarEntry> entries = new ArrayList<>(jar.stream()
-                .filter(entry -> entry.getName().matches("test/" + family + ".*\\.test"))
+                .filter(entry -> entry.getSize() > 0 && entry.getName().matches("test/" + family + ".*\\.test"))
                 .toList());
         Collections.shuffle(entries, random);
         for (JarEntry entry : entries.subList(0, scripts)) {

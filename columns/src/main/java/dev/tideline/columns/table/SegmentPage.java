@@ -164,6 +164,12 @@ public final class SegmentPage {
     public ColumnStatistics[] column(int column) {
         WireReader in = afterHeader();
         int[] rowCounts = in.readInts(size);
+        if (column == columns) {
+            // Table.PLACE, of which only this much is known.
+            return Arrays.stream(rowCounts)
+                    .mapToObj(rows -> new ColumnStatistics(null, null, rows, 0, rows))
+                    .toArray(ColumnStatistics[]::new);
+        }
         for (int skipped = 0; skipped <= column; skipped++) {
             in.skip(in.readCount());
         }
@@ -181,7 +187,7 @@ public final class SegmentPage {
     }
 
     Summary summary(int column) {
-        return summaries == null ? Summary.of(column(column)) : summaries[column];
+        return summaries == null || column == columns ? Summary.of(column(column)) : summaries[column];
     }
 
     List<Placed> entries() {

@@ -44,7 +44,7 @@ public final class IntervalText {
         try {
             return new Interval(sum.months.intValueExact(), sum.days.intValueExact(), sum.micros.longValueExact());
         } catch (ArithmeticException _) {
-            throw Interval.outOfRange();
+            throw new SqlException(SqlState.INTERVAL_OVERFLOW, "interval field value out of range: \"" + text + "\"");
         }
     }
 

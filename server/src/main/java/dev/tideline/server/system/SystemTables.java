@@ -129,13 +129,11 @@ public final class SystemTables {
                                     "partitions",
                                     INTEGER,
                                     content -> content.table().partitions())
-
                             .column("row_count", BIGINT, TableSnapshot::rows)
                             .column("bytes", BIGINT, TableSnapshot::bytes),
-new SystemTable<StoredView>("system.views", (system, _) -> system.views())
+                    new SystemTable<StoredView>("system.views", (system, _) -> system.views())
                             .column("view_name", TEXT, StoredView::name)
                             .column("definition", TEXT, StoredView::query),
-
                     new SystemTable<SavedAggregate>("system.aggregates", (system, _) -> system.aggregates())
                             .column(
                                     "name",

@@ -7,6 +7,7 @@ import dev.tideline.server.access.Account;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Session;
+import dev.tideline.server.system.DriverQueries;
 import dev.tideline.server.system.PsqlQueries;
 import dev.tideline.sql.Planner.Parameter;
 import dev.tideline.sql.Statement;
@@ -175,7 +176,7 @@ final class Conversation implements AutoCloseable {
             types.add(WireType.ofOid(message.int32()));
         }
         checkRoom(statements);
-        statements.put(name, new Prepared(parts.isEmpty() ? "" : parts.getFirst(), types));
+        statements.put(name, new Prepared(parts.isEmpty() ? "" : DriverQueries.translate(parts.getFirst()), types));
         out.begin('1').end();
     }
 

@@ -150,6 +150,11 @@ final class FromBinder {
             throw Syntax.syntaxError("every join but a CROSS or NATURAL one needs ON or USING");
         }
         Relation rightRows = Decorrelation.filled(right.relation());
+        if (type != JoinType.INNER
+                && type != JoinType.CROSS
+                && !Syntax.find(join.getCondition(), Syntax::isQuery).isEmpty()) {
+            return new Source(outerWithSubquery(join, left, new Block(rightRows), both), both);
+        }
         Relation pairs = left.relation().join(JoinKind.INNER, rightRows, Expression.TRUE);
         Scope scope = outer.inside(new Block(pairs), both);
         if (type == JoinType.CROSS) {
@@ -160,11 +165,31 @@ final class FromBinder {
                 new Subqueries(scope).restrict(join.getCondition(), "JOIN/ON");
                 return new Source(scope.block().relation(), both);
             }
-            if (!Syntax.find(join.getCondition(), Syntax::isQuery).isEmpty()) {
-                throw SqlException.notSupported("A subquery in the ON of an outer join");
-            }
+
             Expression condition = new ExpressionBinder(scope).condition(join.getCondition(), "JOIN/ON");
             return new Source(combine(type, left.relation(), rightRows, condition), both);
+        });
+    }
+
+    /** The condition restricts the side that may be missing, as if that were a LATERAL subquery. */
+    private Relation outerWithSubquery(SqlJoin join, Block left, Block right, Names both) {
+        boolean keepsLeft = join.getJoinType() == JoinType.LEFT;
+        if (!keepsLeft
+                && (join.getJoinType() != JoinType.RIGHT || right.relation().isCorrelated())) {
+            throw SqlException.notSupported("A subquery in the ON of a FULL join, or of a correlated RIGHT join,");
+        }
+        if (Draws.occursIn(join.getCondition())) {
+            throw SqlException.notSupported("random() with a subquery in the ON of an outer join");
+        }
+        Block kept = keepsLeft ? left : right;
+        Block matches = new Block((keepsLeft ? right : left).relation());
+        return outer.binding().within(kept, () -> {
+            outer.binding().within(matches, () -> {
+                new Subqueries(outer.inside(matches, both)).restrict(join.getCondition(), "JOIN/ON");
+                matches.replace(Decorrelation.filled(matches.relation()));
+                return matches;
+            });
+            return kept.relation().join(JoinKind.LEFT, matches.relation(), Expression.TRUE);
         });
     }
 

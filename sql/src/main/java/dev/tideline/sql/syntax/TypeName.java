@@ -25,6 +25,9 @@ public record TypeName(String name, List<Integer> modifiers) {
         if (tokens.accept("with", "time", "zone")) {
             written += "tz";
         }
+        if (written.equals("interval") && Vocabulary.INTERVAL_UNITS.stream().anyMatch(tokens::sees)) {
+            throw SqlException.notSupported("An interval qualifier in a type");
+        }
         String name = switch (written) {
             case "boolean" -> "bool";
             case "smallint" -> "int2";
