@@ -145,7 +145,11 @@ final class Lane {
             scanner.recycle();
         }
         scanner.scan(
-                morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), Sink.of(rows -> passUnlessStopped(rows, in), in::finish));
+                morsel.segment(),
+                reader,
+                morsel.fromRow(),
+                morsel.toRow(),
+                Sink.of(rows -> passUnlessStopped(rows, in), in::finish));
         scannerMemory.resize(scanner.retainedBytes());
     }
 

@@ -9,8 +9,8 @@ import static dev.tideline.columns.Type.TIMESTAMP;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Member;
-import dev.tideline.catalog.state.User;
 import dev.tideline.catalog.state.StoredView;
+import dev.tideline.catalog.state.User;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;

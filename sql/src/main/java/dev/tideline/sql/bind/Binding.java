@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
