@@ -42,6 +42,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [The fence](the-fence.md): Raft with voters whose disks may be old or empty.
 - [Quorum reads](quorum-reads.md): a snapshot without the leader, which may be the slow node.
 - [Placement](placement.md): where partitions live, so that load is even and a node has many partners.
+- [Drains and racks](draining-and-racks.md): replaying a cluster's life, and why partitions stay whole on 1,000 nodes.
 - [Loading](loading.md): 800 partitions from one write, in little memory.
 - [Deletion and compaction](deletion-and-compaction.md): a file goes on proof, never after a grace period.
 - [Netty, not gRPC](netty-not-grpc.md): one transport for everything, Raft included.
@@ -54,5 +55,6 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 
 ## Checks by others
 - [The drill](the-drill.md): finding the snapshot that a query read, and testing for a third copy from outside.
+- [The soak](the-soak.md): telling a leak from noise, and the two that it found.
 - [The first independent review](first-independent-review.md): what a fresh reader broke, what held, and what is still open.
 - [The second independent review](second-independent-review.md): random SQL under faults, one hang, and what is still open.

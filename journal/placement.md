@@ -10,6 +10,8 @@ lost at once destroy data with probability 53% for a million scattered segments,
 Placement is a pure function of the partition count and the node count. Nothing is stored, every node agrees, and equally partitioned
 tables lie side by side. It says only where copies *should* be. The catalog says where they are, so a disagreement costs a move, never data.
 
+[Drains and racks](draining-and-racks.md) came later, and extend the replay below to a cluster's whole life.
+
 ## Three ways, measured
 
 800 partitions, 2,400 copies. Each cell gives the least and most copies on a node, and then the copies that move when one node joins.

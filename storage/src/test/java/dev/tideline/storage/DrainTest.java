@@ -1,0 +1,140 @@
+package dev.tideline.storage;
+
+import static dev.tideline.storage.StorageCluster.await;
+import static dev.tideline.storage.StorageCluster.ids;
+import static dev.tideline.storage.StorageCluster.letBeatsPass;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Member.Duty;
+import dev.tideline.catalog.state.Outcome;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DrainTest {
+    private static final int LEAVER = 6;
+
+    @TempDir
+    Path directory;
+
+    private StorageCluster cluster;
+    private Table table;
+
+    @BeforeEach
+    void load() {
+        cluster = new StorageCluster(directory, 7);
+        table = cluster.create("t", 20);
+        cluster.insert(0, table, 0, 2000);
+        cluster.awaitSettled();
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void nodesThatDieBetweenCopyingAndRecordingLoseNothing() {
+        AtomicBoolean copied = new AtomicBoolean();
+        cluster.catalog.interceptor = (_, command) -> {
+            copied.compareAndSet(false, command instanceof Command.ChangeReplicas);
+            return command instanceof Command.ChangeReplicas ? new Outcome.Unknown("its node has died") : null;
+        };
+        drain();
+        await("files have been copied", copied::get);
+        cluster.stop(LEAVER);
+        cluster.wipe(LEAVER);
+        cluster.stop(1);
+        cluster.wipe(1);
+        assertThat(cluster.read("t")).isEqualTo(ids(0, 2000));
+
+        cluster.catalog.interceptor = (_, _) -> null;
+        cluster.start(1);
+        assertDrainedWith(2000);
+    }
+
+    @Test
+    void aWriteThatBeganEarlierHoldsUpTheEnd() {
+        CompletableFuture<Void> staged = new CompletableFuture<>();
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        cluster.catalog.interceptor = (_, command) -> {
+            if (command instanceof Command.CommitLoad) {
+                staged.complete(null);
+                released.join();
+            }
+            return null;
+        };
+        var write = CompletableFuture.runAsync(() -> cluster.insert(0, table, 2000, 4000));
+        staged.join();
+        drain();
+        assertEmptyButStillDraining();
+        released.complete(null);
+        write.join();
+        assertDrainedWith(4000);
+    }
+
+    @Test
+    void aQueryThatBeganEarlierHoldsUpTheEnd() {
+        try (PinnedSnapshot pinned = cluster.node(2).pinSnapshot()) {
+            drain();
+            assertEmptyButStillDraining();
+            assertThat(cluster.read(pinned.snapshot().tables().get("t"))).isEqualTo(ids(0, 2000));
+        }
+        assertDrainedWith(2000);
+    }
+
+    @Test
+    void aDrainedNodeMayComeBack() {
+        drain();
+        assertDrainedWith(2000);
+        cluster.stop(LEAVER);
+        cluster.insert(0, table, 2000, 4000);
+        cluster.awaitSettled();
+        cluster.awaitSwept();
+
+        cluster.start(LEAVER);
+        cluster.catalog.apply(new Command.Resume(LEAVER));
+        cluster.awaitSettled();
+        assertThat(leaverIsEmpty()).isFalse();
+        assertThat(cluster.read("t")).isEqualTo(ids(0, 4000));
+    }
+
+    private void drain() {
+        assertThat(leaverIsEmpty()).isFalse();
+        cluster.catalog.apply(new Command.Drain(LEAVER)).orThrow();
+    }
+
+    private void assertEmptyButStillDraining() {
+        await("the leaver is empty", this::leaverIsEmpty);
+        letBeatsPass(30);
+        assertThat(duty()).isEqualTo(Duty.DRAINING);
+    }
+
+    private void assertDrainedWith(int rows) {
+        await("the drain has ended", () -> duty() == Duty.DRAINED);
+        assertThat(leaverIsEmpty()).isTrue();
+        cluster.awaitSettled();
+        assertThat(segments()).allMatch(segment -> segment.replicas().size() == 3);
+        assertThat(cluster.read("t")).isEqualTo(ids(0, rows));
+    }
+
+    private boolean leaverIsEmpty() {
+        return segments().stream().noneMatch(segment -> segment.replicas().contains(LEAVER));
+    }
+
+    private Duty duty() {
+        return cluster.catalog.state().members().get(LEAVER).duty();
+    }
+
+    private List<Segment> segments() {
+        return cluster.content("t").segments();
+    }
+}
