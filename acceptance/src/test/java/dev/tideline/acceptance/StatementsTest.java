@@ -2,13 +2,18 @@ package dev.tideline.acceptance;
 
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.tideline.cli.StreamingClient;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
@@ -103,6 +108,29 @@ class StatementsTest extends SharedCluster {
             statement.execute("RESET statement_timeout");
             assertThat(TestCluster.query(connection, "SELECT count(*) FROM numbers"))
                     .containsExactly("500");
+        }
+    }
+
+    /** The first row sends the cancel, and is not done with until then, so most of the 125 million are still to come. */
+    @Test
+    void aCancelStopsRowsThatAreBeingSent() throws SQLException {
+        CLUSTER.execute(
+                2,
+                "CREATE TABLE pairs PARTITION BY HASH (x) PARTITIONS 250 AS SELECT a.x * 500 + b.x AS x FROM numbers a, numbers b");
+        try (StreamingClient client = new StreamingClient(CLUSTER.url(2))) {
+            AtomicLong rows = new AtomicLong();
+            String message = assertFails(
+                    "57014",
+                    () -> client.run("SELECT a.x + b.x FROM pairs a, numbers b", _ -> {
+                        if (rows.getAndIncrement() == 0) {
+                            assertThatCode(client::cancel).doesNotThrowAnyException();
+                        }
+                    }));
+            assertThat(message).contains("user request");
+            assertThat(rows).hasValueBetween(1, 124_999_999);
+            List<String> after = new ArrayList<>();
+            client.run("SELECT count(*) FROM numbers", row -> after.add(row[0]));
+            assertThat(after).containsExactly("500");
         }
     }
 

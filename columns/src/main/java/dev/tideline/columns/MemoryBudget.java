@@ -39,6 +39,10 @@ public final class MemoryBudget implements AutoCloseable {
         usedBytes += bytes;
     }
 
+    public long limitBytes() {
+        return limitBytes;
+    }
+
     public synchronized long usedBytes() {
         return usedBytes;
     }

@@ -92,13 +92,14 @@ public final class Node {
                 catalog,
                 new ChunkCache(options.cacheBytes()),
                 StorageOptions.forHeap(workingBytes));
-        Activity activity = new Activity(catalog, transport);
+        MemoryBudget budget = new MemoryBudget(workingBytes / 2);
+        Activity activity = new Activity(catalog, transport, budget);
         Engine engine = startEngine(
                 catalog,
                 transport,
                 storage,
                 activity,
-                workingBytes / 2,
+                budget,
                 options.directory().resolve("spill"));
         QueryLog log = new QueryLog(catalog, transport);
         Thread.ofPlatform().name("warm-up").daemon().start(() -> WarmUp.run(engine));
@@ -135,14 +136,18 @@ public final class Node {
             Transport transport,
             Storage storage,
             Activity activity,
-            long budgetBytes,
+            MemoryBudget budget,
             Path spillFolder) {
         int cores = Runtime.getRuntime().availableProcessors();
         Engine engine = new Engine(
                 new ThreadedHost(
-                        new EngineCluster(catalog, transport), transport.loop(), cores, budgetBytes, spillFolder),
+                        new EngineCluster(catalog, transport),
+                        transport.loop(),
+                        cores,
+                        budget.limitBytes(),
+                        spillFolder),
                 storage,
-                new MemoryBudget(budgetBytes));
+                budget);
         transport.execute(ShortTurns::forThisThread);
         transport.listen(DATAFLOW, (from, message) -> {
             activity.received(message);

@@ -18,6 +18,8 @@ import dev.tideline.dataflow.schedule.Switchboard;
 import dev.tideline.dataflow.spill.Spill;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** One query on its gateway. Stages are decided on the control thread, and operators run on the strand. */
@@ -34,7 +36,7 @@ public final class Query {
     private final Runnable whenOver;
     private final Strand strand;
     private final RunningQuery results;
-    private final Spill spill;
+    private final Queue<Spill> spills = new ConcurrentLinkedQueue<>();
     private final List<Stage> newStages = new ArrayList<>();
     private final List<Coordinator> coordinators = new ArrayList<>();
     private final AtomicLong unmergedBytes = new AtomicLong();
@@ -57,7 +59,6 @@ public final class Query {
         this.whenOver = whenOver;
         this.strand = new Strand(host(), this::failNow);
         this.results = results;
-        this.spill = new Spill(host());
         this.startedAt = host().nanos();
         this.progressedAt = startedAt;
         results.onCancel(this::end);
@@ -86,7 +87,13 @@ public final class Query {
         }
     }
 
-    public Spill spill() {
+    /** A file that is deleted with the query, if not before. */
+    public Spill newSpill() {
+        Spill spill = new Spill(host());
+        spills.add(spill);
+        if (budget.isClosed()) {
+            spill.close();
+        }
         return spill;
     }
 
@@ -227,7 +234,9 @@ public final class Query {
 
     private void failNow(Throwable failure) {
         if (!superseded) {
-            results.fail(Errors.forClient(failure));
+            SqlException error = Errors.forClient(failure);
+            Spill full = spills.stream().filter(Spill::hasRefused).findFirst().orElse(null);
+            results.fail(full == null ? error : full.explain(error));
             end();
         }
     }
@@ -238,7 +247,7 @@ public final class Query {
             over = true;
             List.copyOf(coordinators).forEach(Coordinator::stop);
             budget.close();
-            spill.close();
+            spills.forEach(Spill::close);
             whenOver.run();
         });
     }

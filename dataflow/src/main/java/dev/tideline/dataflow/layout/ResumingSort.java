@@ -67,7 +67,7 @@ final class ResumingSort implements Sink {
         return new ExternalSort(
                 part,
                 query.sizes().memory().mostGatewayBytes(),
-                Optional.of(query.spill()).filter(_ -> losses < MOST_LOSSES),
+                () -> losses < MOST_LOSSES ? Optional.of(query.newSpill()) : Optional.empty(),
                 query.budget().child(),
                 query::whenThereIsRoom,
                 this::sortAgain,

@@ -1,8 +1,8 @@
 package dev.tideline.dataflow.spill;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.SpillFile;
@@ -21,6 +21,7 @@ public final class Spill {
 
     private final Host host;
     private SpillFile file;
+    private volatile String refusal;
     private volatile boolean used;
     private volatile boolean closed;
 
@@ -32,7 +33,12 @@ public final class Spill {
         byte[] bytes = BATCHES.encode(batch);
         synchronized (this) {
             used = true;
-            return new Block(file().append(bytes), bytes.length, checksum(bytes));
+            try {
+                return new Block(file().append(bytes), bytes.length, checksum(bytes));
+            } catch (IOException failure) {
+                refusal = failure.getMessage();
+                throw failure;
+            }
         }
     }
 
@@ -55,20 +61,17 @@ public final class Spill {
         }
     }
 
-    /** Makes room in the budget for rows that the disk would not take, or says that neither has any. */
-    public static void keepInMemory(MemoryBudget budget, long bytes, IOException refusal) {
-        try {
-            budget.reserve(bytes);
-        } catch (SqlException noRoom) {
-            throw new SqlException(
-                    noRoom.state(),
-                    "Rows could not be spilled, since %s. %s".formatted(refusal.getMessage(), noRoom.getMessage()));
-        }
+    public boolean hasRefused() {
+        return refusal != null;
     }
 
-    /** The same rows, without the text that they shared with other batches. */
-    static Batch detached(Batch batch) {
-        return BATCHES.decode(BATCHES.encode(batch));
+    /** The same error, but if memory ran short after the disk had refused rows, saying so. */
+    public SqlException explain(SqlException error) {
+        return !hasRefused() || error.state() != SqlState.RESOURCE_LIMIT
+                ? error
+                : new SqlException(
+                        error.state(),
+                        "Rows could not be spilled, since %s. %s".formatted(refusal, error.getMessage()));
     }
 
     private SpillFile file() throws IOException {

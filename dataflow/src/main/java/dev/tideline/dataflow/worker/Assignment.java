@@ -185,7 +185,7 @@ final class Assignment {
         // Work that was told to stop may give up with an error, which is no news to the gateway.
         if (!stopped) {
             stopped = true;
-            post.reply(Errors.report(id, failure));
+            post.reply(Errors.report(id, failure instanceof SqlException error ? shelf.explain(error) : failure));
         }
     }
 

@@ -74,10 +74,11 @@ final class Fetches {
         fetching.clear();
     }
 
-    /** One more than there are cores, so that the next unit's input travels while this one's is in use. */
+    /** One more than there are cores, so that the next unit's input travels while this one's is in use. If memory is short, only one. */
     private void startMore() {
         while (!waiting.isEmpty()
-                && fetching.size() + ready.size() <= post.host().cores()) {
+                && fetching.size() + ready.size()
+                        <= (budget.isTight() ? 0 : post.host().cores())) {
             start(waiting.poll());
         }
     }

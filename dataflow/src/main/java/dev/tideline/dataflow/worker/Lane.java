@@ -25,6 +25,7 @@ final class Lane {
     /** A piece is all or nothing, so this bounds the work that a lost one wastes. */
     private static final long OLDEST_DRAFT = 500 * MILLISECOND;
 
+    private static final int SCANNERS_PER_BUDGET = 48;
     private static final long MOST_SENT_ROWS = 1 << 18;
     private static final long MOST_HELD_ROWS = 1 << 21;
     private static final long MOST_EARLY_INTERVAL = 64 * MILLISECOND;
@@ -71,11 +72,7 @@ final class Lane {
 
     /** Delivers the drafts that are due, given the task that comes next, if any. */
     void deliverDue(Task next) {
-        // Nobody says when a job is over, and a query may have hundreds.
-        if (next == null && (host.computeBacklog() > 0 || assignment.budget().isTight())) {
-            scanner = null;
-            scannerMemory.resize(0);
-        }
+        keepScannerIfCheap(next);
         if (apart != null && (next == null || !next.apart() || isDue(apart))) {
             assignment.deliver(apart);
             apart = null;
@@ -85,6 +82,18 @@ final class Lane {
             first = null;
             earlyInterval = Math.clamp(3 * earlyInterval, 4 * MILLISECOND, MOST_EARLY_INTERVAL);
         }
+    }
+
+    /** Its arrays only save time. Nobody says when a job is over, and a query may have hundreds. */
+    private void keepScannerIfCheap(Task next) {
+        MemoryBudget budget = assignment.budget();
+        if (scanner != null
+                && (next == null && host.computeBacklog() > 0
+                        || scanner.retainedBytes() > budget.limitBytes() / SCANNERS_PER_BUDGET
+                        || budget.isTight())) {
+            scanner = null;
+        }
+        scannerMemory.resize(scanner == null ? 0 : scanner.retainedBytes());
     }
 
     private boolean isDue(Draft draft) {
@@ -150,7 +159,6 @@ final class Lane {
                 morsel.fromRow(),
                 morsel.toRow(),
                 Sink.of(rows -> passUnlessStopped(rows, in), in::finish));
-        scannerMemory.resize(scanner.retainedBytes());
     }
 
     private void passUnlessStopped(Batch rows, Sink in) {

@@ -4,6 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RowHash;
+import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Piece;
@@ -129,12 +130,15 @@ final class Shelf {
                 budget.reserve((long) BYTES_PER_BLOCK * count);
                 return new OnDisk(piece.keys(), blocks);
             } catch (IOException failure) {
-                Spill.keepInMemory(budget, bytes, failure);
-                return piece;
+                LOG.debug("A piece stays in memory, if it fits, since {}", failure.getMessage());
             }
         }
         budget.reserve(bytes);
         return piece;
+    }
+
+    SqlException explain(SqlException error) {
+        return spill.explain(error);
     }
 
     private Message.Fetched answer(Message.Fetch fetch) {

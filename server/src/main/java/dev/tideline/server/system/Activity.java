@@ -3,6 +3,7 @@ package dev.tideline.server.system;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
@@ -32,6 +33,7 @@ public final class Activity {
      *
      * @param messages about queries, from other nodes
      * @param computeMillis the processor time of the threads that work on rows
+     * @param queryBytes not a total, but the memory that queries hold now
      */
     public record Usage(
             int node,
@@ -40,14 +42,17 @@ public final class Activity {
             long computeMillis,
             long processMillis,
             long collectorMillis,
-            long diskReadBytes) {}
+            long diskReadBytes,
+            long queryBytes) {}
 
     private final Catalog catalog;
     private final Calls calls;
+    private final MemoryBudget budget;
     private final LongAdder messages = new LongAdder();
     private final LongAdder messageBytes = new LongAdder();
 
-    public Activity(Catalog catalog, Transport transport) {
+    public Activity(Catalog catalog, Transport transport, MemoryBudget budget) {
+        this.budget = budget;
         this.catalog = catalog;
         this.calls =
                 new Calls(transport, CHANNEL, (_, _) -> CompletableFuture.supplyAsync(() -> CODEC.encode(local())));
@@ -88,7 +93,8 @@ public final class Activity {
                 ManagementFactory.getGarbageCollectorMXBeans().stream()
                         .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                         .sum(),
-                diskReadBytes());
+                diskReadBytes(),
+                budget.usedBytes());
     }
 
     /** Only Linux says; elsewhere it stays 0. */

@@ -90,7 +90,8 @@ public final class SystemTables {
                             .column("compute_ms", BIGINT, Activity.Usage::computeMillis)
                             .column("process_ms", BIGINT, Activity.Usage::processMillis)
                             .column("collector_ms", BIGINT, Activity.Usage::collectorMillis)
-                            .column("disk_read_bytes", BIGINT, Activity.Usage::diskReadBytes),
+                            .column("disk_read_bytes", BIGINT, Activity.Usage::diskReadBytes)
+                            .column("query_bytes", BIGINT, Activity.Usage::queryBytes),
                     new SystemTable<Replica>("system.replicas", (_, snapshot) -> replicas(snapshot.get()))
                             .column(
                                     "table_name",
