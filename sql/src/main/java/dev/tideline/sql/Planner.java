@@ -10,8 +10,10 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.bind.Binding;
+import dev.tideline.sql.bind.LocatedError;
 import dev.tideline.sql.bind.Lookups;
 import dev.tideline.sql.bind.QueryBinder;
+import dev.tideline.sql.typing.Library;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,12 +42,13 @@ public final class Planner {
             java.util.function.Function<String, Optional<View>> views,
             java.util.function.Function<String, Optional<Defined>> aggregates,
             List<Parameter> parameters,
+            String user,
             Instant now,
             long seed) {
         /** Where no views or aggregates have been created. */
         public Context(
                 java.util.function.Function<String, Optional<Table>> tables, List<Parameter> parameters, Instant now) {
-            this(tables, _ -> Optional.empty(), _ -> Optional.empty(), parameters, now, now.toEpochMilli());
+            this(tables, _ -> Optional.empty(), _ -> Optional.empty(), parameters, "tideline", now, now.toEpochMilli());
         }
     }
 
@@ -88,8 +91,10 @@ public final class Planner {
 
     public ViewDescription describe(Statement.CreateView view, Context context) {
         Binding binding = binding(context, new Parameters(view.query(), List.of()));
-        List<Column> columns = new ArrayList<>(
-                guarded(() -> QueryBinder.plan(binding, view.query().tree())).columns());
+        List<Column> columns = new ArrayList<>(guarded(
+                        view.query(),
+                        () -> QueryBinder.plan(binding, view.query().tree()))
+                .columns());
         if (view.columns().size() > columns.size()) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
         }
@@ -104,7 +109,7 @@ public final class Planner {
     }
 
     private Plan plan(Statement.Query query, Context context, Parameters parameters) {
-        return guarded(() -> QueryBinder.plan(binding(context, parameters), query.tree()));
+        return guarded(query, () -> QueryBinder.plan(binding(context, parameters), query.tree()));
     }
 
     private Plan plan(Statement.Insert insert, Context context, Parameters parameters) {
@@ -114,7 +119,9 @@ public final class Planner {
         List<Integer> targets = listed
                 ? ColumnLists.positions(insert.columns(), table.columns(), table.name())
                 : Plans.positions(0, table.columns().size());
-        return guarded(() -> QueryBinder.rowsFor(binding, insert.source().tree(), table, targets, listed));
+        return guarded(
+                insert.source(),
+                () -> QueryBinder.rowsFor(binding, insert.source().tree(), table, targets, listed));
     }
 
     private Binding binding(Context context, Parameters parameters) {
@@ -125,14 +132,24 @@ public final class Planner {
                         .map(view -> new Lookups.View(
                                 ((Statement.Query) Statements.parse(view.query())).tree(), view.columns())),
                 context.aggregates());
-        return new Binding(lookups, parameters::term, parameters.lackValues(), context.now(), context.seed(), folder);
+        return new Binding(
+                lookups,
+                parameters::term,
+                parameters.lackValues(),
+                new Library(context.user(), context.now(), folder),
+                context.seed(),
+                folder);
     }
 
-    private static Plan guarded(Supplier<Plan> binding) {
+    private static Plan guarded(Statement.Query query, Supplier<Plan> binding) {
         try {
             Plan plan = binding.get();
             countReads(plan, 0);
             return plan;
+        } catch (LocatedError located) {
+            throw query.lines()
+                    .get(Math.min(located.line(), query.lines().size()) - 1)
+                    .place(located.error());
         } catch (StackOverflowError _) {
             throw tooDeep();
         }

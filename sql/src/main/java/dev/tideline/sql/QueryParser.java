@@ -27,7 +27,7 @@ final class QueryParser {
         if (!tree.isA(SqlKind.QUERY)) {
             throw first.syntaxError();
         }
-        return new Statement.Query(tree, respelled.parameters());
+        return new Statement.Query(tree, respelled.parameters(), respelled.lines());
     }
 
     /** Reads expressions between parentheses, separated by commas. */

@@ -2,6 +2,7 @@ package dev.tideline.sql;
 
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.columns.Column;
+import dev.tideline.sql.syntax.Token;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -15,8 +16,9 @@ public sealed interface Statement {
      * SELECT, VALUES or WITH. Immutable, so it may be planned many times, by many threads.
      *
      * @param parameters the {@code n} of each {@code $n}, in order of appearance
+     * @param lines the token behind each line that the tree's positions count
      */
-    record Query(SqlNode tree, List<Integer> parameters) implements Statement {
+    record Query(SqlNode tree, List<Integer> parameters, List<Token> lines) implements Statement {
         public int parameterCount() {
             return parameters.isEmpty() ? 0 : Collections.max(parameters);
         }

@@ -62,6 +62,9 @@ public final class Statements {
         } catch (StackOverflowError _) {
             throw Planner.tooDeep();
         } catch (SqlException failure) {
+            if (failure.state() == SqlState.NOT_SUPPORTED) {
+                throw (tokens.atEnd() ? tokens.peek(-1) : tokens.peek()).place(failure);
+            }
             throw failure.state() == SqlState.SYNTAX_ERROR
                     ? RareForms.refusal(all).orElse(failure)
                     : failure;

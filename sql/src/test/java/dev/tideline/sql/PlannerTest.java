@@ -83,6 +83,19 @@ class PlannerTest {
                 .hasSize(2);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT i + nowhere FROM t; nowhere
+            SELECT i FROM t JOIN nowhere USING (i); nowhere
+            SELECT 1, (SELECT nowhere(i)) FROM t; nowhere
+            SELECT count(*), at FROM t; at FROM
+            SELECT i FROM t ORDER BY i COLLATE x; COLLATE
+            """)
+    void anErrorSaysWhereItIs(String query, String culprit) {
+        assertThatThrownBy(() -> PLANNER.plan((Statement.Query) Statements.parse(query), CONTEXT))
+                .hasMessageEndingWith("(character %d)", query.indexOf(culprit) + 1);
+    }
+
     @Test
     void describesParametersByWhereTheyAreUsed() {
         Planner.Description description = PLANNER.describe(

@@ -100,8 +100,17 @@ final class LogicScripts {
             } else if (!sql.startsWith("SELECT")) {
                 compareAll(pending);
                 Matcher created = CREATED.matcher(sql);
-                if (change(sql.replaceAll("PRIMARY KEY|UNIQUE(?! \\()", "")) && created.lookingAt()) {
-                    drops.add("DROP %s IF EXISTS %s CASCADE".formatted(created.group(1), created.group(2)));
+                try {
+                    if (change(sql.replaceAll("PRIMARY KEY|UNIQUE(?! \\()", "")) && created.lookingAt()) {
+                        drops.add("DROP %s IF EXISTS %s CASCADE".formatted(created.group(1), created.group(2)));
+                    }
+                } catch (SQLException refusal) {
+                    // The two servers now hold different rows, so all the later queries count against us.
+                    failed.merge(
+                            refusal.getSQLState() + " after " + sql,
+                            sample.tailSet(at).size(),
+                            Integer::sum);
+                    break;
                 }
             }
         }

@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -128,6 +129,19 @@ class SameAsPostgresTest {
             }
         }
         assertThat(answers.getFirst().difference(answers.getLast(), true)).isEmpty();
+    }
+
+    /** PostgreSQL may give either, depending on its plan and on where the rows lie. Here timing chooses, and there is no third outcome. */
+    @Test
+    void aFailingRowThatIsNotNeededGivesItsErrorOrATrueAnswer() throws SQLException {
+        try (Connection connection = cluster.connect(4)) {
+            connection.createStatement().execute("SET tideline.task_failure_rate = 0.2");
+            for (int id = 1; id <= 40; id++) {
+                Answer answer = Answer.of(connection, "SELECT (id - %1$d) / (id - %1$d) FROM a LIMIT 2".formatted(id));
+                assertThat(answer.error() == null ? answer.rows() : answer.error())
+                        .isIn("22012", Collections.nCopies(2, List.of(BigDecimal.ONE)));
+            }
+        }
     }
 
     /** Retries, hedges, second passes and each use of a WITH query must all see one value for a row. */

@@ -10,6 +10,7 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +57,28 @@ class HistoryTest {
 
     private TableSnapshot snapshot(String name) {
         return history.state().snapshot().tables().get(name);
+    }
+
+    @Test
+    void aViewNeverOutlivesWhatItNamesOrDependsOnItself() {
+        var columns = List.of(new Column("x", Type.INTEGER, true));
+        BiFunction<String, String, StoredView> view =
+                (name, over) -> new StoredView(name, "", columns, List.of(over), List.of());
+        run(new Command.CreateTable("base", columns, List.of(), 1)).orThrow();
+        long checked = run(new Command.CreateView(view.apply("low", "base"), false, history.version()))
+                .orThrow()
+                .version();
+        run(new Command.CreateView(view.apply("high", "low"), false, checked)).orThrow();
+        history = History.decode(history.encode());
+
+        assertThat(run(new Command.CreateView(view.apply("low", "high"), true, checked)))
+                .extracting("state")
+                .isEqualTo(SqlState.CIRCULAR_DEFINITION);
+        run(new Command.DropTable(List.of("base"), false, true)).orThrow();
+        assertThat(run(new Command.CreateView(view.apply("late", "base"), false, checked)))
+                .extracting("state")
+                .isEqualTo(SqlState.CONCURRENT_CHANGE);
+        assertThat(history.state().views()).isEmpty();
     }
 
     @Test

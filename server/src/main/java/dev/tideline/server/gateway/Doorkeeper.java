@@ -5,6 +5,7 @@ import dev.tideline.catalog.state.User.Role;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.UserChanges;
 import dev.tideline.server.session.Database;
+import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Shape;
@@ -66,6 +67,8 @@ public final class Doorkeeper implements Database {
                     Statement.CreateTable _,
                     Statement.CreateTableAs _,
                     Statement.DropTable _,
+                    Statement.CreateView _,
+                    Statement.DropView _,
                     Statement.CreateAggregate _,
                     Statement.DropAggregate _ -> Role.WRITER;
             default -> Role.ADMIN;

@@ -46,7 +46,7 @@ public final class Gateway implements Database {
             return new Shape(
                     describe(request.part(explain.query()), caller).parameterTypes(), Optional.of(PLAN_COLUMNS));
         }
-        try (View view = new View(catalog, storage, caller.interruption())) {
+        try (View view = new View(catalog, storage, caller)) {
             if (request.statement() instanceof Statement.Insert insert) {
                 return new Shape(planner.describe(insert, view.context(request)).parameterTypes(), Optional.empty());
             }
@@ -57,7 +57,7 @@ public final class Gateway implements Database {
 
     @Override
     public Rows read(Request request, Caller caller) {
-        View view = new View(catalog, storage, caller.interruption());
+        View view = new View(catalog, storage, caller);
         if (request.statement() instanceof Statement.Explain explain) {
             try (view) {
                 return explain(explain, request, view, caller);
@@ -70,7 +70,7 @@ public final class Gateway implements Database {
 
     @Override
     public String write(Request request, Optional<String> loadId, Caller caller) throws IOException {
-        try (View view = new View(catalog, storage, caller.interruption())) {
+        try (View view = new View(catalog, storage, caller)) {
             return writes.run(request, view, loadId, caller);
         }
     }

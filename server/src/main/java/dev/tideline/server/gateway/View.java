@@ -7,6 +7,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.system.SavedAggregate;
@@ -29,13 +30,15 @@ final class View implements AutoCloseable {
     private final Catalog catalog;
     private final Storage storage;
     private final Interruption interruption;
+    private final String user;
     private PinnedSnapshot pinned;
     private Map<String, byte[]> aggregates;
 
-    View(Catalog catalog, Storage storage, Interruption interruption) {
+    View(Catalog catalog, Storage storage, Caller caller) {
         this.catalog = catalog;
         this.storage = storage;
-        this.interruption = interruption;
+        this.interruption = caller.interruption();
+        this.user = caller.account().name();
     }
 
     Planner.Context context(Request request) {
@@ -46,6 +49,7 @@ final class View implements AutoCloseable {
                         : storedView(name).map(View::forPlanner),
                 this::aggregate,
                 request.parameters(),
+                user,
                 Instant.now(),
                 ThreadLocalRandom.current().nextLong());
     }

@@ -115,7 +115,7 @@ final class Writes {
     /** If something was dropped between the check and the commit, the view is checked again. */
     private String createView(Statement.CreateView create, Request request, Caller caller) {
         while (true) {
-            try (View view = new View(catalog, storage, caller.interruption())) {
+            try (View view = new View(catalog, storage, caller)) {
                 long version = view.take().version();
                 Planner.ViewDescription checked = planner.describe(create, view.context(request));
                 StoredView stored = new StoredView(

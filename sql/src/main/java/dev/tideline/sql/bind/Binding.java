@@ -8,7 +8,6 @@ import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.Term;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.IntFunction;
@@ -34,7 +33,7 @@ public final class Binding {
             Lookups lookups,
             IntFunction<Term> parameters,
             boolean describing,
-            Instant now,
+            Library library,
             long seed,
             UnaryOperator<Expression> folder) {
         this.lookups = lookups;
@@ -42,7 +41,7 @@ public final class Binding {
         this.parameters = parameters;
         this.describing = describing;
         this.folder = folder;
-        this.library = new Library(now, folder);
+        this.library = library;
     }
 
     public Lookups lookups() {

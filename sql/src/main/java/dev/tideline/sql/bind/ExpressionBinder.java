@@ -46,7 +46,11 @@ final class ExpressionBinder {
 
     /** The node's meaning for the scope's current rows, which may be groups. */
     Term term(SqlNode node) {
-        return bind(node).map(scope.block()::overGroups);
+        try {
+            return bind(node).map(scope.block()::overGroups);
+        } catch (SqlException error) {
+            throw LocatedError.at(node, error);
+        }
     }
 
     Expression condition(SqlNode node, String clause) {
@@ -58,6 +62,14 @@ final class ExpressionBinder {
         if (known.isPresent()) {
             return Term.of(known.get());
         }
+        try {
+            return meaning(node);
+        } catch (SqlException error) {
+            throw LocatedError.at(node, error);
+        }
+    }
+
+    private Term meaning(SqlNode node) {
         return switch (node) {
             case SqlIdentifier identifier when !identifier.isStar() -> scope.column(identifier.names);
             case SqlLiteral literal -> literal(literal);

@@ -122,10 +122,16 @@ final class FromBinder {
             return outer.commonTables().get(path.getFirst()).get();
         }
         String name = TableNames.of(path);
-        return outer.binding()
-                .lookups()
-                .view(place, name, outer.binding())
-                .orElseGet(() -> scan(outer.binding().lookups().table(name)));
+        try {
+            return outer.binding()
+                    .lookups()
+                    .view(place, name, outer.binding())
+                    .orElseGet(() -> scan(outer.binding().lookups().table(name)));
+        } catch (SqlException error) {
+            throw LocatedError.at(place, error);
+        } catch (LocatedError insideView) {
+            throw LocatedError.at(place, insideView.error());
+        }
     }
 
     private Result scan(Table table) {

@@ -55,6 +55,10 @@ public final class Respelling {
         return parameters;
     }
 
+    public List<Token> lines() {
+        return List.copyOf(lines);
+    }
+
     /** The token that a line of the text came from, counting from one. */
     public Token tokenOnLine(int line) {
         return lines.get(Math.clamp(line - 1, 0, lines.size() - 1));

@@ -25,6 +25,11 @@ public record Token(Kind kind, String text, int offset) {
         return (kind == Kind.WORD || kind == Kind.SYMBOL) && text.equals(keyword);
     }
 
+    /** The same error, saying that it is here. */
+    public SqlException place(SqlException error) {
+        return new SqlException(error.state(), "%s (character %d)".formatted(error.getMessage(), offset + 1));
+    }
+
     public SqlException syntaxError() {
         return new SqlException(
                 SqlState.SYNTAX_ERROR,

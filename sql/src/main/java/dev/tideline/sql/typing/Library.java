@@ -25,10 +25,12 @@ public final class Library {
             btrim trim substring date coalesce greatest least concat concat_ws pi version current_schema \
             current_database current_catalog current_user session_user""".split(" "));
 
+    private final String user;
     private final Times times;
     private final UnaryOperator<Expression> folder;
 
-    public Library(Instant now, UnaryOperator<Expression> folder) {
+    public Library(String user, Instant now, UnaryOperator<Expression> folder) {
+        this.user = user;
         this.times = new Times(now, folder);
         this.folder = folder;
     }
@@ -106,7 +108,8 @@ public final class Library {
             case "pi" -> number(Math.PI);
             case "version" -> text("PostgreSQL 15.0 (Tideline)");
             case "current_schema" -> text("public");
-            case "current_database", "current_catalog", "current_user", "session_user" -> text("tideline");
+            case "current_database", "current_catalog" -> text("tideline");
+            case "current_user", "session_user" -> text(user);
             default -> Signatures.call(name);
         };
     }
