@@ -6,6 +6,7 @@ import java.util.List;
 /** A deterministic scalar expression over one row. Every conversion is an explicit CAST. */
 public sealed interface Expression {
     Literal TRUE = new Literal(1L, Type.BOOLEAN);
+    Literal FALSE = new Literal(0L, Type.BOOLEAN);
 
     Type type();
 

@@ -112,6 +112,21 @@ public final class Plans {
         return new Plan.Project(input, references, columns);
     }
 
+    /** A join of the given kind on the same condition, with the inputs swapped. */
+    public static Plan.Join turnedRound(JoinKind kind, Plan.Join join) {
+        int leftWidth = width(join.left());
+        int rightWidth = width(join.right());
+        return new Plan.Join(
+                kind,
+                join.right(),
+                join.left(),
+                join.keys().stream()
+                        .map(key -> new Plan.Join.Key(key.right(), key.left(), key.nullsMatch()))
+                        .toList(),
+                Expressions.remap(
+                        join.residual(), column -> column < leftWidth ? column + rightWidth : column - leftWidth));
+    }
+
     public static Plan distinct(Plan input) {
         return new Plan.Aggregate(input, positions(0, width(input)), List.of());
     }

@@ -54,7 +54,7 @@ public final class Pass {
             }
         }
         this.query = query;
-        this.job = new Job(pipeline.sourceUpTo(to), fragment, broadcasts, output, query.policy());
+        this.job = new Job(pipeline.sourceOfParts(from, to), fragment, broadcasts, output, query.policy());
         // Each redo is a job, with a copy of the broadcasts on every node that it uses.
         long broadcastBytes = broadcasts.values().stream()
                 .flatMap(List::stream)
@@ -120,7 +120,7 @@ public final class Pass {
             return;
         }
         stripes = Math.max(stripes, combiners.get().stripes());
-        Shuffle combined = new Shuffle(1, madeAs.get(input));
+        Shuffle combined = new Shuffle(1, madeAs.get(input), Optional.empty());
         new Pass(query, holdings, madeAs.get(input), combiners.get()).run(combined, () -> {
             shuffled.put(input, combined.holdings(0, combined.entries()));
             whenDone.run();

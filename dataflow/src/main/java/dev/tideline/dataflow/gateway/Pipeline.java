@@ -38,42 +38,28 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
      * a threshold's states, if only then can its errors be raised.
      */
     int parts(Input input) {
-        if (input.piecemeal() && isOfFullJoin(input)) {
-            return partsOfFullJoin(input);
-        }
         boolean endCounts = kindOfJoinWith(input) == JoinKind.LEFT
                 || input.id() == Job.SOURCE && source instanceof Job.Source.StatesSoFar;
         return input.side().entries() + (input.side().isComplete() && input.piecemeal() && endCounts ? 1 : 0);
     }
 
-    /** A full join pads once both inputs are complete. Its left one then has a part even if it has no rows. */
-    private int partsOfFullJoin(Input input) {
-        int entries = input.side().entries();
-        if (!inputs.get(0).side().isComplete() || !inputs.get(1).side().isComplete()) {
-            return entries;
-        }
-        return input.id() == Job.SOURCE ? Math.max(1, entries) : entries + 1;
-    }
-
-    /** A full join is always shuffled, so its inputs are a pipeline's first two. */
-    private boolean isOfFullJoin(Input input) {
-        return inputs.size() > 1
-                && kindOfJoinWith(inputs.get(1)) == JoinKind.FULL
-                && (input.id() == Job.SOURCE || input.id() == inputs.get(1).id());
-    }
-
-    /** The source of a pass that covers each input up to these parts. */
-    Job.Source sourceUpTo(int[] to) {
-        return source instanceof Job.Source.StatesSoFar
-                ? new Job.Source.StatesSoFar(to[0] > inputs.getFirst().side().entries())
-                : source;
+    /** The source of a pass that covers these parts of each input. */
+    Job.Source sourceOfParts(int[] from, int[] to) {
+        return switch (source) {
+            case Job.Source.StatesSoFar _ ->
+                new Job.Source.StatesSoFar(to[0] > inputs.getFirst().side().entries());
+            case Job.Source.Settling _ -> {
+                Shuffle states = (Shuffle) inputs.getFirst().side();
+                yield new Job.Source.Settling(states.settledBy(from[0]), states.settledBy(to[0]));
+            }
+            case Job.Source.Table _, Job.Source.Shuffle _ -> source;
+        };
     }
 
     /** Whether a pass over these parts of an input must also be given all the earlier ones. */
     boolean needsEarlier(Input input, int from, int to) {
         // A streaming grouping needs the earlier states, to add to and to know which keys have left.
-        boolean states = input.id() == Job.SOURCE
-                && (source.equals(new Job.Source.Shuffle(true)) || source instanceof Job.Source.StatesSoFar);
+        boolean states = input.id() == Job.SOURCE && !source.equals(new Job.Source.Shuffle(false));
         return from > 0
                 && (states
                         || kindOfJoinWith(input) == JoinKind.SEMI
@@ -91,7 +77,7 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
                             || right.id() != input.id()) {
                         return step;
                     }
-                    if (kind != JoinKind.FULL && needsEarlier(input, from, to)) {
+                    if (needsEarlier(input, from, to)) {
                         // Left rows that match an earlier part have been given already, and need no padding.
                         Plan earlier = new Plan.Received(Job.earlier(right.id()), right.columns());
                         return new Plan.Join(
@@ -101,8 +87,7 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
                                 keys,
                                 residual);
                     }
-                    return (kind == JoinKind.LEFT || kind == JoinKind.FULL)
-                                    && to <= input.side().entries()
+                    return kind == JoinKind.LEFT && to <= input.side().entries()
                             ? new Plan.Join(JoinKind.INNER, left, right, keys, residual)
                             : step;
                 });
@@ -127,7 +112,7 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
                 && !lowest.inputs().getFirst().inputs().isEmpty()) {
             lowest = lowest.inputs().getFirst();
         }
-        if (!(lowest instanceof Plan.Join join) || join.kind() == JoinKind.FULL) {
+        if (!(lowest instanceof Plan.Join join)) {
             return Set.of();
         }
         return join.kind() == JoinKind.INNER

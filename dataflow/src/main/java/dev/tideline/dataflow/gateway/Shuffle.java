@@ -2,23 +2,40 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.dataflow.protocol.Piece;
+import dev.tideline.plan.Expression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The accepted pieces that workers hold, in buckets, for the next stage's reducers to fetch. */
 public final class Shuffle extends Side implements Outlet {
+    /** The end of an entry: how many holdings there were by then, and which groups they settled. */
+    private record Mark(int holdings, Expression settled) {}
+
     private final List<Holding> holdings = new ArrayList<>();
+    private final List<Mark> marks = new ArrayList<>(List.of(new Mark(0, Expression.FALSE)));
     private final Output output;
+    private final Optional<Seal> seal;
     private int openStages;
 
-    public Shuffle(int stages, Output output) {
+    /**
+     * @param seal without one, each piece that has rows is an entry. With one, which is for a single stage, an entry
+     *     ends wherever more groups may have settled, and even an empty piece can cause that.
+     */
+    public Shuffle(int stages, Output output, Optional<Seal> seal) {
         this.output = output;
         this.openStages = stages;
+        this.seal = seal;
     }
 
     @Override
     public void accept(Pass pass, Piece piece, int[] counted) {
         Holding.of(pass, piece).ifPresent(holdings::add);
+        if (seal.isPresent()) {
+            seal.get().after(counted).ifPresent(settled -> marks.add(new Mark(holdings.size(), settled)));
+        } else if (holdings.size() > entries()) {
+            marks.add(new Mark(holdings.size(), Expression.FALSE));
+        }
     }
 
     @Override
@@ -30,7 +47,11 @@ public final class Shuffle extends Side implements Outlet {
 
     @Override
     int entries() {
-        return holdings.size();
+        return marks.size() - 1;
+    }
+
+    Expression settledBy(int entries) {
+        return marks.get(entries).settled();
     }
 
     /** How its pieces were made. */
@@ -39,6 +60,7 @@ public final class Shuffle extends Side implements Outlet {
     }
 
     List<Holding> holdings(int from, int to) {
-        return List.copyOf(holdings.subList(from, to));
+        return List.copyOf(
+                holdings.subList(marks.get(from).holdings(), marks.get(to).holdings()));
     }
 }

@@ -34,8 +34,12 @@ record Exchanges(Query query) {
     }
 
     Shuffle shuffle(List<Pipeline> pipelines, Output.Form form, List<Integer> keys) {
+        return shuffle(pipelines, form, keys, Optional.empty());
+    }
+
+    Shuffle shuffle(List<Pipeline> pipelines, Output.Form form, List<Integer> keys, Optional<Seal> seal) {
         Output output = new Output(form, new Output.Route.Hold(keys));
-        Shuffle shuffle = new Shuffle(pipelines.size(), output);
+        Shuffle shuffle = new Shuffle(pipelines.size(), output, seal);
         pipelines.forEach(pipeline -> new Stage(query, pipeline, output, shuffle));
         return shuffle;
     }

@@ -1,25 +1,24 @@
 package dev.tideline.dataflow.layout;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
-import dev.tideline.columns.LongVector;
 import dev.tideline.columns.table.Segment;
-import dev.tideline.operators.group.Grouping;
+import dev.tideline.dataflow.gateway.Seal;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Release;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
+import java.util.Optional;
 
-/** Lets a group go once no unmerged segment could beat any of its minima and maxima. */
-final class ExtremeSeal {
-    private final int keys;
-    private final Grouping grouping;
+/** Settles a group once no unmerged segment could beat any of its minima and maxima. */
+final class ExtremeSeal implements Seal {
+    private final List<Expression> extremes;
     private final List<Frontier> frontiers = new ArrayList<>();
 
-    ExtremeSeal(Plan.Grouped step, Release.ByBounds release, List<Segment> segmentOfUnit, Grouping grouping) {
-        this.keys = step.keys().size();
-        this.grouping = grouping;
+    ExtremeSeal(Plan.Grouped step, Release.ByBounds release, List<Segment> segmentOfUnit) {
+        List<Expression> columns = Expressions.references(step.groupColumns());
+        this.extremes = columns.subList(step.keys().size(), columns.size());
         for (int call = 0; call < step.calls().size(); call++) {
             var function = step.calls().get(call).function();
             frontiers.add(new Frontier(
@@ -29,11 +28,13 @@ final class ExtremeSeal {
         }
     }
 
-    void merged(int[] units) {
-        frontiers.forEach(frontier -> frontier.merged(units));
-        grouping.release(groups -> IntStream.range(0, frontiers.size())
-                .mapToObj(call -> frontiers.get(call).unbeaten((LongVector) groups.column(keys + call), true))
-                .reduce(IntPredicate::and)
-                .orElseThrow());
+    @Override
+    public Optional<Expression> after(int[] units) {
+        List<Expression> unbeaten = new ArrayList<>();
+        for (int call = 0; call < frontiers.size(); call++) {
+            frontiers.get(call).merged(units);
+            unbeaten.add(frontiers.get(call).unbeaten(extremes.get(call), true));
+        }
+        return Optional.of(Expressions.and(unbeaten));
     }
 }

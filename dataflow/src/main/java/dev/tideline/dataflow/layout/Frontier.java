@@ -1,69 +1,67 @@
 package dev.tideline.dataflow.layout;
 
-import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Values;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.certificate.Release;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 
 /** The least, or the greatest, value of a column that any unmerged unit could still bring. */
 final class Frontier {
+    private final int ordinal;
     private final boolean greatest;
-    /** Null for a unit in which the column is all NULL. */
-    private final List<Long> boundOfUnit = new ArrayList<>();
+    private final List<Segment> segmentOfUnit;
+    private final TreeMap<Object, Integer> unmerged = new TreeMap<>(Values::compare);
 
-    private final TreeMap<Long, Integer> unmerged = new TreeMap<>();
+    /** How many unmerged units have values, but no bound on them. */
+    private int unbounded;
 
     Frontier(int ordinal, boolean greatest, List<Segment> segmentOfUnit) {
+        this.ordinal = ordinal;
         this.greatest = greatest;
-        for (Segment segment : segmentOfUnit) {
-            Long bound = ordinal == Release.ByBounds.TRUTH
-                    ? Long.valueOf(greatest ? 1 : 0)
-                    : bound(segment.statistics().get(ordinal));
-            boundOfUnit.add(bound);
-            if (bound != null) {
-                unmerged.merge(bound, 1, Integer::sum);
-            }
-        }
+        this.segmentOfUnit = segmentOfUnit;
+        segmentOfUnit.forEach(segment -> count(segment, 1));
     }
 
-    /** Returns whether the frontier moved. */
-    boolean merged(int[] units) {
-        OptionalLong before = bound();
+    void merged(int[] units) {
         for (int unit : units) {
-            if (boundOfUnit.get(unit) != null) {
-                unmerged.computeIfPresent(boundOfUnit.get(unit), (_, count) -> count == 1 ? null : count - 1);
-            }
+            count(segmentOfUnit.get(unit), -1);
         }
-        return !bound().equals(before);
     }
 
-    /** For each row: whether it has a value that nothing to come can beat, nor equal unless ties are allowed. */
-    IntPredicate unbeaten(LongVector values, boolean tiesAllowed) {
-        OptionalLong bound = bound();
-        int least = tiesAllowed ? 0 : 1;
-        return row -> !values.isNull(row)
-                && (bound.isEmpty()
-                        || (greatest ? 1 : -1) * Long.compare(values.values()[row], bound.getAsLong()) >= least);
+    /** That nothing to come can beat the value, nor equal it unless ties are allowed. A NULL to come beats nothing. */
+    Expression unbeaten(Expression value, boolean tiesAllowed) {
+        if (unbounded > 0) {
+            return Expression.FALSE;
+        }
+        if (unmerged.isEmpty()) {
+            return tiesAllowed ? Expression.TRUE : Expressions.test(Function.IS_NOT_NULL, value);
+        }
+        Function precedes = tiesAllowed ? Function.LESS_OR_EQUAL : Function.LESS;
+        return greatest
+                ? Expressions.test(precedes, new Literal(unmerged.lastKey(), value.type()), value)
+                : Expressions.test(precedes, value, new Literal(unmerged.firstKey(), value.type()));
     }
 
-    private OptionalLong bound() {
-        return unmerged.isEmpty()
-                ? OptionalLong.empty()
-                : OptionalLong.of(greatest ? unmerged.lastKey() : unmerged.firstKey());
+    private void count(Segment segment, int change) {
+        if (ordinal == Release.ByBounds.TRUTH) {
+            countBound(greatest ? 1L : 0L, change);
+            return;
+        }
+        ColumnStatistics statistics = segment.statistics().get(ordinal);
+        if (statistics.hasBounds()) {
+            countBound(greatest ? statistics.maximum() : statistics.minimum(), change);
+        } else if (statistics.hasValues()) {
+            unbounded += change;
+        }
     }
 
-    private Long bound(ColumnStatistics statistics) {
-        if (!statistics.hasValues()) {
-            return null;
-        }
-        if (!statistics.hasBounds()) {
-            return greatest ? Long.MAX_VALUE : Long.MIN_VALUE;
-        }
-        return (Long) (greatest ? statistics.maximum() : statistics.minimum());
+    private void countBound(Object bound, int change) {
+        unmerged.merge(bound, change, (had, more) -> had + more == 0 ? null : had + more);
     }
 }

@@ -1,9 +1,7 @@
 package dev.tideline.dataflow.layout;
 
-import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
-import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Shuffle;
 import dev.tideline.dataflow.protocol.Job;
@@ -17,10 +15,6 @@ import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.certify.PartitionKeys;
 import dev.tideline.plan.estimate.Bounds;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -28,9 +22,6 @@ import java.util.stream.IntStream;
  * or can leave early, and otherwise by reducers, to which they also move if they outgrow the gateway.
  */
 record Groupings(Layout layout) {
-    private static final Set<BuiltIn> NEVER_FAIL =
-            Set.of(BuiltIn.COUNT, BuiltIn.MIN, BuiltIn.MAX, BuiltIn.BOOL_AND, BuiltIn.BOOL_OR);
-
     Placed place(Certificate step, boolean early) {
         Plan.Grouped grouped = (Plan.Grouped) step.plan();
         if (grouped.unmergeable().isPresent()) {
@@ -39,9 +30,10 @@ record Groupings(Layout layout) {
         }
         boolean leavesEarly = early && !(step.release() instanceof Release.AtEnd);
         if (PartitionKeys.of(grouped).isPresent() && leavesEarly == early) {
-            Optional<Placed> local = new PartitionGroupings(layout, step).place(early);
-            if (local.isPresent()) {
-                return local.get();
+            PartitionChain chain = new PartitionChain(layout, step);
+            // If some partitions are large, and no row is wanted early, reducers do better.
+            if (early || !chain.needsGateway()) {
+                return chain.place();
             }
         }
         boolean large = layout.surprises.isLarge(grouped);
@@ -49,19 +41,11 @@ record Groupings(Layout layout) {
                 || !large
                         && layout.estimates.distinct(grouped.input(), grouped.keys())
                                 <= layout.query.sizes().mostGatewayGroups();
-        if (early
-                && step.release() instanceof Release.ByRange range
-                && (few || !large && step.waits() != Wait.BARRIER)) {
-            TableRead read = TableRead.chain(grouped.input(), layout).lowestFirst(range.ordinal());
-            return Placed.onGateway(
-                    sealed(grouped, read, (segments, grouping) -> new RangeSeal(range, segments, grouping)::merged));
-        }
-        if (early && few && step.release() instanceof Release.ByBounds bounds) {
-            TableRead read = TableRead.chain(grouped.input(), layout);
-            return Placed.onGateway(sealed(
-                    grouped,
-                    read,
-                    (segments, grouping) -> new ExtremeSeal(grouped, bounds, segments, grouping)::merged));
+        if (early && SealedGrouping.of(layout, step).orElse(null) instanceof SealedGrouping sealed) {
+            // However many groups a true seal has, the first of them are worth the gateway's while.
+            return few || !large && step.waits() != Wait.BARRIER
+                    ? Placed.onGateway(sealed.onGateway())
+                    : Placed.spread(sealed.byReducers());
         }
         boolean atOnce = early && step.release() instanceof Release.AtOnce;
         Placed input = layout.place(Layout.input(step), atOnce);
@@ -69,7 +53,8 @@ record Groupings(Layout layout) {
             return Placed.onGateway(onGateway(grouped, input, atOnce, List.of()));
         }
         if (atOnce && !large) {
-            return Placed.onGateway(sink -> new StreamingKeys(layout, grouped, input.pipelines(), sink).connect());
+            return Placed.onGateway(
+                    GatewayFirst.atOnce(layout, grouped, input, () -> byReducers(grouped, input.pipelines(), true)));
         }
         return few
                 ? Placed.onGateway(onGateway(grouped, input, false, List.of(grouped)))
@@ -77,34 +62,19 @@ record Groupings(Layout layout) {
     }
 
     /** With {@code atOnce}, reducers make passes while states still arrive, each giving the keys that are new. */
-    Pipeline byReducers(Plan.Grouped grouped, List<Pipeline> input, boolean atOnce) {
+    private Pipeline byReducers(Plan.Grouped grouped, List<Pipeline> input, boolean atOnce) {
         Shuffle partials = layout.exchanges.shuffle(
                 input,
                 partials(grouped),
                 IntStream.range(0, grouped.keys().size()).boxed().toList());
-        boolean repeatsKeys = atOnce && mayFailMidway(grouped);
+        // A pass knows which keys have left only by working it out again, which a passing error would upset. Then
+        // each pass gives them all, and a DISTINCT drops the repeats.
+        boolean repeatsKeys =
+                atOnce && grouped instanceof Plan.Having having && new Bounds(layout.snapshot).mayFailMidway(having);
         Job.Source states = repeatsKeys ? new Job.Source.StatesSoFar(true) : new Job.Source.Shuffle(true);
         Pipeline keys = Exchanges.reduce(partials, grouped.input(), states, atOnce)
                 .then(source -> Plans.withInputs(grouped, List.of(source)));
         return repeatsKeys ? byReducers((Plan.Grouped) Plans.distinct(grouped), List.of(keys), true) : keys;
-    }
-
-    /**
-     * A pass knows which keys have left only by working it out again, which a passing error would upset. Then each
-     * pass gives them all, and a DISTINCT drops the repeats.
-     */
-    private boolean mayFailMidway(Plan.Grouped grouped) {
-        Bounds bounds = new Bounds(layout.snapshot);
-        return grouped instanceof Plan.Having having
-                && (bounds.mayFail(
-                                new Plan.Aggregate(having.input(), having.keys(), having.calls()), having.condition())
-                        || !having.calls().stream()
-                                .allMatch(call -> call.function() == BuiltIn.SUM
-                                        ? bounds.totalFits(
-                                                having.input(),
-                                                call.arguments().getFirst(),
-                                                call.result().type())
-                                        : NEVER_FAIL.contains(call.function())));
     }
 
     /** @param movable the step itself, if reducers could take it over */
@@ -125,22 +95,5 @@ record Groupings(Layout layout) {
     static Output.Form partials(Plan.Grouped grouped) {
         return new Output.Form.Partials(
                 (Plan.Grouped) Plans.withInputs(grouped, List.of(Exchanges.source(grouped.input()))));
-    }
-
-    /** @param seal from the segment of each unit and the grouping, what to tell of the units that have been merged */
-    private Feed sealed(
-            Plan.Grouped grouped, TableRead read, BiFunction<List<Segment>, Grouping, Consumer<int[]>> seal) {
-
-        return sink -> {
-            MemoryBudget kept = layout.query.budget().child();
-            Grouping grouping = new Grouping(grouped, false, kept, sink);
-
-            layout.exchanges.send(
-                    read.byMorsel(),
-                    partials(grouped),
-                    true,
-                    layout.surprises.watch(Sink.of(grouping::addPartials, grouping::finish), kept, List.of(grouped)),
-                    seal.apply(read.segmentOfEachMorsel(), grouping));
-        };
     }
 }

@@ -81,8 +81,11 @@ public final class Layout {
             case Plan.Grouped _ -> new Groupings(this).place(step, early);
             case Plan.Join _ -> new Joins(this).place(step, early);
             case Plan.Sort sort -> Placed.onGateway(sort(sort, step, early));
+            case Plan.Window _
+            when step.release() instanceof Release.ByPartition -> new PartitionChain(this, step).place();
             case Plan.Window window
-            when step.release() instanceof Release.ByPartition -> new PartitionWindows(this, window).place();
+            when early && step.release() instanceof Release.ByRange range ->
+                Placed.onGateway(new RangeWindows(this, window, range));
             case Plan.Window window ->
                 Placed.onGateway(
                         gather(input(step), false).through(sink -> new Windowing(window, query.budget(), sink)));

@@ -8,7 +8,6 @@ import dev.tideline.dataflow.gateway.Shortcut;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Unit;
 import dev.tideline.dataflow.protocol.Work;
-import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -98,15 +97,8 @@ record LookupJoin(Layout layout, Certificate step, List<Plan> above, List<Plan> 
         Plan.Join join = join();
         int foundWidth = Plans.width(join.left());
         int edgeWidth = Plans.width(edges);
-        Plan turned = new Plan.Join(
-                JoinKind.INNER,
-                edges,
-                new Plan.Received(Job.PARTNERS, join.left().columns()),
-                join.keys().stream()
-                        .map(key -> new Plan.Join.Key(key.right(), key.left(), key.nullsMatch()))
-                        .toList(),
-                Expressions.remap(
-                        join.residual(), column -> column < foundWidth ? column + edgeWidth : column - foundWidth));
+        Plan partners = new Plan.Received(Job.PARTNERS, join.left().columns());
+        Plan turned = Plans.withInputs(Plans.turnedRound(JoinKind.INNER, join), List.of(edges, partners));
         List<Integer> order = new ArrayList<>(Plans.positions(edgeWidth, edgeWidth + foundWidth));
         order.addAll(Plans.positions(0, edgeWidth));
         return Plans.select(turned, order);

@@ -1,18 +1,14 @@
 package dev.tideline.dataflow.layout;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.Batches;
-import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.operators.sort.Sorter;
-import dev.tideline.operators.state.Reservation;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Release;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /**
  * A sort that sends on the rows that precede everything in the unmerged segments. If too many rows are kept
@@ -23,9 +19,8 @@ final class SortedPrefix implements Sink {
     private final Plan.Sort sort;
     private final Frontier frontier;
     private final ResumingSort out;
-    private final Reservation memory;
-    private List<Batch> waiting = new ArrayList<>();
-    private long waitingBytes;
+    private final WaitingRows waiting;
+    private Expression certain = Expression.FALSE;
     private long rowsWanted;
     private Sink rest;
 
@@ -36,7 +31,7 @@ final class SortedPrefix implements Sink {
         this.frontier = new Frontier(
                 release.ordinals().getFirst(), sort.keys().getFirst().descending(), segmentOfUnit);
         this.out = out;
-        this.memory = new Reservation(layout.query.budget());
+        this.waiting = new WaitingRows(layout.query.budget());
         this.rowsWanted = sort.limit();
     }
 
@@ -46,25 +41,28 @@ final class SortedPrefix implements Sink {
             rest.accept(batch);
             return;
         }
-        keep(batch);
-        if (layout.surprises.isTooMuch(waitingBytes)) {
+        waiting.add(batch);
+        if (layout.surprises.isTooMuch(waiting.bytes())) {
             handOver();
         }
     }
 
     void merged(int[] units) {
-        if (rest != null || !frontier.merged(units)) {
+        if (rest != null) {
             return;
         }
-        Sorter prefix = new Sorter(remaining(), layout.query.budget(), Sink.of(this::send, () -> {}));
-        for (Batch batch : takeWaiting()) {
-            // A tie could still be preceded, by a later key.
-            IntPredicate certain = frontier.unbeaten(
-                    (LongVector) batch.column(sort.keys().getFirst().column()), false);
-            prefix.accept(where(batch, certain));
-            keep(where(batch, certain.negate()));
+        frontier.merged(units);
+        Expression before = certain;
+        // A tie could still be preceded, by a later key.
+        certain = frontier.unbeaten(
+                Expressions.references(sort.columns())
+                        .get(sort.keys().getFirst().column()),
+                false);
+        if (!certain.equals(before)) {
+            Sorter prefix = new Sorter(remaining(), layout.query.budget(), Sink.of(this::send, () -> {}));
+            waiting.take(certain, prefix::accept);
+            prefix.finish();
         }
-        prefix.finish();
     }
 
     @Override
@@ -77,7 +75,7 @@ final class SortedPrefix implements Sink {
 
     private void handOver() {
         rest = out.sorter(remaining());
-        takeWaiting().forEach(rest::accept);
+        waiting.take(Expression.TRUE, rest::accept);
     }
 
     private Plan.Sort remaining() {
@@ -87,24 +85,5 @@ final class SortedPrefix implements Sink {
     private void send(Batch sorted) {
         rowsWanted -= sorted.size();
         out.accept(sorted);
-    }
-
-    private void keep(Batch batch) {
-        if (batch.size() > 0) {
-            waiting.add(batch);
-            memory.resize(waitingBytes += Batches.bytes(batch));
-        }
-    }
-
-    private List<Batch> takeWaiting() {
-        List<Batch> taken = waiting;
-        waiting = new ArrayList<>();
-        memory.resize(waitingBytes = 0);
-        return taken;
-    }
-
-    private static Batch where(Batch batch, IntPredicate wanted) {
-        int[] rows = IntStream.range(0, batch.size()).filter(wanted).toArray();
-        return rows.length == batch.size() ? batch : batch.gather(rows, rows.length);
     }
 }

@@ -36,6 +36,12 @@ public record Job(Source source, Plan fragment, Map<Integer, List<Batch>> broadc
          * pass gives every key that passes so far, and only the one that has the whole input raises errors.
          */
         record StatesSoFar(boolean whole) implements Source {}
+
+        /**
+         * Shuffled partial states for a grouping under a seal. A pass gives the groups that are settled now, and were
+         * not on the earlier states alone. The conditions are over a group's keys and values.
+         */
+        record Settling(Expression before, Expression now) implements Source {}
     }
 
     /** @param brief the query may run a great many such jobs, so workers forget each one when it ends */

@@ -9,7 +9,6 @@ import dev.tideline.operators.Filter;
 import dev.tideline.operators.Projection;
 import dev.tideline.operators.group.Grouping;
 import dev.tideline.operators.join.JoinTable;
-import dev.tideline.operators.join.StreamingJoin;
 import dev.tideline.operators.scan.KeyFilter;
 import dev.tideline.operators.scan.Scanner;
 import dev.tideline.operators.window.Windowing;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /** A job's chain of operators, with its broadcast sides built once and shared by all units. */
 final class Fragment {
@@ -39,7 +39,10 @@ final class Fragment {
         for (Plan step = job.fragment();
                 !step.inputs().isEmpty();
                 step = step.inputs().getFirst()) {
-            hasGrouping |= step instanceof Plan.Grouped;
+            if (step instanceof Plan.Grouped || step instanceof Plan.Window) {
+                // The lowest decides, as a window keeps the very batches that it is given.
+                hasGrouping = step instanceof Plan.Grouped;
+            }
             if (step instanceof Plan.Join join && job.broadcasts().containsKey(sideOf(join))) {
                 List<Batch> rows = job.broadcasts().get(sideOf(join));
                 JoinTable table =
@@ -86,7 +89,6 @@ final class Fragment {
                 case Plan.Join join
                 when broadcastTables.containsKey(sideOf(join)) ->
                     broadcastTables.get(sideOf(join)).probe(sink);
-                case Plan.Join join when join.kind() == JoinKind.FULL -> fullJoin(join, shuffled, budget, sink);
                 case Plan.Join join ->
                     JoinTable.compact(join, shuffled.get(sideOf(join)), budget).probe(sink);
                 case Plan.Grouped grouped
@@ -95,6 +97,10 @@ final class Fragment {
                     shuffled.getOrDefault(Job.earlier(Job.SOURCE), List.of()).forEach(grouping::addPartials);
                     yield Sink.of(grouping::addPartials, whole ? grouping::finish : grouping::finishSoFar);
                 }
+                case Plan.Grouped grouped
+                when job.source() instanceof Job.Source.Settling settling ->
+                    newlySettled(
+                            grouped, settling, shuffled.getOrDefault(Job.earlier(Job.SOURCE), List.of()), budget, sink);
                 case Plan.Grouped grouped
                 when shuffled.containsKey(Job.earlier(Job.SOURCE)) ->
                     onlyNewKeys(grouped, shuffled.get(Job.earlier(Job.SOURCE)), budget, sink);
@@ -107,33 +113,38 @@ final class Fragment {
         return sink;
     }
 
-    /** After earlier passes, which gave all the matches, only the padded rows are left to give. */
-    private static Sink fullJoin(Plan.Join join, Map<Integer, List<Batch>> shuffled, MemoryBudget budget, Sink out) {
-        List<Batch> earlier = shuffled.get(Job.earlier(sideOf(join)));
-        StreamingJoin operator =
-                earlier == null ? new StreamingJoin(join, budget, out) : StreamingJoin.onlyPadding(join, budget, out);
-        (earlier == null ? shuffled.get(sideOf(join)) : earlier).forEach(operator.right()::accept);
-        operator.right().finish();
-        return operator.left();
-    }
-
     /** A later pass of a DISTINCT or a threshold. The keys that the earlier states prove have left already. */
     private static Sink onlyNewKeys(Plan.Grouped step, List<Batch> earlier, MemoryBudget budget, Sink out) {
-        AtomicBoolean caughtUp = new AtomicBoolean();
-        Grouping grouping = new Grouping(
-                step,
-                true,
-                budget,
-                Sink.of(
-                        keys -> {
-                            if (caughtUp.get()) {
-                                out.accept(keys);
-                            }
-                        },
-                        out::finish));
-        earlier.forEach(grouping::addPartials);
-        caughtUp.set(true);
+        Grouping grouping = caughtUp(step, true, replay -> earlier.forEach(replay::addPartials), budget, out);
         return Sink.of(grouping::addPartials, grouping::finish);
+    }
+
+    private static Sink newlySettled(
+            Plan.Grouped step, Job.Source.Settling settling, List<Batch> earlier, MemoryBudget budget, Sink out) {
+        Consumer<Grouping> earlierPasses = replay -> {
+            earlier.forEach(replay::addPartials);
+            replay.release(settling.before());
+        };
+        Grouping grouping = caughtUp(step, false, earlierPasses, budget, out);
+        return Sink.of(grouping::addPartials, () -> {
+            grouping.release(settling.now());
+            grouping.end();
+        });
+    }
+
+    /** A grouping that has done what earlier passes did, without giving their rows again. */
+    private static Grouping caughtUp(
+            Plan.Grouped step, boolean atOnce, Consumer<Grouping> earlierPasses, MemoryBudget budget, Sink out) {
+        AtomicBoolean caughtUp = new AtomicBoolean();
+        Consumer<Batch> onceCaughtUp = rows -> {
+            if (caughtUp.get()) {
+                out.accept(rows);
+            }
+        };
+        Grouping grouping = new Grouping(step, atOnce, budget, Sink.of(onceCaughtUp, out::finish));
+        earlierPasses.accept(grouping);
+        caughtUp.set(true);
+        return grouping;
     }
 
     private Sink inlet(Plan.Grouped step, Grouping grouping) {

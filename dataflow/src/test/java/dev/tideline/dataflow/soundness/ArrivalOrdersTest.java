@@ -32,24 +32,44 @@ class ArrivalOrdersTest {
         List<Wait> leftEarly = IntStream.range(0, SEEDS)
                 .parallel()
                 .boxed()
-                .flatMap(seed -> tryEveryOrder(seed).stream())
+                .flatMap(seed -> tryEveryOrder(seed, (plans, random) -> seed % 2 == 0 ? plans.groupedScan() : plans.plan(1 + random.nextInt(3))).stream()).map(Certificate::waits)
                 .toList();
 
         assertThat(Collections.frequency(leftEarly, Wait.STREAMS)).isGreaterThan(SEEDS / 10);
         assertThat(Collections.frequency(leftEarly, Wait.SEALED)).isGreaterThan(SEEDS / 50);
     }
 
-    /** Returns the plan's label if some of its rows left before the last partition came. */
-    private static Optional<Wait> tryEveryOrder(int seed) {
+    @Test
+    void soDoesEveryKindOfSeal() {
+        Map<String, Long> leftEarly = IntStream.range(0, SEEDS / 3).parallel().boxed()
+                .flatMap(seed -> tryEveryOrder(seed, (plans, _) -> plans.settledScan()).stream())
+                .collect(Collectors.groupingBy(ArrivalOrdersTest::seals, Collectors.counting()));
+        assertThat(List.of("Having ByMargin", "Having ByBounds", "Window ByRange", "Window ByPartition, Window ByPartition",
+                        "Window ByPartition, Aggregate ByPartition", "Aggregate ByPartition, Window ByPartition"))
+                .allSatisfy(seals -> assertThat(leftEarly.getOrDefault(seals, 0L)).as("%s in %s", seals, leftEarly).isGreaterThan(SEEDS / 1000));
+    }
+
+    /** The steps of a chain that do not release at once, from the top down. */
+    private static String seals(Certificate top) {
+        return Stream.iterate(top, step -> !step.inputs().isEmpty(), step -> step.inputs().getFirst())
+                .filter(step -> !(step.release() instanceof Release.AtOnce))
+                .map(step -> step.plan().getClass().getSimpleName() + " " + step.release().getClass().getSimpleName())
+                .collect(Collectors.joining(", "));
+    }
+
+    /** Returns the plan's certificate if some of its rows left before the last partition came. */
+    private static Optional<Certificate> tryEveryOrder(int seed, BiFunction<RandomPlans, Random, Plan> draw) {
         Random random = new Random(seed);
         RandomTables tables = new RandomTables(random);
         Snapshot snapshot = tables.snapshot();
         RandomPlans plans = new RandomPlans(random, tables);
-        Plan plan = Rewriter.rewrite(seed % 2 == 0 ? plans.groupedScan() : plans.plan(1 + random.nextInt(3)), snapshot);
+        Plan plan = Rewriter.rewrite(draw.apply(plans, random), snapshot);
         Optional<Map<List<Object>, Long>> answer = new SingleNode(tables.rows).answer(plan);
         Certificate certificate = Certifier.certify(plan, snapshot, false);
         Supplier<String> story = RewritesTest.story(seed, certificate);
-        boolean leftEarly = false;
+        assertThat(certificate.reason()).as(story).doesNotContain("rejected");
+
+boolean leftEarly = false;
         for (List<Integer> order : ORDERS) {
             Arrival arrival = Arrival.of(
                     certificate,
@@ -68,6 +88,6 @@ class ArrivalOrdersTest {
                 assertThat(client.error().state()).as(story).isIn(SqlState.OVERFLOW, SqlState.DIVISION_BY_ZERO);
             }
         }
-        return leftEarly ? Optional.of(certificate.waits()) : Optional.empty();
+        return leftEarly ? Optional.of(certificate) : Optional.empty();
     }
 }

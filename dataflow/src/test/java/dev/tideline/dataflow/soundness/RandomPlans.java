@@ -22,7 +22,11 @@ import java.util.stream.Stream;
 
 /** Unoptimized plans with every kind of step. Each has exactly one right answer, and at least one column. */
 final class RandomPlans {
-    private final Random random;
+    private static final int DAY = 1;
+private static final int COUNT = 2;
+private static final int AMOUNT = 3;
+
+private final Random random;
     private final RandomExpressions expressions;
     private final List<Table> tables;
     private int names;
@@ -52,6 +56,35 @@ final class RandomPlans {
     Plan groupedScan() {
         Plan input = random.nextInt(3) == 0 ? project(scan(), 3) : scan();
         return random.nextInt(4) == 0 ? grouping(input, 1) : having(input);
+    }
+
+    /** Steps whose rows are settled by the partition key or by segments' bounds, alone and on top of each other. */
+    Plan settledScan() {
+        Plan input = random.nextInt(3) == 0 ? filter(scan()) : scan();
+        return switch (random.nextInt(8)) {
+            case 0, 1 -> keysHaving(input, BuiltIn.SUM, AMOUNT);
+            case 2 -> keysHaving(input, expressions.oneOf(BuiltIn.MIN, BuiltIn.MAX), DAY);
+            case 3 -> window(input);
+            case 4 -> window(window(input));
+            case 5 -> window(grouping(input, random.nextInt(3)));
+            case 6 -> grouping(window(input), random.nextInt(3));
+            default -> having(grouping(window(input), 1));
+        };
+    }
+
+    private Plan keysHaving(Plan input, BuiltIn function, int argument) {
+        AggregateCall call = new AggregateCall(function, List.of(argument), columns(1).getFirst());
+        return new Plan.Having(input, List.of(COUNT), List.of(call), expressions.threshold(1));
+    }
+
+    /** Mostly partitioned by the first two columns, which in a table are the partition key and the day. */
+    private Plan window(Plan input) {
+        int width = Plans.width(input);
+        List<Integer> partition = IntStream.of(random.nextInt(Math.min(2, width)), random.nextInt(width))
+                .limit(1 + random.nextInt(2)).distinct().boxed().toList();
+        AggregateCall total = new AggregateCall(
+                expressions.oneOf(BuiltIn.COUNT, BuiltIn.SUM, BuiltIn.MAX), List.of(random.nextInt(width)), columns(1).getFirst());
+        return new Plan.Window(input, partition, List.of(), List.of(), List.of(new WindowCall.Total(total, Frame.WHOLE)));
     }
 
     private Plan scan() {

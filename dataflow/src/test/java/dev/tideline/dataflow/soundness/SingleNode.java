@@ -94,8 +94,18 @@ final class SingleNode {
                         .toList();
             }
             case Plan.Recursion recursion -> closure(recursion);
-            case Plan.Window _ -> throw new IllegalArgumentException("Windows are compared with PostgreSQL instead");
+            case Plan.Window window -> totals(window, rows(window.input()));
         };
+    }
+
+    /** Only totals over a whole partition. Frames and ranks are compared with PostgreSQL instead. */
+    private static List<List<Object>> totals(Plan.Window window, List<List<Object>> rows) {
+        Map<List<Object>, List<List<Object>>> partitions = rows.stream().collect(Collectors.groupingBy(row -> pick(row, window.partition())));
+        return rows.stream()
+                .map(row -> joined(row, window.calls().stream()
+                        .map(call -> aggregate(((WindowCall.Total) call).call(), partitions.get(pick(row, window.partition()))))
+                        .toList()))
+                .toList();
     }
 
     private List<List<Object>> closure(Plan.Recursion recursion) {

@@ -1,34 +1,30 @@
 package dev.tideline.operators.group;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.operators.state.Room;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
 import java.util.Arrays;
-import java.util.function.Function;
-import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
  * Merges rows and partial states by key, and lets each group leave once: as soon as it is certain,
- * when the caller says that its key is settled, or at the end.
+ * when the caller says that it is settled, or at the end.
  */
 public final class Grouping {
     private static final byte OPEN = 0;
     /** Open, and already listed among the groups that the latest batch touched. */
     private static final byte TOUCHED = 1;
-    /** Its condition failed on a value that could still move, so only the final value counts. */
-    private static final byte UNDECIDED = 2;
     /** Its key has left, but its final value may yet fail the query, as it would on one node. */
-    private static final byte SENT_EARLY = 3;
+    private static final byte SENT_EARLY = 2;
 
-    private static final byte CLOSED = 4;
+    private static final byte CLOSED = 3;
 
     private final Sink out;
     private final Reservation memory;
@@ -61,29 +57,16 @@ public final class Grouping {
         added(groups.addPartials(partials), partials.size());
     }
 
-    /** Finalizes the groups for which no more input will come, as told by a key that is held in a long. */
-    public void release(int key, LongPredicate settled) {
+    /** Finalizes the groups that meet a condition, over their keys and values so far, which says that they are certain. */
+    public void release(Expression settled) {
+        Evaluator test = Evaluator.of(settled);
+        // A value that is not looked at must not be finalized, since it may overflow for now.
+        boolean onlyKeys = Expressions.readsOnly(settled, 0, groups.table().columns());
         closeGroups((chosen, count) -> {
-            LongVector values = (LongVector) groups.table().key(key, chosen, count);
-            int kept = 0;
-            for (int i = 0; i < count; i++) {
-                if (!values.isNull(i) && settled.test(values.values()[i])) {
-                    chosen[kept++] = chosen[i];
-                }
-            }
-            return kept;
-        });
-    }
-
-    /** Finalizes the groups whose values nothing can change any more, as told from their keys and values so far. */
-    public void release(Function<Batch, IntPredicate> finalRows) {
-        closeGroups((chosen, count) -> {
-            IntPredicate isFinal = finalRows.apply(groups.results(chosen, count));
-            int kept = 0;
-            for (int row = 0; row < count; row++) {
-                if (isFinal.test(row)) {
-                    chosen[kept++] = chosen[row];
-                }
+            int[] rows = new int[count];
+            int kept = test.select(onlyKeys ? groups.keys(chosen, count) : groups.results(chosen, count), rows);
+            for (int i = 0; i < kept; i++) {
+                chosen[i] = chosen[rows[i]];
             }
             return kept;
         });
@@ -108,7 +91,8 @@ public final class Grouping {
         end();
     }
 
-    private void end() {
+    /** Ends without giving the groups that are still open. */
+    public void end() {
         groups = null;
         states = null;
         memory.resize(0);
@@ -150,10 +134,8 @@ public final class Grouping {
         try {
             passed = keepPassing(chosen, count);
         } catch (SqlException _) {
-            // Halve until the failing groups stand alone, so that they hold no others back.
-            if (count == 1) {
-                states[chosen[0]] = UNDECIDED;
-            } else {
+            // Halve until the failing groups stand alone. They stay open, and are tried again when their values move.
+            if (count > 1) {
                 sendPassing(Arrays.copyOfRange(chosen, 0, count / 2), count / 2);
                 sendPassing(Arrays.copyOfRange(chosen, count / 2, count), count - count / 2);
             }

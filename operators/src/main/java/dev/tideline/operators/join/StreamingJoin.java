@@ -24,19 +24,10 @@ public final class StreamingJoin {
     private int[] groups = Room.NO_INTS;
 
     public StreamingJoin(Plan.Join join, MemoryBudget budget, Sink out) {
-        this(join, budget, out, out);
-    }
-
-    /** An outer join that gives only the rows which match nothing. */
-    public static StreamingJoin onlyPadding(Plan.Join join, MemoryBudget budget, Sink out) {
-        return new StreamingJoin(join, budget, Sink.of(_ -> {}, () -> {}), out);
-    }
-
-    private StreamingJoin(Plan.Join join, MemoryBudget budget, Sink matches, Sink out) {
         shape = JoinShape.of(join);
         this.out = new JoinOutput(shape, out);
         memory = new Reservation(budget);
-        matcher = new Matcher(new JoinOutput(shape, matches), memory);
+        matcher = new Matcher(this.out, memory);
         table = KeyTable.of(shape.keyTypes());
         left = new Side(shape.left());
         right = new Side(shape.right());

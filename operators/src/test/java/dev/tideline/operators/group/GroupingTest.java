@@ -18,6 +18,9 @@ import dev.tideline.operators.samples.RandomRows;
 import dev.tideline.operators.samples.Recording;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import java.util.ArrayList;
@@ -123,11 +126,11 @@ class GroupingTest {
         Grouping grouping =
                 new Grouping(new Plan.Aggregate(RandomRows.input(PAIR), List.of(0), List.of(SUM)), false, budget, out);
         grouping.addRows(pairs(3L, 30L, null, 5L, 1L, 10L, 1L, 1L));
-        grouping.release(0, day -> day < 2);
+        grouping.release(Expressions.test(Function.LESS, new Reference(0, Type.BIGINT), new Literal(2L, Type.BIGINT)));
         assertThat(out.rows()).containsExactly(List.of(1L, 11L));
 
         grouping.addRows(pairs(2L, 20L, 3L, 3L, null, 1L));
-        grouping.release(0, _ -> true);
+        grouping.release(Expressions.test(Function.IS_NOT_NULL, new Reference(0, Type.BIGINT)));
         grouping.finish();
         assertThat(out.rows())
                 .containsExactly(List.of(1L, 11L), List.of(3L, 33L), List.of(2L, 20L), Arrays.asList(null, 6L));

@@ -19,7 +19,7 @@ public sealed interface Release {
 
     /**
      * A grouping whose keys hold the partition key: a group leaves once its partition is merged.
-     * Between it and the scan are only filters, projections and groupings of this same kind. So too for a
+     * Between it and the scan are only filters, projections and steps of this same kind. So too for a
      * window, whose keys are its PARTITION BY.
      *
      * @param keys for each column of the partition key, its position among the grouping's keys
@@ -27,11 +27,11 @@ public sealed interface Release {
     record ByPartition(List<Integer> keys) implements Release {}
 
     /**
-     * A group leaves once no unmerged segment's bounds admit its key. Between the grouping and the
+     * A group, or a window, leaves once no unmerged segment's statistics admit its key. Between the step and the
      * scan are only filters and projections.
      *
-     * @param key the position among the grouping's keys of one that is held in a long
-     * @param ordinal the table column, also held in a long, that the key is computed from
+     * @param key a position among the step's keys
+     * @param ordinal the table column that the key is computed from
      * @param mapping the key as a never-decreasing function of that column, as reference 0
      */
     record ByRange(int key, int ordinal, Expression mapping) implements Release {}
@@ -40,10 +40,24 @@ public sealed interface Release {
      * A row leaves once no unmerged segment's bounds could beat it: a group whose aggregates are all extremes, or
      * the next row of a sort. Between the step and the scan are only filters and projections.
      *
-     * @param ordinals the table column, held in a long, that each aggregate reads, or that the sort begins with
+     * @param ordinals the table column that each aggregate reads, or that the sort begins with
      */
     record ByBounds(List<Integer> ordinals) implements Release {
         /** In place of a column, for BOOL_OR and BOOL_AND: nothing is beyond TRUE and FALSE. */
         public static final int TRUTH = -1;
+    }
+
+    /**
+     * A key leaves once its condition would hold even if every unmerged row did its worst to the sums. Between the
+     * step and the scan are only filters and projections.
+     */
+    record ByMargin(List<Sum> sums) implements Release {
+        /**
+         * A SUM of a stored column that has both signs.
+         *
+         * @param call its position among the aggregates
+         * @param least whether the condition is tried on the least that it could still become, or on the greatest
+         */
+        public record Sum(int call, int ordinal, boolean least) {}
     }
 }

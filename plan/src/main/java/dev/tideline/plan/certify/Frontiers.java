@@ -1,10 +1,8 @@
 package dev.tideline.plan.certify;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.AggregateCall;
-import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certificate.Wait;
@@ -18,9 +16,8 @@ final class Frontiers {
     private Frontiers() {}
 
     static Optional<Verdict> ofExtremes(Plan.Grouped grouped, Snapshot snapshot) {
-        if (!(grouped instanceof Plan.Aggregate)
-                || grouped.calls().isEmpty()
-                || scanBeneath(grouped.input()).isEmpty()) {
+        if (grouped.calls().isEmpty()
+                || StoredColumns.scanBeneath(grouped.input()).isEmpty()) {
             return Optional.empty();
         }
         List<Integer> ordinals = new ArrayList<>();
@@ -54,29 +51,12 @@ final class Frontiers {
 
     /** The table column that this one copies, if some segment's values all come before another's. */
     private static Optional<Integer> clustered(Plan plan, int column, boolean mayBeNull, Snapshot snapshot) {
-        return switch (plan) {
-            case Plan.Filter filter -> clustered(filter.input(), column, mayBeNull, snapshot);
-            case Plan.Project project
-            when project.expressions().get(column) instanceof Expression.Reference copied ->
-                clustered(project.input(), copied.column(), mayBeNull, snapshot);
-            case Plan.Scan scan
-            when scan.types().get(column).layout() == Type.Layout.LONG -> {
-                int ordinal = scan.ordinals().get(column);
-                yield Bounds.table(snapshot, scan)
+        return StoredColumns.copiedBy(plan, column)
+                .filter(ordinal -> StoredColumns.scanBeneath(plan)
+                        .flatMap(scan -> Bounds.table(snapshot, scan))
                         .filter(table -> mayBeNull || table.statistics(ordinal).nulls() == 0)
                         .filter(table -> table.statistics(ordinal).hasBounds()
                                 && !table.overlap(ordinal).hasBounds())
-                        .map(_ -> ordinal);
-            }
-            default -> Optional.empty();
-        };
-    }
-
-    private static Optional<Plan.Scan> scanBeneath(Plan plan) {
-        return switch (plan) {
-            case Plan.Scan scan -> Optional.of(scan);
-            case Plan.Filter _, Plan.Project _ -> scanBeneath(plan.inputs().getFirst());
-            default -> Optional.empty();
-        };
+                        .isPresent());
     }
 }

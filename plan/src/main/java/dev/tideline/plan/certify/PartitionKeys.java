@@ -13,7 +13,7 @@ public final class PartitionKeys {
 
     /**
      * The output columns that hold the partition key, in its order. Empty unless the plan is only
-     * filters, projections and mergeable groupings by that key, over one scan.
+     * filters, projections, and windows and mergeable groupings by that key, over one scan.
      */
     public static Optional<List<Integer>> of(Plan plan) {
         return switch (plan) {
@@ -23,6 +23,7 @@ public final class PartitionKeys {
             case Plan.Project project -> of(project.input()).flatMap(key -> find(key, copiedColumns(project)));
             case Plan.Grouped grouped
             when grouped.unmergeable().isEmpty() -> of(grouped.input()).flatMap(key -> find(key, grouped.keys()));
+            case Plan.Window window -> of(window.input()).filter(window.partition()::containsAll);
             default -> Optional.empty();
         };
     }

@@ -27,7 +27,9 @@ final class Rules {
             case Plan.Sort sort ->
                 Frontiers.ofSort(sort, snapshot).orElse(atEnd("any partition may hold the first row"));
             case Plan.Window window ->
-                Seals.ofWindow(window).orElse(atEnd("any partition may hold a row of any window"));
+                Seals.byPartition(window)
+                        .or(() -> Seals.byRange(window, window.partition(), snapshot))
+                        .orElse(atEnd("any partition may hold a row of any window"));
             case Plan.Join join -> join(join);
             case Plan.Tally tally ->
                 switch (tally.kind()) {
@@ -67,8 +69,9 @@ final class Rules {
             return streams(Thresholds.describe(having, type.motions()) + ", so once true it stays true");
         }
         return Seals.byPartition(grouped)
-                .or(() -> Seals.byRange(grouped, snapshot))
+                .or(() -> Seals.byRange(grouped, grouped.keys(), snapshot))
                 .or(() -> Frontiers.ofExtremes(grouped, snapshot))
+                .or(() -> Margins.of(grouped, type.motions(), snapshot))
                 .orElse(atEnd(
                         grouped instanceof Plan.Having
                                 ? "no rule proves that its condition stays true"

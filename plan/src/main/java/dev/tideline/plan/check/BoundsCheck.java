@@ -1,7 +1,7 @@
 package dev.tideline.plan.check;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
-import dev.tideline.columns.Type;
+import dev.tideline.algebra.Motion;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.AggregateCall;
@@ -9,7 +9,9 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Checks that segments' bounds on the named columns really bound what can still reach a step. Follows Bounds.v. */
@@ -17,7 +19,6 @@ final class BoundsCheck {
     private BoundsCheck() {}
 
     static boolean holds(Certificate step, Snapshot snapshot) {
-        List<Integer> ordinals = ((Release.ByBounds) step.release()).ordinals();
         Plan input = step.plan().inputs().getFirst();
         Plan source = input;
         while (source instanceof Plan.Filter || source instanceof Plan.Project) {
@@ -26,6 +27,11 @@ final class BoundsCheck {
         if (!(source instanceof Plan.Scan scan)) {
             return false;
         }
+        if (step.release() instanceof Release.ByMargin margin) {
+            return step.plan() instanceof Plan.Having having
+                    && hasMargin(having, margin, step.type().motions(), snapshot);
+        }
+        List<Integer> ordinals = ((Release.ByBounds) step.release()).ordinals();
         if (step.plan() instanceof Plan.Sort sort) {
             TableSnapshot table = snapshot.tables().get(scan.table().name());
             return ordinals.size() == 1
@@ -35,10 +41,26 @@ final class BoundsCheck {
                     && (!sort.keys().getFirst().nullsFirst()
                             || table.statistics(ordinals.getFirst()).nulls() == 0);
         }
-        return step.plan() instanceof Plan.Aggregate grouping
+        return step.plan() instanceof Plan.Grouped grouping
+                && !ordinals.isEmpty()
                 && ordinals.size() == grouping.calls().size()
                 && IntStream.range(0, ordinals.size())
                         .allMatch(call -> isBounded(grouping.calls().get(call), input, ordinals.get(call)));
+    }
+
+    /** The least that a sum could still become only rises as rows are merged, and the greatest only falls. */
+    private static boolean hasMargin(
+            Plan.Having having, Release.ByMargin margin, List<Motion> claimed, Snapshot snapshot) {
+        Map<Integer, Motion> worstCases = new HashMap<>();
+        for (Release.ByMargin.Sum sum : margin.sums()) {
+            AggregateCall call = having.calls().get(sum.call());
+            if (call.function() != BuiltIn.SUM
+                    || !isCopy(having.input(), call.arguments().getFirst(), sum.ordinal())
+                    || worstCases.put(sum.call(), sum.least() ? Motion.RISING : Motion.FALLING) != null) {
+                return false;
+            }
+        }
+        return ThresholdCheck.holds(having, claimed, worstCases, snapshot);
     }
 
     private static boolean isBounded(AggregateCall call, Plan input, int ordinal) {
@@ -51,9 +73,7 @@ final class BoundsCheck {
 
     private static boolean isCopy(Plan plan, int column, int ordinal) {
         return switch (plan) {
-            case Plan.Scan scan ->
-                scan.ordinals().get(column) == ordinal
-                        && scan.types().get(column).layout() == Type.Layout.LONG;
+            case Plan.Scan scan -> scan.ordinals().get(column) == ordinal;
             case Plan.Project project ->
                 project.expressions().get(column) instanceof Expression.Reference copied
                         && isCopy(project.input(), copied.column(), ordinal);

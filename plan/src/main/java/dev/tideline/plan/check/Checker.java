@@ -10,6 +10,7 @@ import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.check.RuleTable.Step;
 import dev.tideline.plan.check.RuleTable.Timing;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -32,7 +33,7 @@ public final class Checker {
         boolean allowed = switch (RuleTable.rule(step, timing)) {
             case ALWAYS -> true;
             case IF_THRESHOLD ->
-                ThresholdCheck.holds((Plan.Having) plan, certificate.type().motions(), snapshot);
+                ThresholdCheck.holds((Plan.Having) plan, certificate.type().motions(), Map.of(), snapshot);
             case IF_CONFINED -> SealCheck.holds(certificate);
             case IF_BOUNDED -> BoundsCheck.holds(certificate, snapshot);
             case NEVER -> false;
@@ -81,7 +82,7 @@ public final class Checker {
             case Release.AfterRight _ -> Timing.AFTER_RIGHT;
             case Release.ByPartition _, Release.ByRange _ -> Timing.BY_SEAL;
             case Release.MatchesFirst _ -> Timing.MATCHES_FIRST;
-            case Release.ByBounds _ -> Timing.BY_BOUNDS;
+            case Release.ByBounds _, Release.ByMargin _ -> Timing.BY_BOUNDS;
             case Release.AtEnd _ -> Timing.AT_END;
         };
     }

@@ -74,7 +74,8 @@ public final class RuleTable {
                 step == Step.AGGREGATE || step == Step.HAVING || step == Step.WINDOW
                         ? Premise.IF_CONFINED
                         : Premise.NEVER;
-            case BY_BOUNDS -> step == Step.AGGREGATE || step == Step.SORT ? Premise.IF_BOUNDED : Premise.NEVER;
+            case BY_BOUNDS ->
+                step == Step.AGGREGATE || step == Step.HAVING || step == Step.SORT ? Premise.IF_BOUNDED : Premise.NEVER;
             case AT_END -> Premise.ALWAYS;
         };
     }

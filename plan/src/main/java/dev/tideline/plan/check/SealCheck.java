@@ -1,6 +1,5 @@
 package dev.tideline.plan.check;
 
-import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
@@ -45,8 +44,8 @@ final class SealCheck {
         return switch (step.plan()) {
             case Plan.Scan scan -> matches(scan, keys, seal);
             case Plan.Filter _, Plan.Project _ -> confined(step.inputs().getFirst(), below(step.plan(), keys), seal);
-            // An inner grouping must itself have let go of a partition's groups by the time that partition is in.
-            case Plan.Grouped _ ->
+            // An inner step must itself have let go of a partition's rows by the time that partition is in.
+            case Plan.Grouped _, Plan.Window _ ->
                 seal instanceof Release.ByPartition
                         && (step.release() instanceof Release.AtOnce || step.release() instanceof Release.ByPartition)
                         && confined(step.inputs().getFirst(), below(step.plan(), keys), seal);
@@ -59,10 +58,7 @@ final class SealCheck {
         if (seal instanceof Release.ByRange(int _, int ordinal, Expression mapping)) {
             Reference column =
                     new Reference(ordinal, scan.table().columns().get(ordinal).type());
-            return column.type().layout() == Type.Layout.LONG
-                    && mapping.type().layout() == Type.Layout.LONG
-                    && neverDecreases(mapping)
-                    && overTable.getFirst().equals(expand(mapping, _ -> column));
+            return neverDecreases(mapping) && overTable.getFirst().equals(expand(mapping, _ -> column));
         }
         return overTable.stream()
                 .map(key -> key instanceof Reference column ? column.column() : -1)
@@ -85,7 +81,7 @@ final class SealCheck {
         };
     }
 
-    /** The same values in terms of what the step reads; null for one that depends on an aggregate. */
+    /** The same values in terms of what the step reads; null for one that depends on other rows. */
     private static List<Expression> below(Plan step, List<Expression> expressions) {
         UnaryOperator<Expression> definition = column -> {
             int position = ((Reference) column).column();
@@ -96,6 +92,7 @@ final class SealCheck {
                     position < grouped.keys().size()
                             ? new Reference(grouped.keys().get(position), column.type())
                             : null;
+                case Plan.Window window -> position < window.input().columns().size() ? column : null;
                 default -> column;
             };
         };

@@ -13,11 +13,14 @@ import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.check.RuleTable.Relation;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Checks that each aggregate moves as claimed, and that the condition then stays true. Follows Thresholds.v. */
 record ThresholdCheck(List<Motion> claimed) {
-    static boolean holds(Plan.Having having, List<Motion> claimed, Snapshot snapshot) {
+    /** @param shown by position among the aggregates, the motions that the caller has already checked */
+    static boolean holds(Plan.Having having, List<Motion> claimed, Map<Integer, Motion> shown, Snapshot snapshot) {
         int keys = having.keys().size();
         if (claimed.size() != keys + having.calls().size()) {
             return false;
@@ -27,7 +30,9 @@ record ThresholdCheck(List<Motion> claimed) {
                 return false;
             }
         }
-        return new ThresholdCheck(claimed).keeps(true, having.condition());
+        List<Motion> motions = new ArrayList<>(claimed);
+        shown.forEach((call, motion) -> motions.set(keys + call, motion));
+        return new ThresholdCheck(motions).keeps(true, having.condition());
     }
 
     private static boolean movesAsClaimed(AggregateCall call, Plan input, Motion claim, Snapshot snapshot) {

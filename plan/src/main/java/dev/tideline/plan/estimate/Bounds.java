@@ -10,9 +10,13 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import java.util.Optional;
+import java.util.Set;
 
 /** What a snapshot's statistics prove about a plan's rows. Rewrites may rely on these, unlike {@link Estimates}. */
 public record Bounds(Snapshot snapshot) {
+    private static final Set<BuiltIn> NEVER_FAIL =
+            Set.of(BuiltIn.COUNT, BuiltIn.MIN, BuiltIn.MAX, BuiltIn.BOOL_AND, BuiltIn.BOOL_OR);
+
     /** The range of an expression over the plan's rows. */
     public Range of(Plan plan, Expression expression) {
         return Ranges.of(expression, column -> column(plan, column));
@@ -50,6 +54,23 @@ public record Bounds(Snapshot snapshot) {
     public boolean totalFits(Plan plan, int column, Type totalType) {
         return ExactRanges.totalFits(
                 column(plan, column), plan.columns().get(column).type(), mostRows(plan), totalType);
+    }
+
+    /** Whether trying the condition on a group that has only some of its rows could raise an error. */
+    public boolean mayFailMidway(Plan.Having having) {
+        return mayFail(new Plan.Aggregate(having.input(), having.keys(), having.calls()), having.condition())
+                || !having.calls().stream().allMatch(call -> neverFails(call, having.input()));
+    }
+
+    private boolean neverFails(AggregateCall call, Plan input) {
+        if (call.function() != BuiltIn.SUM) {
+            return NEVER_FAIL.contains(call.function());
+        }
+        int summed = call.arguments().getFirst();
+        Range range = column(input, summed);
+        return range.low() instanceof Double low && range.high() instanceof Double high
+                ? Math.max(Math.abs(low), Math.abs(high)) * mostRows(input) < Double.MAX_VALUE / 4
+                : totalFits(input, summed, call.result().type());
     }
 
     /** The plan has no more rows than this, which may be infinite. */

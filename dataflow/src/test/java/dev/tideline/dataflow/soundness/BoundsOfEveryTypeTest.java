@@ -1,0 +1,85 @@
+package dev.tideline.dataflow.soundness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.Arguments;
+import java.time.Instant;
+
+/** Every rule that rests on segments' bounds, on each way of holding a value, against the same query behind barriers. */
+class BoundsOfEveryTypeTest {
+    private static final int SEEDS = 12;
+
+    /** Each type's values, rising. A partition holds a stretch of them. */
+    private static final Map<String, String> VALUES = Map.of(
+            "DOUBLE PRECISION", "-Infinity -1e16 -0.1 -0.0 0.0 0.3 1e16 Infinity NaN",
+            "TEXT", "A Z a aa ab z é \uFFFD \uD83D\uDE00",
+            "DECIMAL(38,2)", "-99999999999999999999.5 -7 -0.01 0 0.01 3 9.5 80 99999999999999999999.5",
+            "DECIMAL(9,2)", "-3.25 -1 -0.01 0 0.01 3 9.5 80 700");
+
+    static Stream<Arguments> queries() {
+        Stream<Arguments> onAnyType = new TreeMap<>(VALUES).entrySet().stream().flatMap(type -> Stream.of(
+                        "SELECT v, count(*), sum(k) FROM t GROUP BY v",
+                        "SELECT k, min(v) FROM t GROUP BY k",
+                        "SELECT k, max(v) FROM t GROUP BY k",
+                        "SELECT v, k, rank() OVER (PARTITION BY v ORDER BY k) FROM t",
+                        "SELECT v, k FROM t ORDER BY v, k",
+                        "SELECT v, k FROM t ORDER BY v DESC NULLS LAST, k LIMIT 9")
+                .map(sql -> Arguments.of(type.getKey(), type.getValue(), sql)));
+        Stream<Arguments> onSums = Stream.of("INTEGER", "DOUBLE PRECISION", "DECIMAL(9,2)", "DECIMAL(30,2)").flatMap(type -> {
+            String values = type.equals("INTEGER") ? "-9 -7 -3 -1 0 1 3 7 9" : "-9.3 -7.1 -0.3 -0.1 0 0.1 0.2 7.1 9.3";
+            return Stream.of("sum(v) > 0", "sum(v) <= 0 AND count(*) > 1")
+                    .map(condition -> Arguments.of(type, values, "SELECT k FROM t GROUP BY k HAVING " + condition));
+        });
+        return Stream.concat(onAnyType, onSums);
+    }
+
+    @ParameterizedTest
+    @MethodSource("queries")
+    void rowsLeaveEarlyAndAreRight(String type, String values, String sql) {
+        Statement.CreateTable create = (Statement.CreateTable) Statements.parse("CREATE TABLE t (k BIGINT, v " + type + ")");
+        Table table = new Table(1, "t", create.columns(), List.of(), 3);
+        for (Sizes sizes : Arrival.LAYOUTS.subList(0, 2)) {
+            long early = IntStream.range(0, SEEDS).parallel()
+                    .filter(seed -> leavesEarly(sql, fill(table, values.split(" "), new Random(seed)), sizes, seed))
+                    .count();
+            assertThat(early).isGreaterThan(SEEDS / 3);
+        }
+    }
+
+    private static Dataset fill(Table table, String[] values, Random random) {
+        Dataset dataset = new Dataset();
+        for (int segment = 0; segment < 6; segment++) {
+            List<List<Object>> rows = new ArrayList<>();
+            for (int count = 1 + random.nextInt(5); count > 0; count--) {
+                Object value = ValueText.parse(table.columns().getLast().type(), values[segment + random.nextInt(4)]);
+                rows.add(Arrays.asList(random.nextLong(3), random.nextInt(12) == 0 ? null : value));
+            }
+            dataset.addSegment(table, segment / 2, rows);
+        }
+        return dataset;
+    }
+
+    private static boolean leavesEarly(String sql, Dataset dataset, Sizes sizes, int seed) {
+        Snapshot snapshot = dataset.place(segment -> List.of(segment.partition() + 1));
+        Planner.Context context = new Planner.Context(dataset::table, List.of(), Instant.EPOCH);
+        Plan plan = Rewriter.rewrite(new Planner(Evaluator::fold).plan((Statement.Query) Statements.parse(sql), context), snapshot);
+        Certificate certificate = Certifier.certify(plan, snapshot, false);
+        List<String> answer = rows(sql, Arrival.of(Certifier.certify(plan, snapshot, true), dataset, snapshot, List.of(1), sizes, seed));
+        boolean early = false;
+        for (List<Integer> order : ArrivalOrdersTest.ORDERS) {
+            Arrival arrival = Arrival.of(certificate, dataset, snapshot, order, sizes, seed);
+            assertThat(rows(sql, arrival)).as(RewritesTest.story(seed, certificate)).isEqualTo(answer);
+            early |= !arrival.early().isEmpty();
+        }
+        return early;
+    }
+
+    /** The two zeros are one value, so either may stand for both. */
+    private static List<String> rows(String sql, Arrival arrival) {
+        assertThat(arrival.client().error()).isNull();
+        assertThat(arrival.client().isFinal()).isTrue();
+        Stream<String> rows = arrival.client().rows().stream().map(row -> row.toString().replace("-0.0", "0.0"));
+        return (sql.contains("FROM t ORDER BY") ? rows : rows.sorted()).toList();
+    }
+}
