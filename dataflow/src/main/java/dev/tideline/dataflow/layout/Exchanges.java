@@ -4,6 +4,7 @@ import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.gateway.Delivery;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.dataflow.gateway.Seal;
 import dev.tideline.dataflow.gateway.Shuffle;
 import dev.tideline.dataflow.gateway.Stage;
 import dev.tideline.dataflow.protocol.Job;
@@ -11,6 +12,7 @@ import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The two ways for rows to leave a pipeline: to the gateway, or through a shuffle. Each ends a stage. */

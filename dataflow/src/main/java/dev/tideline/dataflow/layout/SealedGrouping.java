@@ -46,7 +46,11 @@ record SealedGrouping(Layout layout, Plan.Grouped step, TableRead read, Supplier
     }
 
     Pipeline byReducers() {
-        Shuffle states = layout.exchanges.shuffle(List.of(read.byMorsel()), Groupings.partials(step), Plans.positions(0, step.keys().size()), Optional.of(seals.get()));
+        Shuffle states = layout.exchanges.shuffle(
+                List.of(read.byMorsel()),
+                Groupings.partials(step),
+                Plans.positions(0, step.keys().size()),
+                Optional.of(seals.get()));
         return Exchanges.reduce(states, step.input(), new Job.Source.Settling(Expression.FALSE, Expression.TRUE), true)
                 .then(source -> Plans.withInputs(step, List.of(source)));
     }

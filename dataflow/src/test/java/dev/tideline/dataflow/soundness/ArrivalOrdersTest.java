@@ -7,6 +7,7 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.rewrite.Rewriter;
@@ -15,8 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The theorem of proofs/coq, tried on the real operators: random plans, in every order of three partitions. */
@@ -32,7 +36,11 @@ class ArrivalOrdersTest {
         List<Wait> leftEarly = IntStream.range(0, SEEDS)
                 .parallel()
                 .boxed()
-                .flatMap(seed -> tryEveryOrder(seed, (plans, random) -> seed % 2 == 0 ? plans.groupedScan() : plans.plan(1 + random.nextInt(3))).stream()).map(Certificate::waits)
+                .flatMap(seed -> tryEveryOrder(
+                        seed,
+                        (plans, random) -> seed % 2 == 0 ? plans.groupedScan() : plans.plan(1 + random.nextInt(3)))
+                        .stream())
+                .map(Certificate::waits)
                 .toList();
 
         assertThat(Collections.frequency(leftEarly, Wait.STREAMS)).isGreaterThan(SEEDS / 10);
@@ -41,19 +49,32 @@ class ArrivalOrdersTest {
 
     @Test
     void soDoesEveryKindOfSeal() {
-        Map<String, Long> leftEarly = IntStream.range(0, SEEDS / 3).parallel().boxed()
+        Map<String, Long> leftEarly = IntStream.range(0, SEEDS / 3)
+                .parallel()
+                .boxed()
                 .flatMap(seed -> tryEveryOrder(seed, (plans, _) -> plans.settledScan()).stream())
                 .collect(Collectors.groupingBy(ArrivalOrdersTest::seals, Collectors.counting()));
-        assertThat(List.of("Having ByMargin", "Having ByBounds", "Window ByRange", "Window ByPartition, Window ByPartition",
-                        "Window ByPartition, Aggregate ByPartition", "Aggregate ByPartition, Window ByPartition"))
-                .allSatisfy(seals -> assertThat(leftEarly.getOrDefault(seals, 0L)).as("%s in %s", seals, leftEarly).isGreaterThan(SEEDS / 1000));
+        assertThat(List.of(
+                        "Having ByMargin",
+                        "Having ByBounds",
+                        "Window ByRange",
+                        "Window ByPartition, Window ByPartition",
+                        "Window ByPartition, Aggregate ByPartition",
+                        "Aggregate ByPartition, Window ByPartition"))
+                .allSatisfy(seals -> assertThat(leftEarly.getOrDefault(seals, 0L))
+                        .as("%s in %s", seals, leftEarly)
+                        .isGreaterThan(SEEDS / 1000));
     }
 
     /** The steps of a chain that do not release at once, from the top down. */
     private static String seals(Certificate top) {
-        return Stream.iterate(top, step -> !step.inputs().isEmpty(), step -> step.inputs().getFirst())
+        return Stream.iterate(
+                        top,
+                        step -> !step.inputs().isEmpty(),
+                        step -> step.inputs().getFirst())
                 .filter(step -> !(step.release() instanceof Release.AtOnce))
-                .map(step -> step.plan().getClass().getSimpleName() + " " + step.release().getClass().getSimpleName())
+                .map(step -> step.plan().getClass().getSimpleName() + " "
+                        + step.release().getClass().getSimpleName())
                 .collect(Collectors.joining(", "));
     }
 
@@ -69,7 +90,7 @@ class ArrivalOrdersTest {
         Supplier<String> story = RewritesTest.story(seed, certificate);
         assertThat(certificate.reason()).as(story).doesNotContain("rejected");
 
-boolean leftEarly = false;
+        boolean leftEarly = false;
         for (List<Integer> order : ORDERS) {
             Arrival arrival = Arrival.of(
                     certificate,

@@ -1,10 +1,32 @@
 package dev.tideline.dataflow.soundness;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.Arguments;
+
+import dev.tideline.columns.ValueText;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.simulation.Dataset;
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.rewrite.Rewriter;
+import dev.tideline.sql.Planner;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Every rule that rests on segments' bounds, on each way of holding a value, against the same query behind barriers. */
 class BoundsOfEveryTypeTest {
@@ -18,29 +40,36 @@ class BoundsOfEveryTypeTest {
             "DECIMAL(9,2)", "-3.25 -1 -0.01 0 0.01 3 9.5 80 700");
 
     static Stream<Arguments> queries() {
-        Stream<Arguments> onAnyType = new TreeMap<>(VALUES).entrySet().stream().flatMap(type -> Stream.of(
-                        "SELECT v, count(*), sum(k) FROM t GROUP BY v",
-                        "SELECT k, min(v) FROM t GROUP BY k",
-                        "SELECT k, max(v) FROM t GROUP BY k",
-                        "SELECT v, k, rank() OVER (PARTITION BY v ORDER BY k) FROM t",
-                        "SELECT v, k FROM t ORDER BY v, k",
-                        "SELECT v, k FROM t ORDER BY v DESC NULLS LAST, k LIMIT 9")
-                .map(sql -> Arguments.of(type.getKey(), type.getValue(), sql)));
-        Stream<Arguments> onSums = Stream.of("INTEGER", "DOUBLE PRECISION", "DECIMAL(9,2)", "DECIMAL(30,2)").flatMap(type -> {
-            String values = type.equals("INTEGER") ? "-9 -7 -3 -1 0 1 3 7 9" : "-9.3 -7.1 -0.3 -0.1 0 0.1 0.2 7.1 9.3";
-            return Stream.of("sum(v) > 0", "sum(v) <= 0 AND count(*) > 1")
-                    .map(condition -> Arguments.of(type, values, "SELECT k FROM t GROUP BY k HAVING " + condition));
-        });
+        Stream<Arguments> onAnyType = new TreeMap<>(VALUES)
+                .entrySet().stream()
+                        .flatMap(type -> Stream.of(
+                                        "SELECT v, count(*), sum(k) FROM t GROUP BY v",
+                                        "SELECT k % 3, min(v) FROM t GROUP BY 1",
+                                        "SELECT k % 3, max(v) FROM t GROUP BY 1",
+                                        "SELECT v, k, rank() OVER (PARTITION BY v ORDER BY k) FROM t",
+                                        "SELECT v, k FROM t ORDER BY v, k",
+                                        "SELECT v, k FROM t ORDER BY v DESC NULLS LAST, k LIMIT 9")
+                                .map(sql -> Arguments.of(type.getKey(), type.getValue(), sql)));
+        Stream<Arguments> onSums = Stream.of("INTEGER", "DOUBLE PRECISION", "DECIMAL(9,2)", "DECIMAL(30,2)")
+                .flatMap(type -> {
+                    String values =
+                            type.equals("INTEGER") ? "-9 -7 -3 -1 0 1 3 7 9" : "-9.3 -7.1 -0.3 -0.1 0 0.1 0.2 7.1 9.3";
+                    return Stream.of("sum(v) > 0", "sum(v) <= 0 AND count(*) > 1")
+                            .map(condition ->
+                                    Arguments.of(type, values, "SELECT k % 3 FROM t GROUP BY 1 HAVING " + condition));
+                });
         return Stream.concat(onAnyType, onSums);
     }
 
     @ParameterizedTest
     @MethodSource("queries")
     void rowsLeaveEarlyAndAreRight(String type, String values, String sql) {
-        Statement.CreateTable create = (Statement.CreateTable) Statements.parse("CREATE TABLE t (k BIGINT, v " + type + ")");
+        Statement.CreateTable create =
+                (Statement.CreateTable) Statements.parse("CREATE TABLE t (k BIGINT, v " + type + ")");
         Table table = new Table(1, "t", create.columns(), List.of(), 3);
         for (Sizes sizes : Arrival.LAYOUTS.subList(0, 2)) {
-            long early = IntStream.range(0, SEEDS).parallel()
+            long early = IntStream.range(0, SEEDS)
+                    .parallel()
                     .filter(seed -> leavesEarly(sql, fill(table, values.split(" "), new Random(seed)), sizes, seed))
                     .count();
             assertThat(early).isGreaterThan(SEEDS / 3);
@@ -63,13 +92,17 @@ class BoundsOfEveryTypeTest {
     private static boolean leavesEarly(String sql, Dataset dataset, Sizes sizes, int seed) {
         Snapshot snapshot = dataset.place(segment -> List.of(segment.partition() + 1));
         Planner.Context context = new Planner.Context(dataset::table, List.of(), Instant.EPOCH);
-        Plan plan = Rewriter.rewrite(new Planner(Evaluator::fold).plan((Statement.Query) Statements.parse(sql), context), snapshot);
+        Plan plan = Rewriter.rewrite(
+                new Planner(Evaluator::fold).plan((Statement.Query) Statements.parse(sql), context), snapshot);
         Certificate certificate = Certifier.certify(plan, snapshot, false);
-        List<String> answer = rows(sql, Arrival.of(Certifier.certify(plan, snapshot, true), dataset, snapshot, List.of(1), sizes, seed));
+        List<String> answer = rows(
+                sql, Arrival.of(Certifier.certify(plan, snapshot, true), dataset, snapshot, List.of(1), sizes, seed));
         boolean early = false;
         for (List<Integer> order : ArrivalOrdersTest.ORDERS) {
             Arrival arrival = Arrival.of(certificate, dataset, snapshot, order, sizes, seed);
-            assertThat(rows(sql, arrival)).as(RewritesTest.story(seed, certificate)).isEqualTo(answer);
+            assertThat(rows(sql, arrival))
+                    .as(RewritesTest.story(seed, certificate))
+                    .isEqualTo(answer);
             early |= !arrival.early().isEmpty();
         }
         return early;
@@ -79,7 +112,8 @@ class BoundsOfEveryTypeTest {
     private static List<String> rows(String sql, Arrival arrival) {
         assertThat(arrival.client().error()).isNull();
         assertThat(arrival.client().isFinal()).isTrue();
-        Stream<String> rows = arrival.client().rows().stream().map(row -> row.toString().replace("-0.0", "0.0"));
+        Stream<String> rows =
+                arrival.client().rows().stream().map(row -> row.toString().replace("-0.0", "0.0"));
         return (sql.contains("FROM t ORDER BY") ? rows : rows.sorted()).toList();
     }
 }

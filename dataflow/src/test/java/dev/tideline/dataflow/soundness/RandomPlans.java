@@ -6,13 +6,17 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Frame;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.SortKey;
+import dev.tideline.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -23,10 +27,10 @@ import java.util.stream.Stream;
 /** Unoptimized plans with every kind of step. Each has exactly one right answer, and at least one column. */
 final class RandomPlans {
     private static final int DAY = 1;
-private static final int COUNT = 2;
-private static final int AMOUNT = 3;
+    private static final int COUNT = 2;
+    private static final int AMOUNT = 3;
 
-private final Random random;
+    private final Random random;
     private final RandomExpressions expressions;
     private final List<Table> tables;
     private int names;
@@ -67,24 +71,43 @@ private final Random random;
             case 3 -> window(input);
             case 4 -> window(window(input));
             case 5 -> window(grouping(input, random.nextInt(3)));
-            case 6 -> grouping(window(input), random.nextInt(3));
+            case 6 -> totalByKey(window(input));
             default -> having(grouping(window(input), 1));
         };
     }
 
+    /** By the first column, and of the last. */
+    private Plan totalByKey(Plan input) {
+        return new Plan.Aggregate(
+                input,
+                List.of(0),
+                List.of(new AggregateCall(
+                        BuiltIn.SUM, List.of(Plans.width(input) - 1), columns(1).getFirst())));
+    }
+
+    /** Its key is a remainder, which has no range for a seal to use instead. */
     private Plan keysHaving(Plan input, BuiltIn function, int argument) {
-        AggregateCall call = new AggregateCall(function, List.of(argument), columns(1).getFirst());
-        return new Plan.Having(input, List.of(COUNT), List.of(call), expressions.threshold(1));
+        Expression two = new Literal(2L, Type.BIGINT);
+        Expression key = new Call(Function.MODULO, List.of(new Reference(COUNT, Type.BIGINT), two), Type.BIGINT);
+        Plan keyed = new Plan.Project(input, List.of(key, new Reference(argument, Type.BIGINT)), columns(2));
+        AggregateCall call = new AggregateCall(function, List.of(1), columns(1).getFirst());
+        return new Plan.Having(keyed, List.of(0), List.of(call), expressions.threshold(1));
     }
 
     /** Mostly partitioned by the first two columns, which in a table are the partition key and the day. */
     private Plan window(Plan input) {
         int width = Plans.width(input);
         List<Integer> partition = IntStream.of(random.nextInt(Math.min(2, width)), random.nextInt(width))
-                .limit(1 + random.nextInt(2)).distinct().boxed().toList();
+                .limit(1 + random.nextInt(2))
+                .distinct()
+                .boxed()
+                .toList();
         AggregateCall total = new AggregateCall(
-                expressions.oneOf(BuiltIn.COUNT, BuiltIn.SUM, BuiltIn.MAX), List.of(random.nextInt(width)), columns(1).getFirst());
-        return new Plan.Window(input, partition, List.of(), List.of(), List.of(new WindowCall.Total(total, Frame.WHOLE)));
+                expressions.oneOf(BuiltIn.COUNT, BuiltIn.SUM, BuiltIn.MAX),
+                List.of(random.nextInt(width)),
+                columns(1).getFirst());
+        return new Plan.Window(
+                input, partition, List.of(), List.of(), List.of(new WindowCall.Total(total, Frame.WHOLE)));
     }
 
     private Plan scan() {

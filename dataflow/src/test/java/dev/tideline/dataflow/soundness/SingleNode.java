@@ -12,6 +12,7 @@ import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.SortKey;
+import dev.tideline.plan.WindowCall;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -100,11 +101,16 @@ final class SingleNode {
 
     /** Only totals over a whole partition. Frames and ranks are compared with PostgreSQL instead. */
     private static List<List<Object>> totals(Plan.Window window, List<List<Object>> rows) {
-        Map<List<Object>, List<List<Object>>> partitions = rows.stream().collect(Collectors.groupingBy(row -> pick(row, window.partition())));
+        Map<List<Object>, List<List<Object>>> partitions =
+                rows.stream().collect(Collectors.groupingBy(row -> pick(row, window.partition())));
         return rows.stream()
-                .map(row -> joined(row, window.calls().stream()
-                        .map(call -> aggregate(((WindowCall.Total) call).call(), partitions.get(pick(row, window.partition()))))
-                        .toList()))
+                .map(row -> joined(
+                        row,
+                        window.calls().stream()
+                                .map(call -> aggregate(
+                                        ((WindowCall.Total) call).call(),
+                                        partitions.get(pick(row, window.partition()))))
+                                .toList()))
                 .toList();
     }
 
