@@ -121,3 +121,6 @@ Lemma filter_constant {A} (test : A -> bool) (answer : bool) a :
 Proof.
   induction a as [|r a IH]; simpl; intros Same; [|rewrite IH, (Same r) by auto]; now destruct answer.
 Qed.
+
+Lemma filter_splits {A} (test : A -> bool) a : Permutation (filter test a ++ filter (fun r => negb (test r)) a) a.
+Proof. induction a as [|r a IH]; simpl; [|destruct (test r); simpl; rewrite <- ?Permutation_middle]; auto. Qed.

@@ -17,10 +17,10 @@ Definition sum : aggregate := {|
   associative := fun a b c => eq_sym (Z.add_assoc a b c); commutative := Z.add_comm; identity := Z.add_0_l;
 |}.
 
-Definition sums (c : option condition) : grouping :=
-  {| key := fun r => [nth 1 r None]; given := []; aggregates := sum; having := c |}.
+Definition sums (o : output) : grouping :=
+  {| key := fun r => [nth 1 r None]; given := []; aggregates := sum; gives := o |}.
 
-Definition over_eight : option condition := Some (Compare ABOVE false (Column 1) (Constant (Some 8))).
+Definition over_eight : output := KeysWhere (Compare ABOVE false (Column 1) (Constant (Some 8))).
 
 Lemma all_typed content : well_typed content all.
 Proof. repeat constructor; simpl; intuition discriminate. Qed.
@@ -38,11 +38,30 @@ Qed.
 (** With one key in each piece, a seal is well typed, and a total leaves while a piece is unheard. *)
 Theorem sealed_sum_leaves_early :
   let content := two_pieces [Some 10; Some 0] [Some 5; Some 1] in
-  let p := Group (BySeal (fun k => if row_eqb k [Some 0] then [0%nat] else [1%nat])) (sums None) all in
+  let p := Group (BySeal (fun k => if row_eqb k [Some 0] then [0%nat] else [1%nat])) (sums Values) all in
   well_typed content p /\ released (run (halfway content) p) = [[Some 0; Some 10]].
 Proof.
   split; [split; [|apply all_typed] | easy].
   intros k; constructor; intros piece r [<-|[<-|[]]] [<-|[]] <-%row_eqb_eq; now left.
+Qed.
+
+(** 20 has come, and the piece to come can take 5 at most. So the key leaves, though its sum will fall. *)
+Theorem wide_margin_leaves_early :
+  let content := two_pieces [Some 20; Some 0] [Some (-5); Some 0] in
+  let settled (heard : nat -> bool) (r : row) :=
+    match r with [_; Some so_far] => 8 <? so_far - (if heard 1%nat then 0 else 5) | _ => false end in
+  let p := Group (ByBounds settled) (sums over_eight) all in
+  well_typed content p /\ released (run (halfway content) p) = [[Some 0]].
+Proof.
+  split; [split; [split; [easy|] | apply all_typed] | easy].
+  intros some more [|v [|w k]] rows Among; [easy | | now destruct w, k].
+  specialize (Among 1%nat); unfold emit, group_row, between, members; simpl stored; cbn -[total row_eqb Z.sub].
+  set (so_far := total sum rows); intros Settled%Z.ltb_lt; set (later := total sum (_ ++ rows)).
+  assert (Margin : 8 < later - (if more 1%nat then 0 else 5)).
+  { unfold later; destruct (some 1%nat); [rewrite Among by easy | destruct (more 1%nat)];
+      destruct (more 0%nat && _); cbn -[total row_eqb Z.sub]; try destruct (row_eqb _ _);
+      cbn -[Z.add Z.sub]; change (fold_right _ 0 rows) with so_far; lia. }
+  rewrite !(proj2 (Z.ltb_lt _ _)) by (destruct (some 1%nat), (more 1%nat); lia); auto with bags.
 Qed.
 
 Definition releases_a_false_row (content : nat -> bag) (p : plan) : Prop :=
@@ -67,7 +86,9 @@ Theorem waits_are_needed :
   /\ releases_a_false_row twins (Binary AfterRight (FullJoin row_eqb [None] [None]) late early)
   /\ releases_a_false_row twins (Binary AtOnce Except early late)
   /\ releases_a_false_row twins (Unary AtOnce only_if_alone all)
-  /\ releases_a_false_row refund (Group AtOnce (sums None) all)
+  /\ releases_a_false_row refund (Group AtOnce (sums Values) all)
   /\ releases_a_false_row refund (Group AtOnce (sums over_eight) all)
-  /\ releases_a_false_row refund (Group (BySeal (fun _ => [0%nat])) (sums None) all).
+  /\ releases_a_false_row refund (Group (BySeal (fun _ => [0%nat])) (sums Values) all)
+  /\ releases_a_false_row refund (Group (ByBounds (fun _ _ => true)) (sums over_eight) all)
+  /\ releases_a_false_row twins (Unary (ByBounds (fun _ _ => true)) only_if_alone all).
 Proof. repeat split; false_row. Qed.

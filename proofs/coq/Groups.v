@@ -41,28 +41,39 @@ Proof.
   induction (tree_rows one) as [|r rest IH]; simpl; [apply identity | now rewrite associative, IH].
 Qed.
 
+(** What a step gives for each key. *)
+Inductive output :=
+  | Values
+  (** Only the key, if its group meets the condition. *)
+  | KeysWhere (c : condition)
+  (** Whatever window functions make of the key's rows, provided that their order does not matter. *)
+  | Windows (compute : row -> bag -> bag) (orderless : forall k a b, Permutation a b -> Permutation (compute k a) (compute k b)).
+
 Record grouping := {
   key : row -> row;
   (** Groups that exist even with no rows: the one of an aggregate without GROUP BY. *)
   given : bag;
   aggregates : aggregate;
-  (** With a condition, the step gives only the keys of the groups that meet it. *)
-  having : option condition;
+  gives : output;
 }.
 
 Section Grouping.
   Variable g : grouping.
 
-  Definition grouping_step : step := if having g then HAVING else AGGREGATE.
+  Definition grouping_step : step := match gives g with Values => AGGREGATE | KeysWhere _ => HAVING | Windows _ _ => WINDOW end.
   Definition members (k : row) : bag -> bag := filter (fun r => row_eqb (key g r) k).
   Definition group_row (k : row) (rows : bag) : row := k ++ finalize _ (total (aggregates g) rows).
   Definition keys (rows : bag) : bag := distinct (given g ++ map (key g) rows).
 
   Definition emit (k : row) (rows : bag) : bag :=
-    match having g with
-    | None => [group_row k rows]
-    | Some c => match decide c (group_row k rows) with Some true => [k] | _ => [] end
+    match gives g with
+    | Values => [group_row k rows]
+    | KeysWhere c => match decide c (group_row k rows) with Some true => [k] | _ => [] end
+    | Windows compute _ => compute k rows
     end.
+
+  Lemma emit_same k rows rows' : Permutation rows rows' -> Permutation (emit k rows) (emit k rows').
+  Proof. intros Same; unfold emit, group_row; rewrite (total_same _ _ _ Same); destruct (gives g); auto. Qed.
 
   (** The output for those groups that are ready to leave. *)
   Definition groups (ready : row -> bool) (rows : bag) : bag :=
@@ -88,8 +99,7 @@ Section Grouping.
     (forall k, ready k = true -> ready' k = true /\ Permutation (members k rows) (members k rows')) ->
     within (groups ready rows) (groups ready' rows').
   Proof.
-    intros Each; apply groups_grow; intros k [Ready Same]%Each; repeat split; auto with bags.
-    unfold emit, group_row; rewrite (total_same _ _ _ Same); apply within_refl.
+    intros Each; apply groups_grow; intros k [Ready Same]%Each; repeat split; auto using emit_same with bags.
   Qed.
 
   (** Adding any one row of [input] moves each column as claimed. Only those rows count, which is how a
@@ -98,7 +108,7 @@ Section Grouping.
     forall k r rows, incl (r :: rows) input -> row_moves claimed (group_row k rows) (group_row k (r :: rows)).
 
   Definition threshold (input : bag) : Prop :=
-    exists c claimed, having g = Some c /\ moves_as_claimed claimed input /\ stays claimed true c = true.
+    exists c claimed, gives g = KeysWhere c /\ moves_as_claimed claimed input /\ stays claimed true c = true.
 
   Lemma threshold_grows input k rows rows' :
     threshold input -> within rows rows' -> incl rows' input -> within (emit k rows) (emit k rows').

@@ -1,13 +1,21 @@
 (** Plans: their answer on one node, what they have released at some moment, and when they are well typed. *)
 From Tideline Require Export Ledger Operators Groups Recursion.
 
-(** A seal says, for each key, which pieces its group waits for. *)
-Inductive release := AtOnce | AfterRight | MatchesFirst | BySeal (awaits : row -> list nat) | AtEnd.
+(** A seal says, for each key, which pieces its group waits for. Bounds say, from the pieces heard, whether a
+    group's keys and values so far, or a row to be sorted, are settled. *)
+Inductive release :=
+  | AtOnce | AfterRight | MatchesFirst | AtEnd
+  | BySeal (awaits : row -> list nat)
+  | ByBounds (settled : (nat -> bool) -> row -> bool).
 
 Definition timing_of (when : release) : timing :=
   match when with
-  | AtOnce => AT_ONCE | AfterRight => AFTER_RIGHT | MatchesFirst => MATCHES_FIRST | BySeal _ => BY_SEAL | AtEnd => AT_END
+  | AtOnce => AT_ONCE | AfterRight => AFTER_RIGHT | MatchesFirst => MATCHES_FIRST | AtEnd => AT_END
+  | BySeal _ => BY_SEAL | ByBounds _ => BY_BOUNDS
   end.
+
+Definition among (some more : nat -> bool) : Prop := forall piece, some piece = true -> more piece = true.
+Definition between (some more : nat -> bool) (piece : nat) : bool := more piece && negb (some piece).
 
 Definition offered (when : release) (op : binary) (left_whole right_whole : bool) : bag -> bag -> bag :=
   match when with MatchesFirst => matches_first op left_whole right_whole | _ => apply_binary op end.
@@ -49,19 +57,29 @@ Section Meaning.
       finished := all_finished;
     |}.
 
-    Definition ready (when : release) (all_finished : bool) (k : row) : bool :=
-      all_finished || match when with AtOnce => true | BySeal awaits => forallb (heard now) (awaits k) | _ => false end.
+    Definition ready (when : release) (g : grouping) (input : progress) (k : row) : bool :=
+      finished input
+      || match when with
+         | AtOnce => true
+         | BySeal awaits => forallb (heard now) (awaits k)
+         | ByBounds settled => settled (heard now) (group_row g k (members g k (released input)))
+         | _ => false
+         end.
 
     (** Each step sees only what its inputs have released. *)
     Fixpoint run (p : plan) : progress :=
       match p with
       | Scan when pieces => gate when false (forallb (heard now) pieces) (scanned now pieces)
+      | Unary (ByBounds settled) op input =>
+          {| released :=
+               apply_unary op (filter (fun r => finished (run input) || settled (heard now) r) (released (run input)));
+             finished := finished (run input) |}
       | Unary when op input => gate when false (finished (run input)) (apply_unary op (released (run input)))
       | Binary when op l r =>
           gate when (finished (run r)) (finished (run l) && finished (run r))
             (offered when op (finished (run l)) (finished (run r)) (released (run l)) (released (run r)))
       | Group when g input =>
-          {| released := groups g (ready when (finished (run input))) (released (run input));
+          {| released := groups g (ready when g (run input)) (released (run input));
              finished := finished (run input) |}
       | Recursive when derive unique depth seed edges =>
           let rows := found derive unique (expanded now) (released (run seed)) (released (run edges)) depth in
@@ -90,17 +108,57 @@ Section Meaning.
         confined input (fun r => key_region (key g r)) pieces ->
         confined (Group when g input) region pieces.
 
+  (** Only filters and projections lead down to a scan, so that statistics of the pieces bound the rows. *)
+  Fixpoint row_by_row (p : plan) : Prop :=
+    match p with
+    | Scan AtOnce _ => True
+    | Unary AtOnce (Filter _ | Project _) input => row_by_row input
+    | _ => False
+    end.
+
+  (** The rows that such a plan makes of the chosen pieces. *)
+  Fixpoint stored (p : plan) (chosen : nat -> bool) : bag :=
+    match p with
+    | Scan _ pieces => flat_map content (filter chosen pieces)
+    | Unary _ op input => apply_unary op (stored input chosen)
+    | _ => []
+    end.
+
+  (** Whichever pieces come next, a settled group stays settled and keeps its output. Bounds.v shows when that is so. *)
+  Definition bounded_groups (g : grouping) (settled : (nat -> bool) -> row -> bool) (input : plan) : Prop :=
+    forall some more k rows, among some more -> settled some (group_row g k rows) = true ->
+      let rows' := members g k (stored input (between some more)) ++ rows in
+      settled more (group_row g k rows') = true /\ within (emit g k rows) (emit g k rows').
+
+  (** Rows outside the region can add to what [f] makes of those inside, but take nothing away. *)
+  Definition leads (f : bag -> bag) (region : row -> bool) : Prop :=
+    forall inside outside,
+      (forall r, In r inside -> region r = true) -> (forall r, In r outside -> region r = false) ->
+      within (f inside) (f (inside ++ outside)).
+
+  (** The settled rows only grow, come first, and are all in pieces that have been heard. *)
+  Definition bounded_sort (f : bag -> bag) (settled : (nat -> bool) -> row -> bool) (input : plan) : Prop :=
+    (forall some more r, among some more -> settled some r = true -> settled more r = true)
+    /\ (forall some, leads f (settled some))
+    /\ forall some, exists pieces, confined input (settled some) pieces /\ forall piece, In piece pieces -> some piece = true.
+
   (** Every step's timing is one that the table allows, and the table's premise is met. *)
   Fixpoint well_typed (p : plan) : Prop :=
     match p with
     | Scan when pieces => rule SCAN (timing_of when) = ALWAYS /\ NoDup pieces
-    | Unary when op input => rule (unary_step op) (timing_of when) = ALWAYS /\ well_typed input
+    | Unary when op input =>
+        match rule (unary_step op) (timing_of when), when with
+        | ALWAYS, _ => True
+        | IF_BOUNDED, ByBounds settled => bounded_sort (apply_unary op) settled input
+        | _, _ => False
+        end /\ well_typed input
     | Binary when op l r => rule (binary_step op) (timing_of when) = ALWAYS /\ well_typed l /\ well_typed r
     | Group when g input =>
         match rule (grouping_step g) (timing_of when), when with
         | ALWAYS, _ => True
         | IF_THRESHOLD, _ => threshold g (answer input)
         | IF_CONFINED, BySeal awaits => forall k, confined input (fun r => row_eqb (key g r) k) (awaits k)
+        | IF_BOUNDED, ByBounds settled => row_by_row input /\ bounded_groups g settled input
         | _, _ => False
         end /\ well_typed input
     | Recursive when _ _ _ seed edges =>

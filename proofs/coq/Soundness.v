@@ -1,17 +1,20 @@
 (** The theorem: a well-typed plan releases only rows of its answer, takes none back, and ends with them all. *)
-From Tideline Require Export Seals.
+From Tideline Require Export Bounds.
 
 Section Soundness.
   Variable content : nat -> bag.
   Implicit Types now later : moment content.
 
+  Lemma unary_finishes now when op input : finished (run now (Unary when op input)) = finished (run now input).
+  Proof. now destruct when. Qed.
+
   Lemma finished_is_answer now p :
     well_typed content p -> finished (run now p) = true -> Permutation (released (run now p)) (answer content p).
   Proof.
     induction p as [when pieces|when op input IH|when op l IHl r IHr|when g input IH|when derive unique depth seed IHs edges IHe];
-      simpl; intros [_ Typed] Done; rewrite Done; simpl.
+      intros [_ Typed] Done; try rewrite unary_finishes in Done; simpl in *; unfold ready; rewrite Done; simpl.
     - rewrite (scanned_once _ now pieces Typed), (filter_constant _ true); [easy | now apply forallb_forall].
-    - auto using unary_same.
+    - destruct when; simpl; rewrite ?(filter_constant _ true); auto using unary_same.
     - apply andb_prop in Done as [Left Right]; rewrite Left, Right, offered_at_last; apply binary_same; tauto.
     - specialize (IH Typed Done); apply within_antisym; apply groups_settled; intros k _;
         (split; [easy | apply same_filter; auto with bags]).
@@ -20,7 +23,7 @@ Section Soundness.
   Qed.
 
   Lemma ends p : finished (run (the_end content) p) = true.
-  Proof. induction p; simpl; rewrite ?andb_true_iff, ?forallb_forall; auto. Qed.
+  Proof. induction p; rewrite ?unary_finishes; simpl; rewrite ?andb_true_iff, ?forallb_forall; auto. Qed.
 
   Definition advances (before after : progress) : Prop :=
     within (released before) (released after) /\ (finished before = true -> finished after = true).
@@ -50,21 +53,55 @@ Section Soundness.
     within (released (run later input)) (answer content input) ->
     advances (run now (Group when g input)) (run later (Group when g input)).
   Proof.
-    intros [Premise Typed] [Heard _] Input Sound; split; [simpl | apply Input].
+    intros [Premise Typed] [Heard _] Input Sound; split; [simpl; unfold ready | apply Input].
     destruct (finished (run now input)) eqn:Done.
     { apply groups_settled; intros k _; rewrite (proj2 Input Done).
       split; [easy | now apply same_filter, finished_stays]. }
-    unfold ready, grouping_step in *; destruct when as [| | |awaits|]; try solve [now apply groups_settled].
-    - assert (Threshold : threshold g (answer content input)) by now destruct (having g).
+    unfold grouping_step in *; destruct when as [| | | |awaits|settled]; try solve [now apply groups_settled].
+    - assert (Threshold : threshold g (answer content input)) by now destruct (gives g).
       apply groups_grow; intros k _; rewrite orb_true_r.
       assert (Members : within (members g k (released (run now input))) (members g k (released (run later input))))
         by (apply within_filter; [apply Input | easy]).
       repeat split; [easy|]; apply (threshold_grows _ _ _ _ _ Threshold Members).
       intros r [R _]%filter_In; now apply (within_incl _ _ Sound).
     - assert (Confined : forall k, confined content input (fun r => row_eqb (key g r) k) (awaits k))
-        by now destruct (having g).
+        by now destruct (gives g).
       apply groups_settled; simpl; intros k; rewrite orb_true_iff, !forallb_forall; intros Sealed; split; [auto|].
       unfold members; now rewrite !(sealed_is_complete _ _ _ _ _ (Confined k)) by auto.
+    - assert (row_by_row input /\ bounded_groups content g settled input) as [Plain Bounded] by now destruct (gives g).
+      apply groups_grow; simpl; intros k Settled.
+      destruct (Bounded _ _ _ _ Heard Settled) as [Stays Kept].
+      set (rows' := _ ++ _) in Stays, Kept.
+      assert (Same : Permutation rows' (members g k (released (run later input)))).
+      { unfold rows', members; rewrite <- filter_app; apply same_filter.
+        now rewrite !released_is_stored, <- stored_splits. }
+      unfold group_row in *; rewrite <- (total_same _ _ _ Same), Stays, orb_true_r.
+      repeat split; [apply within_filter; [apply Input | easy]|].
+      eapply within_trans; eauto using emit_same with bags.
+  Qed.
+
+  Lemma sort_advances now later settled op input :
+    let p := Unary (ByBounds settled) op input in
+    well_typed content p -> precedes now later -> advances (run now input) (run later input) ->
+    advances (run now p) (run later p).
+  Proof.
+    intros p [Premise Typed] [Heard _] Input; split; [simpl | apply Input].
+    assert (bounded_sort content (apply_unary op) settled input) as (Grows & Leads & Confined) by now destruct op.
+    set (region (at_ : moment content) r := finished (run at_ input) || settled (heard at_) r).
+    assert (Whole : forall at_, Permutation (apply_unary op (filter (region at_) (released (run at_ input))))
+                                            (apply_unary op (filter (region at_) (answer content input)))).
+    { intros at_; apply unary_same; unfold region; destruct (finished (run at_ input)) eqn:Done; simpl.
+      - now apply same_filter, finished_is_answer.
+      - destruct (Confined (heard at_)) as (pieces & Only & All); now apply (sealed_is_complete content at_ _ _ pieces). }
+    eapply within_trans; [apply within_same, (Whole now)|].
+    eapply within_trans; [|apply within_same, Permutation_sym, (Whole later)]; unfold region.
+    destruct (finished (run now input)) eqn:Done; simpl; [rewrite (proj2 Input Done); apply within_refl|].
+    set (wider := filter (fun r => _ || _) _).
+    replace (filter _ (answer content input)) with (filter (settled (heard now)) wider).
+    - eapply within_trans; [|apply within_same, unary_same, (filter_splits (settled (heard now)))].
+      apply (Leads (heard now)); intros r [_ R]%filter_In; [easy | now apply negb_true_iff].
+    - unfold wider; rewrite filter_filter; apply filter_ext; intros r.
+      destruct (settled (heard now) r) eqn:Settled; [now rewrite (Grows _ _ _ Heard Settled), orb_true_r | easy].
   Qed.
 
   Lemma recursion_advances now later when derive unique depth seed edges :
@@ -104,10 +141,10 @@ Section Soundness.
         eapply within_trans; [|apply within_same, Permutation_sym, scanned_once, Typed].
         apply within_flat_map; auto using within_filter with bags.
       + now intros ->.
-    - specialize (IH Typed now later Order); apply gate_advances; try easy; try apply IH.
-      + intros Done; now apply unary_same, finished_stays.
-      + intros ->; now apply unary_grows, IH.
-      + intros ->; now destruct op.
+    - specialize (IH Typed now later Order).
+      destruct when; try (now apply sort_advances); try (now destruct op); apply gate_advances; try easy; try apply IH;
+        try (intros Done; now apply unary_same, finished_stays).
+      intros _; apply unary_grows; [now destruct op | apply IH].
     - destruct Typed as [L R]; specialize (IHl L now later Order); specialize (IHr R now later Order).
       cbn [run]; apply gate_advances; rewrite ?andb_true_iff.
       + apply IHr.
@@ -159,7 +196,7 @@ Section Soundness.
 
   (** "Final" means full coverage: no sooner, and no later. *)
   Theorem final_means_covered now p : finished (run now p) = true <-> covered now p.
-  Proof. induction p; simpl; rewrite ?andb_true_iff, ?forallb_forall; tauto. Qed.
+  Proof. induction p; rewrite ?unary_finishes; simpl; rewrite ?andb_true_iff, ?forallb_forall; tauto. Qed.
 
   (** An unordered LIMIT has many right answers. Passing on the first rows to arrive gives one of them. *)
   Theorem limit_takes_any (n : nat) (arrived to_come whole : bag) :

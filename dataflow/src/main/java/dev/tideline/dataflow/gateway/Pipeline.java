@@ -35,16 +35,29 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
     /**
      * How many parts of an input are there to be covered. The end of a left join's piecemeal right side counts
      * as one more, without rows: covering it is what pads the left rows that found no match. So does the end of
-     * a threshold's states, if only then can its errors be raised.
+     * a threshold's states, if only then can its errors be raised, and the end of either input of a full join.
      */
     int parts(Input input) {
         boolean endCounts = kindOfJoinWith(input) == JoinKind.LEFT
-                || input.id() == Job.SOURCE && source instanceof Job.Source.StatesSoFar;
+                || input.id() == Job.SOURCE && source instanceof Job.Source.StatesSoFar || isFullJoin() && input.id() <= inputs.get(1).id();
         return input.side().entries() + (input.side().isComplete() && input.piecemeal() && endCounts ? 1 : 0);
     }
 
-    /** The source of a pass that covers these parts of each input. */
-    Job.Source sourceOfParts(int[] from, int[] to) {
+    /** A full join is always shuffled, so its inputs are a pipeline's first two. */
+    boolean isFullJoin() {
+        return inputs.size() > 1 && kindOfJoinWith(inputs.get(1)) == JoinKind.FULL;
+    }
+
+/** The source of a pass that covers these parts of each input. */
+Job.Source sourceOfParts(int[] from, int[] to) {
+        if (isFullJoin() && inputs.getFirst().piecemeal()) {
+            // Rows that meet the other input's end are padded. An end that is covered late is covered without any rows.
+            boolean leftEnds = to[0] > inputs.get(0).side().entries();
+            boolean rightEnds = to[1] > inputs.get(1).side().entries();
+            boolean leftRows = !leftEnds || from[0] == 0;
+            boolean rightRows = !rightEnds || from[1] == 0;
+            return new Job.Source.PartOfFullJoin(leftRows && rightRows, leftRows && rightEnds, rightRows && leftEnds);
+        }
         return switch (source) {
             case Job.Source.StatesSoFar _ ->
                 new Job.Source.StatesSoFar(to[0] > inputs.getFirst().side().entries());
@@ -52,7 +65,7 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
                 Shuffle states = (Shuffle) inputs.getFirst().side();
                 yield new Job.Source.Settling(states.settledBy(from[0]), states.settledBy(to[0]));
             }
-            case Job.Source.Table _, Job.Source.Shuffle _ -> source;
+            default -> source;
         };
     }
 
@@ -74,7 +87,7 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
                     if (!(step
                                     instanceof
                                     Plan.Join(JoinKind kind, Plan left, Plan.Received right, var keys, var residual))
-                            || right.id() != input.id()) {
+                            || right.id() != input.id() || kind == JoinKind.FULL) {
                         return step;
                     }
                     if (needsEarlier(input, from, to)) {
@@ -112,8 +125,7 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
                 && !lowest.inputs().getFirst().inputs().isEmpty()) {
             lowest = lowest.inputs().getFirst();
         }
-        if (!(lowest instanceof Plan.Join join)) {
-            return Set.of();
+        if (!(lowest instanceof Plan.Join join) || join.kind() == JoinKind.FULL) { return Set.of();
         }
         return join.kind() == JoinKind.INNER
                 ? Set.of(Job.SOURCE, ((Plan.Received) join.right()).id())

@@ -131,9 +131,23 @@ public final class Stage {
         Pass pass = new Pass(query, pipeline, output, from, to);
         running.add(pass);
         query.progressed();
+        if (running.size() == 1 || !takesTurns()) {
+            start(pass);
+        }
+    }
+
+    /** A full join's last entries need four passes, each over a whole input. Together they would crowd the reducers. */
+    private boolean takesTurns() {
+        return pipeline.isFullJoin();
+    }
+
+    private void start(Pass pass) {
         // Not at once: a pass with no units ends as it starts, which must not look like the end of all passes.
         query.decide(() -> pass.start(outlet, rollCall, () -> {
             running.remove(pass);
+            if (takesTurns() && !running.isEmpty()) {
+                start(running.getFirst());
+            }
             finishIfDone();
         }));
     }

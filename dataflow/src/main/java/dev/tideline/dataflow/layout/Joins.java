@@ -62,7 +62,8 @@ record Joins(Layout layout) {
                 ? rightRows > SEMI_JOIN_DOUBT * mostRows
                 : rightRows > mostRows || shuffleIsCheaper(join, mostRows);
         if (shuffles && (join.kind() == JoinKind.FULL || tooLarge)) {
-            return shuffled(join, left, right, early, bothStream);
+            // A full join pads right rows, so it can take its left input in parts only if it puts the padding off.
+return shuffled(join, left, right, join.kind() == JoinKind.FULL ? bothStream : early, bothStream);
         }
         Feed rows = gather(right, bothStream);
         return broadcast(join, left, mayShuffle ? rows.through(sink -> measured(join, sink)) : rows, bothStream);
@@ -141,22 +142,7 @@ record Joins(Layout layout) {
                 Output.Form.Rows.ALL,
                 join.keys().stream().map(Plan.Join.Key::right).toList());
         Pipeline probe = Exchanges.reduce(leftRows, join.left(), new Job.Source.Shuffle(false), leftPiecemeal);
-        if (join.kind() != JoinKind.FULL) {
-            return Placed.spread(probe.join(join, rightRows, rightPiecemeal));
-        }
-        // A full join is a left join and the unmatched right rows. Run apart, each waits for one input only.
-        Plan.Join leftJoin = new Plan.Join(JoinKind.LEFT, join.left(), join.right(), join.keys(), join.residual());
-        Pipeline unmatched = Exchanges.reduce(rightRows, join.right(), new Job.Source.Shuffle(false), rightPiecemeal)
-                .join(Plans.turnedRound(JoinKind.ANTI, join), leftRows, false)
-                .then(rows -> paddedOnTheLeft(join, rows));
-        return new Placed(List.of(probe.join(leftJoin, rightRows, rightPiecemeal), unmatched), List.of());
-    }
-
-    private static Plan paddedOnTheLeft(Plan.Join join, Plan rightRows) {
-        List<Expression> values = new ArrayList<>();
-        join.left().types().forEach(type -> values.add(new Literal(null, type)));
-        values.addAll(Expressions.references(join.right().columns()));
-        return new Plan.Project(rightRows, values, join.columns());
+        return Placed.spread(probe.join(join, rightRows, rightPiecemeal));
     }
 
     private Feed gather(Placed placed, boolean early) {

@@ -42,6 +42,9 @@ public record Job(Source source, Plan fragment, Map<Integer, List<Batch>> broadc
          * not on the earlier states alone. The conditions are over a group's keys and values.
          */
         record Settling(Expression before, Expression now) implements Source {}
+
+        /** The shuffled left rows of a full join, and which of its rows this pass gives: matches, or either side's padded. */
+        record PartOfFullJoin(boolean matches, boolean padsLeft, boolean padsRight) implements Source {}
     }
 
     /** @param brief the query may run a great many such jobs, so workers forget each one when it ends */

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.operators.join.StreamingJoin;
+
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -89,8 +91,8 @@ final class Fragment {
                 case Plan.Join join
                 when broadcastTables.containsKey(sideOf(join)) ->
                     broadcastTables.get(sideOf(join)).probe(sink);
-                case Plan.Join join ->
-                    JoinTable.compact(join, shuffled.get(sideOf(join)), budget).probe(sink);
+                case Plan.Join join when join.kind() == JoinKind.FULL -> fullJoin(join, shuffled, budget, sink);
+ case Plan.Join join -> JoinTable.compact(join, shuffled.get(sideOf(join)), budget).probe(sink);
                 case Plan.Grouped grouped
                 when job.source() instanceof Job.Source.StatesSoFar(boolean whole) -> {
                     Grouping grouping = new Grouping(grouped, false, budget, sink);
@@ -113,7 +115,18 @@ final class Fragment {
         return sink;
     }
 
-    /** A later pass of a DISTINCT or a threshold. The keys that the earlier states prove have left already. */
+    /** An input's earlier parts are there only if this pass covers its end, to show which rows have no match. */
+    private Sink fullJoin(Plan.Join join, Map<Integer, List<Batch>> shuffled, MemoryBudget budget, Sink out) {
+        StreamingJoin operator = job.source() instanceof Job.Source.PartOfFullJoin part
+                ? new StreamingJoin(join, part.matches(), part.padsLeft(), part.padsRight(), budget, out)
+                : new StreamingJoin(join, budget, out);
+        shuffled.getOrDefault(Job.earlier(sideOf(join)), shuffled.get(sideOf(join))).forEach(operator.right()::accept);
+        operator.right().finish();
+        shuffled.getOrDefault(Job.earlier(Job.SOURCE), List.of()).forEach(operator.left()::accept);
+        return operator.left();
+    }
+
+/** A later pass of a DISTINCT or a threshold. The keys that the earlier states prove have left already. */
     private static Sink onlyNewKeys(Plan.Grouped step, List<Batch> earlier, MemoryBudget budget, Sink out) {
         Grouping grouping = caughtUp(step, true, replay -> earlier.forEach(replay::addPartials), budget, out);
         return Sink.of(grouping::addPartials, grouping::finish);

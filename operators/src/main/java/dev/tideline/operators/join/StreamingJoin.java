@@ -15,7 +15,7 @@ import dev.tideline.plan.Plan;
  */
 public final class StreamingJoin {
     private final JoinShape shape;
-    private final JoinOutput out;
+    private final Sink out;
     private final Matcher matcher;
     private final Reservation memory;
     private final Side left;
@@ -24,13 +24,19 @@ public final class StreamingJoin {
     private int[] groups = Room.NO_INTS;
 
     public StreamingJoin(Plan.Join join, MemoryBudget budget, Sink out) {
+        this(join, true, true, true, budget, out);
+    }
+
+    /** An outer join that gives only some of its three kinds of row: matches, unmatched left rows, and right ones. */
+    public StreamingJoin(Plan.Join join, boolean matches, boolean lefts, boolean rights, MemoryBudget budget, Sink out) {
+        Sink nowhere = Sink.of(_ -> {}, () -> {});
+        this.out = out;
         shape = JoinShape.of(join);
-        this.out = new JoinOutput(shape, out);
         memory = new Reservation(budget);
-        matcher = new Matcher(this.out, memory);
+        matcher = new Matcher(new JoinOutput(shape, matches ? out : nowhere), memory);
         table = KeyTable.of(shape.keyTypes());
-        left = new Side(shape.left());
-        right = new Side(shape.right());
+        left = new Side(shape.left(), new JoinOutput(shape, lefts ? out : nowhere));
+        right = new Side(shape.right(), new JoinOutput(shape, rights ? out : nowhere));
     }
 
     public Sink left() {
@@ -44,14 +50,14 @@ public final class StreamingJoin {
     private final class Side implements Sink {
         private final JoinShape.Input input;
         private final Sightings sightings;
+private final JoinOutput unmatchedOut;
 
         /** Until the other side finishes, this side's rows are kept. From then on they only probe. */
         private KeptRows kept;
 
         private Prober prober;
 
-        Side(JoinShape.Input input) {
-            this.input = input;
+        Side(JoinShape.Input input, JoinOutput unmatchedOut) { this.input = input; this.unmatchedOut = unmatchedOut;
             sightings = new Sightings(input);
             kept = new KeptRows(shape, input);
         }
@@ -80,13 +86,13 @@ public final class StreamingJoin {
             }
             other.kept = null;
             if (prober == null) {
-                other.prober = new Prober(other.input, kept, sightings, table, matcher, out);
+                other.prober = new Prober(other.input, kept, sightings, table, matcher, other.unmatchedOut);
                 memory.resizeTable(table.retainedBytes() + kept.retainedBytes());
             } else {
                 prober = null;
                 table = null;
                 memory.resize(0);
-                out.sink().finish();
+                out.finish();
             }
         }
 
@@ -117,7 +123,7 @@ public final class StreamingJoin {
                         rows[count++] = row;
                     }
                 }
-                out.unmatched(others.gather(rows, count), sightings);
+                other().unmatchedOut.unmatched(others.gather(rows, count), sightings);
             }
         }
     }
