@@ -22,17 +22,17 @@ import dev.tideline.sql.Statements;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An outer join's matches do not wait for the rest of the right side, wherever the join runs. Its padded rows do. */
 class OuterJoinsTest {
     private static final int LATE_NODE = 4;
-private static final Sizes SHUFFLED = new Sizes(20, 1000, 1000, 0, 0, 0, 20, 1 << 20);
+    private static final Sizes SHUFFLED = new Sizes(20, 1000, 1000, 0, 0, 0, 20, 1 << 20);
 
-private SimulatedCluster cluster;
+    private SimulatedCluster cluster;
 
     static Stream<Arguments> layouts() {
         return Stream.of(
@@ -72,13 +72,17 @@ private SimulatedCluster cluster;
         data.addSegment(new Table(1, "whole", columns, List.of(), 2), 0, List.of(List.of(1L), List.of(2L)));
         data.addSegment(part, 0, List.of(List.of(1L), List.of(3L)));
         data.addSegment(part, 1, List.of(List.of(2L), List.of(4L)));
-        Client client = start("SELECT coalesce(whole.x, 0), coalesce(part.x, 0) FROM " + from + " ON whole.x = part.x", data, SHUFFLED);
+        Client client = start(
+                "SELECT coalesce(whole.x, 0), coalesce(part.x, 0) FROM " + from + " ON whole.x = part.x",
+                data,
+                SHUFFLED);
 
         cluster.runUntil(client::isOver, SECOND);
         assertThat(client.rows()).containsExactlyInAnyOrder(List.of(1L, 1L), List.of(0L, 3L));
         cluster.runUntil(client::isOver, 10 * SECOND);
         assertThat(client.isFinal()).isTrue();
-        assertThat(client.rows()).containsExactlyInAnyOrder(List.of(1L, 1L), List.of(0L, 3L), List.of(2L, 2L), List.of(0L, 4L));
+        assertThat(client.rows())
+                .containsExactlyInAnyOrder(List.of(1L, 1L), List.of(0L, 3L), List.of(2L, 2L), List.of(0L, 4L));
     }
 
     private Client start(String sql, Dataset data, Sizes sizes) {
@@ -86,7 +90,14 @@ private SimulatedCluster cluster;
         cluster = new SimulatedCluster(1, 5, data, snapshot, sizes, SimulatedCluster.Network.RELIABLE);
         cluster.node(LATE_NODE).pause(2 * SECOND);
         Plan plan = new Planner(Evaluator::fold)
-                .plan((Statement.Query) Statements.parse(sql), new Planner.Context(data::table, List.of(), Instant.EPOCH));
-        return new Client(cluster, 0, Certifier.certify(Rewriter.rewrite(plan, snapshot), snapshot, false), QueryOptions.DEFAULT, SECOND / 100);
+                .plan(
+                        (Statement.Query) Statements.parse(sql),
+                        new Planner.Context(data::table, List.of(), Instant.EPOCH));
+        return new Client(
+                cluster,
+                0,
+                Certifier.certify(Rewriter.rewrite(plan, snapshot), snapshot, false),
+                QueryOptions.DEFAULT,
+                SECOND / 100);
     }
 }

@@ -15,7 +15,10 @@ public final class Rising {
         }
         Expression first = call.arguments().getFirst();
         Expression last = call.arguments().getLast();
-        boolean byConstant = Casts.isExact(call.type()) && last instanceof Literal(Number _, Type _);
+        // NaN is the greatest double, and arithmetic with a finite constant leaves it so.
+        boolean byConstant = call.type().isNumber()
+                && last instanceof Literal(Number constant, Type _)
+                && Double.isFinite(constant.doubleValue());
         return switch (call.function()) {
             case CAST -> Casts.keepsOrder(call) ? subject(first) : call;
             case DATE_TRUNC -> first instanceof Literal(String _, Type _) ? subject(last) : call;

@@ -2,12 +2,15 @@ package dev.tideline.plan;
 
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Reference;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * If a semi or anti join asks only whether {@code x < y} for some right row, then the greatest y matches
- * every left row that any y does, and the other right rows can be dropped. So for the mirror images.
+ * every left row that any y does, and the other right rows can be dropped. So for the mirror images,
+ * for a {@link Rising} function of y, and for such tests joined by AND and OR with others of the left row alone.
  */
 public final class Witness {
     private Witness() {}
@@ -20,33 +23,38 @@ public final class Witness {
         return order(join).map(key -> new Plan.Sort(join.right(), List.of(key), 1));
     }
 
-    /** If one inequality alone decides a match: the right column in it, with the value that matches most first. */
+    /** If the residual only gets truer as one right column rises, or as it falls: that column, its best value first. */
     public static Optional<SortKey> order(Plan.Join join) {
-        if (!join.keys().isEmpty() || !(join.residual() instanceof Call comparison)) {
-            return Optional.empty();
+        Set<Optional<SortKey>> orders = new HashSet<>();
+        addOrders(join.residual(), Plans.width(join.left()), orders);
+        return join.keys().isEmpty() && orders.size() == 1 ? orders.iterator().next() : Optional.empty();
+    }
+
+    /** Adds an order for each test that reads the right row: an empty one unless the test is such an inequality. */
+    private static void addOrders(Expression condition, int leftWidth, Set<Optional<SortKey>> orders) {
+        if (Expressions.readsOnly(condition, 0, leftWidth)) {
+            return;
         }
-        int width = Plans.width(join.left());
-        return switch (comparison.function()) {
-            case LESS, LESS_OR_EQUAL -> order(comparison.arguments(), width);
-            case GREATER, GREATER_OR_EQUAL -> order(comparison.arguments().reversed(), width);
-            default -> Optional.empty();
-        };
+        if (!(condition instanceof Call call)) {
+            orders.add(Optional.empty());
+            return;
+        }
+        switch (call.function()) {
+            case AND, OR -> call.arguments().forEach(part -> addOrders(part, leftWidth, orders));
+            case LESS, LESS_OR_EQUAL -> orders.add(order(call.arguments(), leftWidth));
+            case GREATER, GREATER_OR_EQUAL -> orders.add(order(call.arguments().reversed(), leftWidth));
+            default -> orders.add(Optional.empty());
+        }
     }
 
     private static Optional<SortKey> order(List<Expression> lesserFirst, int leftWidth) {
         for (int side = 0; side < 2; side++) {
-            if (withoutCasts(lesserFirst.get(side)) instanceof Reference reference
+            if (Rising.subject(lesserFirst.get(side)) instanceof Reference reference
                     && reference.column() >= leftWidth
                     && Expressions.readsOnly(lesserFirst.get(1 - side), 0, leftWidth)) {
                 return Optional.of(new SortKey(reference.column() - leftWidth, side == 1, false));
             }
         }
         return Optional.empty();
-    }
-
-    private static Expression withoutCasts(Expression expression) {
-        return expression instanceof Call call && Casts.keepsOrder(call)
-                ? withoutCasts(call.arguments().getFirst())
-                : expression;
     }
 }

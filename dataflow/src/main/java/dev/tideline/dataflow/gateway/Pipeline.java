@@ -39,7 +39,8 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
      */
     int parts(Input input) {
         boolean endCounts = kindOfJoinWith(input) == JoinKind.LEFT
-                || input.id() == Job.SOURCE && source instanceof Job.Source.StatesSoFar || isFullJoin() && input.id() <= inputs.get(1).id();
+                || input.id() == Job.SOURCE && source instanceof Job.Source.StatesSoFar
+                || isFullJoin() && input.id() <= inputs.get(1).id();
         return input.side().entries() + (input.side().isComplete() && input.piecemeal() && endCounts ? 1 : 0);
     }
 
@@ -48,8 +49,8 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
         return inputs.size() > 1 && kindOfJoinWith(inputs.get(1)) == JoinKind.FULL;
     }
 
-/** The source of a pass that covers these parts of each input. */
-Job.Source sourceOfParts(int[] from, int[] to) {
+    /** The source of a pass that covers these parts of each input. */
+    Job.Source sourceOfParts(int[] from, int[] to) {
         if (isFullJoin() && inputs.getFirst().piecemeal()) {
             // Rows that meet the other input's end are padded. An end that is covered late is covered without any rows.
             boolean leftEnds = to[0] > inputs.get(0).side().entries();
@@ -87,7 +88,8 @@ Job.Source sourceOfParts(int[] from, int[] to) {
                     if (!(step
                                     instanceof
                                     Plan.Join(JoinKind kind, Plan left, Plan.Received right, var keys, var residual))
-                            || right.id() != input.id() || kind == JoinKind.FULL) {
+                            || right.id() != input.id()
+                            || kind == JoinKind.FULL) {
                         return step;
                     }
                     if (needsEarlier(input, from, to)) {
@@ -125,7 +127,8 @@ Job.Source sourceOfParts(int[] from, int[] to) {
                 && !lowest.inputs().getFirst().inputs().isEmpty()) {
             lowest = lowest.inputs().getFirst();
         }
-        if (!(lowest instanceof Plan.Join join) || join.kind() == JoinKind.FULL) { return Set.of();
+        if (!(lowest instanceof Plan.Join join) || join.kind() == JoinKind.FULL) {
+            return Set.of();
         }
         return join.kind() == JoinKind.INNER
                 ? Set.of(Job.SOURCE, ((Plan.Received) join.right()).id())

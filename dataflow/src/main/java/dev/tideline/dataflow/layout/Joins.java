@@ -10,16 +10,11 @@ import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.operators.join.StreamingJoin;
 import dev.tideline.operators.sort.Records;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.Expression.Literal;
-import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.Plans;
 import dev.tideline.plan.Witness;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -63,7 +58,7 @@ record Joins(Layout layout) {
                 : rightRows > mostRows || shuffleIsCheaper(join, mostRows);
         if (shuffles && (join.kind() == JoinKind.FULL || tooLarge)) {
             // A full join pads right rows, so it can take its left input in parts only if it puts the padding off.
-return shuffled(join, left, right, join.kind() == JoinKind.FULL ? bothStream : early, bothStream);
+            return shuffled(join, left, right, join.kind() == JoinKind.FULL ? bothStream : early, bothStream);
         }
         Feed rows = gather(right, bothStream);
         return broadcast(join, left, mayShuffle ? rows.through(sink -> measured(join, sink)) : rows, bothStream);

@@ -3,6 +3,8 @@ package dev.tideline.dataflow.layout;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.gateway.Seal;
+import dev.tideline.dataflow.protocol.Unit;
+import dev.tideline.dataflow.protocol.Work;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
@@ -48,16 +50,20 @@ final class MarginSeal implements Seal {
 
         Harm(Release.ByMargin.Sum sum, TableRead read) {
             List<Segment> segments = read.segmentOfEachMorsel();
-            int[] rows = read.rowsOfEachMorsel();
+            List<Unit> units = read.byMorsel().scanUnits();
             BigDecimal slack = slack(read.segments(), sum.ordinal());
-            for (int unit = 0; unit < rows.length; unit++) {
+            for (int unit = 0; unit < units.size(); unit++) {
                 ColumnStatistics column = segments.get(unit).statistics().get(sum.ordinal());
                 BigDecimal worst = !column.hasValues()
                         ? BigDecimal.ZERO
                         : sum.least()
                                 ? exact(column.minimum()).min(BigDecimal.ZERO)
                                 : exact(column.maximum()).max(BigDecimal.ZERO);
-                long values = Math.min(rows[unit], column.rows() - column.nulls());
+                long rows = ((Work.Scan) units.get(unit).work())
+                        .morsels().stream()
+                                .mapToLong(morsel -> morsel.toRow() - morsel.fromRow())
+                                .sum();
+                long values = Math.min(rows, column.rows() - column.nulls());
                 ofUnit.add(worst.multiply(BigDecimal.valueOf(values)).add(sum.least() ? slack.negate() : slack));
             }
             unmerged = ofUnit.stream().reduce(BigDecimal.ZERO, BigDecimal::add);

@@ -11,7 +11,7 @@ import dev.tideline.plan.certificate.Release;
 record RangeWindows(Layout layout, Plan.Window window, Release.ByRange release) implements Feed {
     @Override
     public void into(Sink sink) {
-        TableRead read = TableRead.chain(window.input(), layout.snapshot).lowestFirst(release.ordinal());
+        TableRead read = TableRead.chain(window.input(), layout).lowestFirst(release.ordinal());
         Seal seal = new RangeSeal(release, window.partition().get(release.key()), read);
         WaitingRows waiting = new WaitingRows(layout.query.budget());
         // The last unit settles every key, so no row is left at the end.

@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 record SealedGrouping(Layout layout, Plan.Grouped step, TableRead read, Supplier<Seal> seals) {
     static Optional<SealedGrouping> of(Layout layout, Certificate certificate) {
         Plan.Grouped step = (Plan.Grouped) certificate.plan();
-        Supplier<TableRead> stored = () -> TableRead.chain(step.input(), layout.snapshot);
+        Supplier<TableRead> stored = () -> TableRead.chain(step.input(), layout);
         return Optional.ofNullable(
                 switch (certificate.release()) {
                     case Release.ByRange range -> {

@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.operators.join.StreamingJoin;
-
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -11,6 +9,7 @@ import dev.tideline.operators.Filter;
 import dev.tideline.operators.Projection;
 import dev.tideline.operators.group.Grouping;
 import dev.tideline.operators.join.JoinTable;
+import dev.tideline.operators.join.StreamingJoin;
 import dev.tideline.operators.scan.KeyFilter;
 import dev.tideline.operators.scan.Scanner;
 import dev.tideline.operators.window.Windowing;
@@ -92,7 +91,8 @@ final class Fragment {
                 when broadcastTables.containsKey(sideOf(join)) ->
                     broadcastTables.get(sideOf(join)).probe(sink);
                 case Plan.Join join when join.kind() == JoinKind.FULL -> fullJoin(join, shuffled, budget, sink);
- case Plan.Join join -> JoinTable.compact(join, shuffled.get(sideOf(join)), budget).probe(sink);
+                case Plan.Join join ->
+                    JoinTable.compact(join, shuffled.get(sideOf(join)), budget).probe(sink);
                 case Plan.Grouped grouped
                 when job.source() instanceof Job.Source.StatesSoFar(boolean whole) -> {
                     Grouping grouping = new Grouping(grouped, false, budget, sink);
@@ -120,13 +120,14 @@ final class Fragment {
         StreamingJoin operator = job.source() instanceof Job.Source.PartOfFullJoin part
                 ? new StreamingJoin(join, part.matches(), part.padsLeft(), part.padsRight(), budget, out)
                 : new StreamingJoin(join, budget, out);
-        shuffled.getOrDefault(Job.earlier(sideOf(join)), shuffled.get(sideOf(join))).forEach(operator.right()::accept);
+        shuffled.getOrDefault(Job.earlier(sideOf(join)), shuffled.get(sideOf(join)))
+                .forEach(operator.right()::accept);
         operator.right().finish();
         shuffled.getOrDefault(Job.earlier(Job.SOURCE), List.of()).forEach(operator.left()::accept);
         return operator.left();
     }
 
-/** A later pass of a DISTINCT or a threshold. The keys that the earlier states prove have left already. */
+    /** A later pass of a DISTINCT or a threshold. The keys that the earlier states prove have left already. */
     private static Sink onlyNewKeys(Plan.Grouped step, List<Batch> earlier, MemoryBudget budget, Sink out) {
         Grouping grouping = caughtUp(step, true, replay -> earlier.forEach(replay::addPartials), budget, out);
         return Sink.of(grouping::addPartials, grouping::finish);

@@ -33,6 +33,9 @@ class QueriesInEveryOrderTest {
                 "a.amount < (SELECT max(amount) FROM t1)",
                 "a.count <= (SELECT max(count) FROM t1 WHERE amount > 1)",
                 "(SELECT min(amount) FROM t2) < a.count - 3",
+                "a.day < (SELECT max(count) * 2 FROM t1) - 3",
+                "a.day < (SELECT max(count) FROM t1) OR a.key = 1",
+                "a.key = 1 OR a.day > (SELECT min(count) FROM t1 WHERE count > day + 1) AND a.count > 0",
                 "a.day >= (SELECT min(count) FROM t1) AND (SELECT max(key) FROM t2) > a.key"
             })
     void comparisonsWithExtremes(String condition) {
@@ -45,6 +48,10 @@ class QueriesInEveryOrderTest {
             strings = {
                 "a.count IN (SELECT day FROM t1)",
                 "a.key NOT IN (SELECT amount FROM t1 WHERE count > 0)",
+                "a.count IN (SELECT day FROM t1 b WHERE b.key = a.key)",
+                "a.count IN (SELECT day FROM t1 b WHERE b.key <> a.key)",
+                "a.count > ANY (SELECT day FROM t1)",
+                "(a.count, a.day) IN (SELECT count, day FROM t1)",
                 "EXISTS (SELECT 1 FROM t1 b WHERE b.count = a.day)",
                 "EXISTS (SELECT 1 FROM t1 b WHERE b.count > a.day)",
                 "EXISTS (SELECT 1 FROM t1 WHERE amount > 1)"

@@ -220,6 +220,7 @@ final class SingleNode {
             case AND, OR -> connect(function == Function.OR ? 1 : 0, arguments, row);
             case CASE -> value(arguments.get(Objects.equals(first, 1L) ? 1 : 2), row);
             case COALESCE -> first != null ? first : value(arguments.getLast(), row);
+            case IS_TRUE -> truth(Objects.equals(first, 1L));
             case IS_NULL -> truth(first == null);
             case IS_NOT_NULL -> truth(first != null);
             case NOT_DISTINCT -> truth(Objects.equals(first, value(arguments.getLast(), row)));

@@ -28,7 +28,8 @@ public final class StreamingJoin {
     }
 
     /** An outer join that gives only some of its three kinds of row: matches, unmatched left rows, and right ones. */
-    public StreamingJoin(Plan.Join join, boolean matches, boolean lefts, boolean rights, MemoryBudget budget, Sink out) {
+    public StreamingJoin(
+            Plan.Join join, boolean matches, boolean lefts, boolean rights, MemoryBudget budget, Sink out) {
         Sink nowhere = Sink.of(_ -> {}, () -> {});
         this.out = out;
         shape = JoinShape.of(join);
@@ -50,14 +51,16 @@ public final class StreamingJoin {
     private final class Side implements Sink {
         private final JoinShape.Input input;
         private final Sightings sightings;
-private final JoinOutput unmatchedOut;
+        private final JoinOutput unmatchedOut;
 
         /** Until the other side finishes, this side's rows are kept. From then on they only probe. */
         private KeptRows kept;
 
         private Prober prober;
 
-        Side(JoinShape.Input input, JoinOutput unmatchedOut) { this.input = input; this.unmatchedOut = unmatchedOut;
+        Side(JoinShape.Input input, JoinOutput unmatchedOut) {
+            this.input = input;
+            this.unmatchedOut = unmatchedOut;
             sightings = new Sightings(input);
             kept = new KeptRows(shape, input);
         }

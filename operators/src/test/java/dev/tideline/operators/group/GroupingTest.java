@@ -144,6 +144,7 @@ class GroupingTest {
         assertThat(out.rows()).containsExactly(List.of(1L), List.of(3L));
 
         grouping.addRows(pairs(2L, 5L));
+        assertThat(out.rows()).containsExactly(List.of(1L), List.of(3L), List.of(2L));
         grouping.finish();
         assertThat(out.rows()).containsExactly(List.of(1L), List.of(3L), List.of(2L));
     }

@@ -1,8 +1,5 @@
 package dev.tideline.plan.certify;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
-
 import dev.tideline.columns.Values;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Snapshot;
@@ -17,10 +14,10 @@ import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.estimate.Range;
 import dev.tideline.plan.estimate.Ranges;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Finds groupings and windows in which metadata shows that each key depends on only some of the snapshot. */
 final class Seals {
@@ -136,7 +133,8 @@ final class Seals {
                 .mapToObj(partition -> table.statistics(partition, source.ordinal()))
                 .filter(partition -> partition.rows() > 0)
                 .toList();
-        List<ColumnStatistics> bounded = partitions.stream().filter(ColumnStatistics::hasBounds).toList();
+        List<ColumnStatistics> bounded =
+                partitions.stream().filter(ColumnStatistics::hasBounds).toList();
         Object latestStart = bounded.stream()
                 .map(ColumnStatistics::minimum)
                 .max(Values::compare)

@@ -75,8 +75,9 @@ final class SealCheck {
         return switch (call.function()) {
             case CAST -> Checker.orderedCast(call) && neverDecreases(first);
             case DATE_TRUNC -> first instanceof Literal && neverDecreases(last);
-            case ADD, SUBTRACT -> Checker.exact(call) && !Double.isNaN(Checker.signOf(last)) && neverDecreases(first);
-            case MULTIPLY, DIVIDE -> Checker.exact(call) && Checker.signOf(last) > 0 && neverDecreases(first);
+            case ADD, SUBTRACT ->
+                call.type().isNumber() && !Double.isNaN(Checker.signOf(last)) && neverDecreases(first);
+            case MULTIPLY, DIVIDE -> call.type().isNumber() && Checker.signOf(last) > 0 && neverDecreases(first);
             default -> false;
         };
     }

@@ -1,6 +1,7 @@
 package dev.tideline.plan.rewrite;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Column;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
@@ -8,6 +9,8 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.SortKey;
 import dev.tideline.plan.Witness;
+import dev.tideline.plan.estimate.Bounds;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -40,6 +43,12 @@ final class ExtremeAsSemiJoin {
         Plan witnesses = MergeProjections.apply(Plans.select(extreme.input(), call.arguments()));
         if (!witnesses.types().equals(extreme.types())) {
             return plan;
+        }
+        if (!Bounds.rejectsNulls(join.residual(), leftWidth, leftWidth + 1)) {
+            // Under OR a row may pass with no witness at all, and the extreme of no rows is NULL.
+            List<Column> columns = List.of(witnesses.columns().getFirst().orNull());
+            Plan noExtreme = new Plan.Rows(columns, List.of(Collections.singletonList(null)));
+            witnesses = new Plan.Union(List.of(witnesses, noExtreme), columns);
         }
         Plan semi = new Plan.Join(JoinKind.SEMI, join.left(), witnesses, List.of(), join.residual());
         return MergeProjections.apply(Plans.withInputs(project, List.of(semi)));

@@ -111,6 +111,30 @@ class CheckerTest {
     }
 
     @Test
+    void aMarginMustBeTheSummedColumnsAndOnTheSideThatMatters() {
+        Plan above = having(BuiltIn.SUM, AMOUNT, Function.GREATER, column(1));
+        Release.ByMargin.Sum least = new Release.ByMargin.Sum(0, AMOUNT, true);
+        Release.ByMargin.Sum greatest = new Release.ByMargin.Sum(0, AMOUNT, false);
+
+        assertAccepted(above, margin(least));
+        assertRejected(above, margin(greatest));
+        assertRejected(above, margin());
+        assertRejected(above, margin(least, greatest));
+        assertRejected(above, margin(new Release.ByMargin.Sum(0, DAY, true)));
+        assertAccepted(having(BuiltIn.SUM, AMOUNT, Function.LESS, column(1)), margin(greatest));
+        assertRejected(having(BuiltIn.SUM, AMOUNT, Function.EQUAL, column(1)), margin(least));
+        assertRejected(having(BuiltIn.MIN, AMOUNT, Function.GREATER, column(1)), margin(least));
+        assertRejected(totals(SCAN, DAY), margin(least));
+        assertRejected(Plans.withInputs(above, List.of(join(JoinKind.INNER))), margin(least));
+        assertRejected(
+                Plans.withInputs(above, List.of(new Plan.Union(List.of(SCAN, SCAN), SCAN.columns()))), margin(least));
+    }
+
+    private static Release margin(Release.ByMargin.Sum... sums) {
+        return new Release.ByMargin(List.of(sums));
+    }
+
+    @Test
     void aClaimedMotionIsNotTakenOnTrust() {
         EdgeType rising = new EdgeType(EdgeType.Shape.KEYED, List.of(Motion.FIXED, Motion.RISING), true);
         for (int summed : List.of(DAY, AMOUNT)) {
@@ -141,6 +165,11 @@ class CheckerTest {
         assertRejected(window(withFirstColumn(call(Function.DIVIDE, column(KEY), number(2))), 0), seal);
         assertRejected(window(SCAN, KEY), AT_ONCE);
         assertRejected(totals(window(SCAN, DAY), KEY), seal);
+        assertAccepted(totals(window(SCAN, KEY), KEY), seal);
+        assertAccepted(window(totals(SCAN, KEY), 0), seal);
+        assertRejected(window(totals(SCAN, KEY), 1), seal);
+        assertAccepted(window(SCAN, DAY), new Release.ByRange(0, DAY, column(0)));
+        assertRejected(window(SCAN, AMOUNT), new Release.ByRange(0, DAY, column(0)));
     }
 
     private static Plan window(Plan input, Integer... partition) {

@@ -78,6 +78,13 @@ final class Decorrelation {
         return relation.withCorrelations(equalities);
     }
 
+    /** Whether {@link #equated} would need no join. */
+    static boolean isEquated(Relation relation) {
+        return relation.correlations().stream()
+                .allMatch(correlation -> isOuter(correlation, relation)
+                        || equality(correlation, relation).isPresent());
+    }
+
     static boolean isOuter(Expression expression, Relation relation) {
         return variables(List.of(expression), relation::has).isEmpty();
     }

@@ -128,8 +128,7 @@ final class Subqueries {
                             List.of(key),
                             Expression.TRUE)));
         } else {
-            Expression notFalse = Conditions.not(Expressions.test(Function.IS_TRUE, Conditions.not(condition)));
-            block.join(JoinKind.ANTI, rows, notFalse);
+            block.join(JoinKind.ANTI, rows, notFalse(condition));
         }
     }
 
@@ -148,12 +147,15 @@ final class Subqueries {
         Relation rows = mayBeUnknown ? search.rows().repeatable() : search.rows();
         Expression found = anyRow(rows, condition);
         if (mayBeUnknown) {
-            // Asking about each side apart keeps a comparison of all pairs out of the plan.
-            Expression unknown = isEquality(condition)
-                    ? Conditions.or(List.of(
-                            anyNull(rows, side(condition, 1), found),
-                            Expressions.and(List.of(isNull(side(condition, 0)), anyRow(rows, Expression.TRUE)))))
-                    : anyRow(rows, isNull(condition));
+            // Asking about each side apart keeps a comparison of all pairs out of the plan. In either form, a row
+            // that has its witness finds what it looks for, and so does not wait.
+            Expression unknown =
+                    isEquality(condition) && rows.covers(side(condition, 1)) && Decorrelation.isEquated(rows)
+                            ? Conditions.or(List.of(
+                                    anyNull(rows, side(condition, 1), found),
+                                    Expressions.and(
+                                            List.of(isNull(side(condition, 0)), anyRow(rows, Expression.TRUE)))))
+                            : anyRow(rows, notFalse(condition));
             found = Conditions.choose(found, Expression.TRUE, unknown, Literals.UNKNOWN, Literals.FALSE);
         }
         return Conditions.notIf(search.negated(), found);
@@ -164,9 +166,7 @@ final class Subqueries {
      * for a value that is not NULL, which there must be, and the row goes on without waiting.
      */
     private Expression anyNull(Relation rows, Expression value, Expression found) {
-        return rows.isCorrelated() || !rows.covers(value)
-                ? anyRow(rows, isNull(value))
-                : anyRow(rows, Expressions.test(Function.EQUAL, isNull(value), Conditions.not(found)));
+        return anyRow(rows, Expressions.test(Function.EQUAL, isNull(value), Conditions.not(found)));
     }
 
     /** A left join with a DISTINCT, both of which let a match through at once. Counting the rows would wait. */
@@ -231,6 +231,10 @@ final class Subqueries {
 
     private static Expression side(Expression equality, int index) {
         return ((Call) equality).arguments().get(index);
+    }
+
+    private static Expression notFalse(Expression condition) {
+        return Conditions.not(Expressions.test(Function.IS_TRUE, Conditions.not(condition)));
     }
 
     private static Expression isNull(Expression value) {
