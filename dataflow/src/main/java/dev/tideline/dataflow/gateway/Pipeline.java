@@ -45,7 +45,7 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
     }
 
     /** A full join is always shuffled, so its inputs are a pipeline's first two. */
-    boolean isFullJoin() {
+    private boolean isFullJoin() {
         return inputs.size() > 1 && kindOfJoinWith(inputs.get(1)) == JoinKind.FULL;
     }
 

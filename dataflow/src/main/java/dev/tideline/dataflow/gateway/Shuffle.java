@@ -17,6 +17,7 @@ public final class Shuffle extends Side implements Outlet {
     private final Output output;
     private final Optional<Seal> seal;
     private int openStages;
+    private long bytes;
 
     /**
      * @param seal without one, each piece that has rows is an entry. With one, which is for a single stage, an entry
@@ -30,7 +31,10 @@ public final class Shuffle extends Side implements Outlet {
 
     @Override
     public void accept(Pass pass, Piece piece, int[] counted) {
-        Holding.of(pass, piece).ifPresent(holdings::add);
+        Holding.of(pass, piece).ifPresent(holding -> {
+            holdings.add(holding);
+            bytes += holding.held().bytes();
+        });
         if (seal.isPresent()) {
             seal.get().after(counted).ifPresent(settled -> marks.add(new Mark(holdings.size(), settled)));
         } else if (holdings.size() > entries()) {
@@ -48,6 +52,10 @@ public final class Shuffle extends Side implements Outlet {
     @Override
     int entries() {
         return marks.size() - 1;
+    }
+
+    long bytes() {
+        return bytes;
     }
 
     Expression settledBy(int entries) {

@@ -5,6 +5,7 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Output;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,6 +27,7 @@ public final class Stage {
     private final Output output;
     private final Outlet outlet;
     private final List<Pass> running = new ArrayList<>();
+    private final ArrayDeque<Pass> waiting = new ArrayDeque<>();
 
     /** For each input, how many entries earlier passes have covered. */
     private int[] covered;
@@ -129,24 +131,32 @@ public final class Stage {
     private void launch(int[] from, int[] to) {
         anyLaunched = true;
         Pass pass = new Pass(query, pipeline, output, from, to);
-        running.add(pass);
         query.progressed();
-        if (running.size() == 1 || !takesTurns()) {
+        if (running.isEmpty() || !crowdsReducers()) {
             start(pass);
+        } else {
+            waiting.add(pass);
         }
     }
 
-    /** A full join's last entries need four passes, each over a whole input. Together they would crowd the reducers. */
-    private boolean takesTurns() {
-        return pipeline.isFullJoin();
+    /** Reducers are sized for one pass at a time. If a single pass may already fill them, passes take turns. */
+    private boolean crowdsReducers() {
+        long bytes = pipeline.inputs().stream()
+                .mapToLong(input -> input.side() instanceof Shuffle shuffle ? shuffle.bytes() : 0)
+                .sum();
+        return bytes
+                > query.sizes().memory().mostReducerBytes()
+                        * query.nodeCount()
+                        * query.host().cores();
     }
 
     private void start(Pass pass) {
+        running.add(pass);
         // Not at once: a pass with no units ends as it starts, which must not look like the end of all passes.
         query.decide(() -> pass.start(outlet, rollCall, () -> {
             running.remove(pass);
-            if (takesTurns() && !running.isEmpty()) {
-                start(running.getFirst());
+            if (running.isEmpty() && !waiting.isEmpty()) {
+                start(waiting.remove());
             }
             finishIfDone();
         }));
