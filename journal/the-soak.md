@@ -26,5 +26,5 @@ Each run keeps a histogram of live objects for each third, so a failure comes wi
 ## What it cannot see
 
 Load ids level off only after eight days. At the soak's pace they add about half a megabyte an hour, which is within the slack, and so is any other leak of under
-9 MB an hour, or some 100 bytes a statement. `LoadIdsTest` checks that they are forgotten. The soak imposes no faults, so it would miss a leak on a path that only a
+9 MB an hour on a node. `LoadIdsTest` checks that they are forgotten. The soak imposes no faults, so it would miss a leak on a path that only a
 failing node takes.

@@ -113,6 +113,15 @@ class SegmentTest {
                 .isLessThan(rows.size() * (bitsPerRow + 1) / Byte.SIZE);
     }
 
+    @Test
+    void aFileOfAnotherVersionIsRefusedByName() {
+        EncodedSegment segment = numbers(1, 2, 3);
+        segment.bytes()[7] = 99;
+        assertThatThrownBy(() -> SegmentReader.of(segment.bytes(), segment.checksum()))
+                .isInstanceOf(SegmentUnavailableException.class)
+                .hasMessageContaining("segment format 99");
+    }
+
     /** Files of this version are on disks. A change to their bytes needs a new version, and a reader for both. */
     @Test
     void theFormatIsFrozen() {

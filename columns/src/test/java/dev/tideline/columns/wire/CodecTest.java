@@ -67,6 +67,17 @@ class CodecTest {
     }
 
     @Test
+    void aStoredValueOfAnotherVersionIsRefusedByName() {
+        Codec<String> stored = Codec.stored(String.class);
+        byte[] bytes = stored.encode("kept");
+        assertThat(stored.decode(bytes)).isEqualTo("kept");
+        bytes[0] = 99;
+        assertThatThrownBy(() -> stored.decode(bytes))
+                .isInstanceOf(MalformedException.class)
+                .hasMessageContaining("format 99");
+    }
+
+    @Test
     void onlyTheStringsInUseTravel() {
         Vector names = Vector.of(
                 Type.TEXT,
