@@ -26,6 +26,8 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Naming work by catalog page](naming-work-by-page.md): the gateway neither makes nor sends a list of every morsel.
 - [Spread recursion](spread-recursion.md): over a large graph, the found rows go to the edges.
 - [More than fits](more-than-fits.md): spill the exchange, not the operators.
+- [No query kills a node](no-query-kills-a-node.md): four that did, and a reserve for the rest.
+- [Failing disks under queries](failing-disks-under-queries.md): resuming a sort, leaving a hung read behind, and sending fewer messages.
 - [One-core nodes](one-core-nodes.md): keeping scans, the network thread and the collector out of each other's way.
 
 ## Work on rows

@@ -45,5 +45,4 @@ The same clock runs the partition deadline.
 
 ## Not solved
 - A slow *gateway* slows its own clients by the full factor. They have to move; `./tideline sql` does, given several URLs.
-- A disk that hangs for ever on a node that still answers pings is hedged like any slow node. With hedging off, or on all three replicas at once, only
-  `statement_timeout` ends the query.
+- A disk that hangs on a node that still answers pings escaped the deadline, [until later](failing-disks-under-queries.md).

@@ -21,6 +21,8 @@ the DISTINCT bitmap, dictionaries with repeats, hedging and the soft cache. It t
 It was seen only in the simulation, where every turn on that node costs 10–20 ms. A real look is far cheaper, so a real node would need many more recursions at once.
 
 ## Still open
+The first two, and the nested `IN` below, were [taken up later](failing-disks-under-queries.md).
+
 - **`LittleMemoryTest` fails at one of the new seeds** (`-DfirstSeed=7003405 -Dseeds=1`). A sort's spilled block was damaged on the gateway, and the query failed with 58000
   instead of recomputing it. The error is explicit and [documented](../docs/size-and-skew.md): a sort starts over only once, and only if no row has left.
   But the test demands an answer, and the rows could be made again. Neither the system nor the test was changed.

@@ -4,6 +4,7 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.TestCluster;
+import dev.tideline.bench.run.Slowdown;
 import dev.tideline.cli.StreamingClient;
 import java.sql.SQLException;
 import java.util.BitSet;
@@ -71,6 +72,40 @@ class LargeGraphTest {
                     Links.reach(links.chainVertex(0), "true"),
                     links.chain(),
                     Map.of(30_000, () -> cluster.kill(8), 60_000, () -> cluster.pause(9)));
+        }
+    }
+
+    /** Prints the times, healthy and slow by turns, that docs/recursion.md reports. */
+    @Test
+    @Tag("long")
+    void oneNodeInSixteenIsTwentyTimesSlow() throws SQLException {
+        Links links = new Links(10_000_000);
+        try (TestCluster cluster = load(links, 16, "768m")) {
+            compare(cluster, "closure", 7, Links.reach(0, "true"), links.reachable());
+            compare(
+                    cluster,
+                    "filtered chain",
+                    7,
+                    Links.reach(links.chainVertex(0), "kind = " + Links.CHAIN_KIND),
+                    links.chain());
+            compare(cluster, "chain", 1, Links.reach(links.chainVertex(0), "true"), links.chain());
+        }
+    }
+
+    private static void compare(TestCluster cluster, String name, int pairs, String sql, BitSet expected)
+            throws SQLException {
+        for (int pair = 0; pair < pairs; pair++) {
+            long startedAt = System.nanoTime();
+            assertCloses(cluster, sql, expected, Map.of());
+            long healthyAt = System.nanoTime();
+            List<ProcessHandle> victim =
+                    List.of(cluster.local().process(1 + pair).orElseThrow());
+            try (Slowdown _ = new Slowdown(() -> victim)) {
+                assertCloses(cluster, sql, expected, Map.of());
+                System.out.printf(
+                        "%s: %d ms healthy, %d ms with a slow node%n",
+                        name, (healthyAt - startedAt) / 1_000_000, (System.nanoTime() - healthyAt) / 1_000_000);
+            }
         }
     }
 

@@ -188,7 +188,8 @@ public final class Query {
         try {
             budget.reserve(bytes);
         } catch (SqlException noRoom) {
-            failNow(noRoom);
+            // The pieces ahead of it may yet show that the query should start over.
+            fail(noRoom);
             return;
         }
         unmergedBytes.addAndGet(bytes);
