@@ -52,6 +52,24 @@ class SimulationTest {
                         .doesNotThrowAnyException());
     }
 
+    /** Every fiftieth seed has 200 nodes, and so can shuffle in two hops. */
+    @Test
+    void faultsNeverChangeAWideShuffle() {
+        List<String> shuffles = List.of(
+                "SELECT g, sum(v), count(v) FROM facts GROUP BY g",
+                "SELECT DISTINCT g, day FROM facts WHERE v < 20",
+                "SELECT day, count(DISTINCT g) FROM facts GROUP BY day",
+                "SELECT f.k, f.v, d.w FROM facts f LEFT JOIN dimensions d ON d.g = f.g",
+                "SELECT k, v FROM facts WHERE g IN (SELECT dst FROM edges)");
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 100)
+                .parallel()
+                .map(index -> 50 * index)
+                .filter(seed -> seed % 200 != 0)
+                .forEach(seed -> assertThatCode(new Scenario(seed, Memory.USUAL, shuffles)::play)
+                        .as("seed %d", seed)
+                        .doesNotThrowAnyException());
+    }
+
     @Test
     void aSeedReplaysExactly() {
         for (long seed = 1; seed <= 60; seed++) {
