@@ -1,6 +1,8 @@
 package dev.tideline.bench;
 
 import dev.tideline.bench.check.Reference;
+import dev.tideline.bench.control.MembersCommand;
+import dev.tideline.bench.control.SegmentsCommand;
 import dev.tideline.bench.report.Scorecard;
 import dev.tideline.bench.run.Condition;
 import dev.tideline.bench.run.Cpus;
@@ -28,6 +30,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "bench",
+        subcommands = {MembersCommand.class, SegmentsCommand.class},
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         sortOptions = false,

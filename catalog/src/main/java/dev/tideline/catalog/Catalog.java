@@ -18,6 +18,14 @@ public interface Catalog {
      */
     CatalogState read();
 
+    /**
+     * The same promise as {@link #read}, for what every node may be doing at once, such as loading. In a large cluster it
+     * shares the voters' answer with other nodes, and so may wait for a slow one.
+     */
+    default CatalogState readUnhurried() {
+        return read();
+    }
+
     /** What a query reads: the tables of {@link #read}. */
     default Snapshot snapshot() {
         return read().snapshot();

@@ -3,6 +3,9 @@ package dev.tideline.catalog;
 import dev.tideline.catalog.copy.CatchUp;
 import dev.tideline.catalog.copy.Copy;
 import dev.tideline.catalog.copy.QuorumReads;
+import dev.tideline.catalog.copy.SharedReads;
+import dev.tideline.catalog.copy.Spread;
+import dev.tideline.catalog.copy.Tree;
 import dev.tideline.catalog.liveness.Liveness;
 import dev.tideline.catalog.raft.Proposals;
 import dev.tideline.catalog.raft.Proposals.Fate;
@@ -45,7 +48,9 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private static final List<Integer> FOUNDERS =
             IntStream.range(0, CatalogSettings.VOTERS).boxed().toList();
     private static final Duration READ_PATIENCE = Duration.ofSeconds(10);
+    private static final Duration TREE_PATIENCE = Duration.ofSeconds(8);
     private static final Duration WRITE_PATIENCE = Duration.ofSeconds(15);
+    private static final Duration WRITE_PATIENCE_AMONG_MANY = Duration.ofSeconds(45);
     private static final long POLL_MILLIS = 100;
     private static final long UPKEEP_MILLIS = 400;
 
@@ -54,6 +59,8 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private final Copy copy = new Copy();
     private final CatchUp catchUp;
     private final QuorumReads reads;
+    private final SharedReads sharedReads;
+    private final Spread spread;
     private final Liveness liveness;
     private final Voter voter;
     private final Proposals proposals;
@@ -95,7 +102,9 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 settings.snapshotEvery());
         voter = new Voter(forVoter, transport, copy, liveness);
         reads = new QuorumReads(transport, copy, catchUp, FOUNDERS);
-        proposals = new Proposals(transport, copy, catchUp, liveness, voter, FOUNDERS);
+        sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, liveness::isUp);
+        spread = new Spread(transport, copy, catchUp, liveness::isUp);
+        proposals = new Proposals(transport, copy, catchUp, liveness, voter, this::tree);
         succession = new Succession(voter, copy, liveness, settings.replaceVoterAfter(), this::submit);
         transport.onStranger(question -> Joining.admit(this, question));
         upkeep.start();
@@ -109,7 +118,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     public void awaitReady() throws InterruptedException {
         CatalogState state = null;
         while (state == null) {
-            state = tryRead(READ_PATIENCE);
+            state = tryReadUnhurried();
             checkOpen();
         }
         if (self() >= state.members().size()
@@ -155,8 +164,21 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
 
     /** {@link #read()}, giving up after a time of the caller's choosing. */
     public CatalogState read(Duration patience) {
+        return orFail(() -> tryRead(patience));
+    }
+
+    @Override
+    public CatalogState readUnhurried() {
+        return orFail(this::tryReadUnhurried);
+    }
+
+    private interface Attempt {
+        CatalogState read() throws InterruptedException;
+    }
+
+    private CatalogState orFail(Attempt attempt) {
         try {
-            if (tryRead(patience) instanceof CatalogState state) {
+            if (attempt.read() instanceof CatalogState state) {
                 return state;
             }
             throw new SqlException(SqlState.UNREACHABLE, unreachable());
@@ -169,6 +191,18 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private String unreachable() {
         return "node " + self() + " cannot reach three of the catalog's voters "
                 + copy.state().voters();
+    }
+
+    /** A far node turns to the voters itself only if the tree is at fault: not while they are still starting. */
+    private CatalogState tryReadUnhurried() throws InterruptedException {
+        boolean votersWereUp = tree().voters().stream().anyMatch(liveness::isUp);
+        CatalogState shared = sharedReads.read(TREE_PATIENCE);
+        return shared != null || (tree().isFar(self()) && !votersWereUp) ? shared : tryRead(READ_PATIENCE);
+    }
+
+    private Tree tree() {
+        CatalogState state = copy.state();
+        return state.voters().isEmpty() ? new Tree(FOUNDERS, settings.seeds().size()) : Tree.of(state);
     }
 
     /** Null if it gave up. It waits in slices, so that a pause of this process costs only one of them. */
@@ -195,13 +229,13 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     public Outcome submit(Command command) {
         boolean lastPartSent = false;
         try {
-            if (!(tryRead(READ_PATIENCE) instanceof CatalogState before)) {
+            if (!(tryReadUnhurried() instanceof CatalogState before)) {
                 return new Outcome.NotSaved(unreachable());
             }
             List<Entry> entries = Entry.of(command, before.version());
             for (Entry entry : entries) {
                 lastPartSent = entry == entries.getLast();
-                Fate fate = proposals.commit(entry, WRITE_PATIENCE);
+                Fate fate = proposals.commit(entry, tree().hasFarNodes() ? WRITE_PATIENCE_AMONG_MANY : WRITE_PATIENCE);
                 if (fate != Fate.APPLIED) {
                     return failed(lastPartSent && fate == Fate.UNKNOWN, "the catalog has no leader within reach");
                 }
@@ -210,7 +244,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
             if (outcome == null) {
                 return failed(true, "the catalog moved on too far during the write");
             }
-            return tryRead(READ_PATIENCE) == null ? failed(true, unreachable()) : outcome;
+            return tryReadUnhurried() == null ? failed(true, unreachable()) : outcome;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             return failed(lastPartSent, "interrupted while writing to the catalog");
@@ -303,6 +337,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         transport.close();
         voter.close();
         reads.close();
+        spread.close();
         catchUp.close();
     }
 }

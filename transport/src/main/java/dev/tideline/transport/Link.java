@@ -29,7 +29,7 @@ final class Link {
     private final Queue<Outgoing> queue = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicBoolean pumpScheduled = new AtomicBoolean();
-    private Connection connection;
+    private volatile Connection connection;
     private boolean dialling;
     private long nextDialNanos = System.nanoTime();
     private int sentOfFirst;
@@ -41,6 +41,10 @@ final class Link {
 
     Hello hello() {
         return hello;
+    }
+
+    boolean isConnected() {
+        return connection != null;
     }
 
     long queuedBytes() {

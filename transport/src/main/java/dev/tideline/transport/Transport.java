@@ -21,10 +21,12 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +54,8 @@ public final class Transport implements AutoCloseable {
     private final List<IntConsumer> urgentLossListeners = new CopyOnWriteArrayList<>();
     private final List<IntConsumer> bulkLossListeners = new CopyOnWriteArrayList<>();
     private long quietUntilNanos = System.nanoTime();
+    private final LongAdder messages = new LongAdder();
+    private final LongAdder bytes = new LongAdder();
     private volatile IntPredicate deafTo = _ -> false;
     private volatile Function<byte[], CompletableFuture<byte[]>> strangers =
             _ -> CompletableFuture.completedFuture(null);
@@ -97,7 +101,20 @@ public final class Transport implements AutoCloseable {
             execute(() -> deliver(self, channel.number(), message));
             return true;
         }
+        count(message);
         return link(node, channel.bulk()).offer(channel, message);
+    }
+
+    public Traffic traffic() {
+        long open = Stream.concat(urgentLinks.values().stream(), bulkLinks.values().stream())
+                .filter(Link::isConnected)
+                .count();
+        return new Traffic(messages.sum(), bytes.sum(), (int) open);
+    }
+
+    private void count(byte[] message) {
+        messages.increment();
+        bytes.add(message.length);
     }
 
     /** How much is waiting to go to that node on the channel's connection. */
@@ -209,6 +226,9 @@ public final class Transport implements AutoCloseable {
         Receiver receiver = receivers.get(channel);
         if (receiver == null || deafTo.test(from)) {
             return;
+        }
+        if (from != self) {
+            count(message);
         }
         try {
             receiver.receive(from, message);

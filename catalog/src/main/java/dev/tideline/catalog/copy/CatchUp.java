@@ -9,6 +9,7 @@ import dev.tideline.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -31,6 +32,9 @@ public final class CatchUp implements AutoCloseable {
     private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(10);
     private static final long HEDGE_MILLIS = 15;
     private static final long IMAGE_KEPT_SECONDS = 30;
+
+    /** More would only slow each other down. Those turned away soon find other sources, which double with every round. */
+    private static final int MOST_DOWNLOADS = 3;
 
     private sealed interface Request {}
 
@@ -62,6 +66,10 @@ public final class CatchUp implements AutoCloseable {
             Thread.ofPlatform().name("catalog-image").daemon().factory());
     private final Thread puller =
             Thread.ofPlatform().name("catalog-catch-up").daemon().unstarted(this::run);
+
+    /** When each node that is part of the way through the image last asked for more. */
+    private final Map<Integer, Long> downloads = new ConcurrentHashMap<>();
+
     private volatile Image image;
 
     public CatchUp(Transport transport, Copy copy) {
@@ -97,6 +105,10 @@ public final class CatchUp implements AutoCloseable {
         versions.values().removeIf(version -> version <= copy.version());
         List<Integer> sources = new ArrayList<>(versions.keySet());
         Collections.shuffle(sources);
+        Tree tree = Tree.of(copy.state());
+        if (tree.isFar(transport.self())) {
+            sources.sort(Comparator.comparing(tree.voters()::contains));
+        }
         return sources;
     }
 
@@ -159,11 +171,15 @@ public final class CatchUp implements AutoCloseable {
             case AskDeltas(long after) ->
                 CompletableFuture.completedFuture(
                         OFFERS.encode(new Offer(copy.version(), copy.after(after, PAGE_BYTES))));
-            case AskPage ask -> CompletableFuture.supplyAsync(() -> PAGES.encode(page(ask)), encoder);
+            case AskPage ask -> CompletableFuture.supplyAsync(() -> PAGES.encode(page(from, ask)), encoder);
         };
     }
 
-    private Page page(AskPage ask) {
+    private Page page(int from, AskPage ask) {
+        downloads.remove(from);
+        if (ask.offset() == 0 && countDownloads() >= MOST_DOWNLOADS) {
+            throw new IllegalStateException("busy sending images to other nodes");
+        }
         Image source = image;
         if (ask.offset() == 0 && (source == null || source.version() <= ask.version())) {
             source = encodeImage();
@@ -175,7 +191,15 @@ public final class CatchUp implements AutoCloseable {
         for (long bytes = 0; end < source.parts().size() && bytes < PAGE_BYTES; end++) {
             bytes += source.parts().get(end).length;
         }
+        if (end < source.parts().size()) {
+            downloads.put(from, System.nanoTime());
+        }
         return new Page(source.version(), source.parts().size(), source.parts().subList(ask.offset(), end));
+    }
+
+    private int countDownloads() {
+        downloads.values().removeIf(asked -> System.nanoTime() - asked > PAGE_TIMEOUT.toNanos());
+        return downloads.size();
     }
 
     /** Kept for a while, since nodes tend to start together. */
@@ -183,12 +207,18 @@ public final class CatchUp implements AutoCloseable {
         History history = copy.history();
         Image fresh = new Image(history.version(), history.encode());
         image = fresh;
-        transport.loop().schedule(() -> forgetImage(history.version()), IMAGE_KEPT_SECONDS, TimeUnit.SECONDS);
+        forgetLater(history.version());
         return fresh;
     }
 
+    private void forgetLater(long version) {
+        transport.loop().schedule(() -> forgetImage(version), IMAGE_KEPT_SECONDS, TimeUnit.SECONDS);
+    }
+
     private void forgetImage(long version) {
-        if (image instanceof Image kept && kept.version() == version) {
+        if (countDownloads() > 0) {
+            forgetLater(version);
+        } else if (image instanceof Image kept && kept.version() == version) {
             image = null;
         }
     }

@@ -25,7 +25,8 @@ import java.util.concurrent.TimeUnit;
 public final class QuorumReads implements AutoCloseable {
     private static final Channel CHANNEL = Channel.urgent(10);
     private static final long FIRST_RETRY_MILLIS = 10;
-    private static final long LAST_RETRY_MILLIS = 100;
+    private static final long USUAL_RETRY_MILLIS = 100;
+    private static final long SLOWEST_RETRY_MILLIS = 1000;
     private static final long BACKLOG_BYTES = 1 << 20;
 
     private sealed interface Message {}
@@ -119,6 +120,7 @@ public final class QuorumReads implements AutoCloseable {
         private final Map<Integer, Long> offered = new HashMap<>();
 
         private CatalogState chosen;
+        private long waitedMillis;
         private Future<?> timer;
 
         Read(long id, CompletableFuture<CatalogState> result) {
@@ -136,7 +138,9 @@ public final class QuorumReads implements AutoCloseable {
                 reads.remove(id);
                 return;
             }
-            long next = Math.min(2 * millis, LAST_RETRY_MILLIS);
+            // Voters that take long may be overloaded, and asking more often would not help them.
+            waitedMillis += millis;
+            long next = Math.min(2 * millis, Math.clamp(waitedMillis / 4, USUAL_RETRY_MILLIS, SLOWEST_RETRY_MILLIS));
             timer = transport.loop().schedule(() -> retry(next), millis, TimeUnit.MILLISECONDS);
             offered.clear();
             advance();

@@ -2,12 +2,16 @@ package dev.tideline.catalog.liveness;
 
 import dev.tideline.catalog.copy.CatchUp;
 import dev.tideline.catalog.copy.Copy;
+import dev.tideline.catalog.copy.Tree;
+import dev.tideline.catalog.liveness.News.Mark;
 import dev.tideline.catalog.liveness.View.Status;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +24,7 @@ import java.util.function.IntConsumer;
 
 /**
  * Gossip on who is up, who leads and how far the catalog has got. Each node pings those 1, 2, 4, ...
- * places after it in turn, with a digest of its view; views travel only when digests differ. So an
+ * places after it in turn, with a digest of its view; changes travel only when digests differ. So an
  * idle node's traffic does not depend on the cluster's size, and news takes logarithmic time.
  *
  * <p>Only hints come from here. It all runs on the network thread.
@@ -31,8 +35,20 @@ public final class Liveness {
     private static final long SPREAD_MILLIS = 10;
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
 
-    /** Both a ping and its reply. The view is null unless the other end is known to need it. */
-    private record Gossip(long digest, long version, View view) {}
+    private static final Duration PATIENT_TIMEOUT = Duration.ofSeconds(2);
+    private static final int WITNESSES = 2;
+
+    /** In a large cluster, how far a node looks for its next live neighbour. */
+    private static final int MOST_STEPS = 4;
+
+    /**
+     * Both a ping and its reply.
+     *
+     * @param heard how much of the other end's view the sender has
+     * @param answers the incarnation of the other end that asked for the changes
+     * @param changes null unless the other end is known to need them
+     */
+    private record Gossip(long digest, long version, Mark own, Mark heard, long answers, View changes) {}
 
     private static final Codec<Gossip> GOSSIP = Codec.of(Gossip.class);
 
@@ -42,6 +58,8 @@ public final class Liveness {
     private final int seeds;
     private final Calls calls;
     private final long incarnation = ThreadLocalRandom.current().nextLong();
+    private final News news = new News(incarnation);
+    private final Witnesses witnesses;
     private final List<IntConsumer> restartListeners = new CopyOnWriteArrayList<>();
     private final Set<Integer> suspects = new HashSet<>();
     private volatile View view = View.EMPTY;
@@ -56,6 +74,7 @@ public final class Liveness {
         this.catchUp = catchUp;
         this.seeds = seeds;
         this.calls = new Calls(transport, CHANNEL, this::answer);
+        this.witnesses = new Witnesses(transport, node -> exchange(node, null, PATIENT_TIMEOUT));
         transport.onPeerLost(this::suspect);
         transport.execute(() -> {
             update(view);
@@ -96,12 +115,16 @@ public final class Liveness {
 
     /** A round trip to a node, which fails after a second. */
     public CompletableFuture<Void> ping(int node) {
-        return CompletableFuture.supplyAsync(() -> exchange(node, null), transport::execute)
+        return CompletableFuture.supplyAsync(() -> exchange(node, null, PING_TIMEOUT), transport::execute)
                 .thenCompose(done -> done);
     }
 
     private int size() {
         return Math.max(seeds, copy.state().members().size());
+    }
+
+    private boolean isLarge() {
+        return new Tree(copy.state().voters(), size()).hasFarNodes();
     }
 
     private void tick() {
@@ -124,7 +147,10 @@ public final class Liveness {
         int size = size();
         int first = place % size;
         int live = first;
-        for (int step = 1; step <= size && !view.isUp(live); step++) {
+        // While a large cluster starts, few are up, and all would converge on them. There only the nearest place is
+        // searched.
+        int steps = !isLarge() ? size : serving && place == transport.self() + 1 ? MOST_STEPS : 0;
+        for (int step = 1; step <= steps && !view.isUp(live); step++) {
             live = (first + step) % size;
         }
         if (live != first) {
@@ -134,7 +160,7 @@ public final class Liveness {
     }
 
     private CompletableFuture<Void> watch(int node) {
-        return exchange(node, null).exceptionally(_ -> {
+        return exchange(node, null, PING_TIMEOUT).exceptionally(_ -> {
             suspect(node);
             return null;
         });
@@ -144,40 +170,69 @@ public final class Liveness {
     private void suspect(int node) {
         Status status = view.nodes().get(node);
         if (view.isUp(node) && node < size() && suspects.add(node)) {
-            exchange(node, null).whenComplete((_, failure) -> {
-                suspects.remove(node);
-                if (failure != null) {
-                    update(view.with(node, new Status(status.epoch(), status.incarnation(), false)));
-                }
-            });
+            boolean large = isLarge();
+            exchange(node, null, large ? PATIENT_TIMEOUT : PING_TIMEOUT)
+                    .thenApply(_ -> false)
+                    .exceptionallyCompose(_ -> large
+                            ? witnesses.confirm(node, witnessesTo(node))
+                            : CompletableFuture.completedFuture(true))
+                    .thenAccept(silent -> {
+                        suspects.remove(node);
+                        if (silent) {
+                            update(view.with(node, new Status(status.epoch(), status.incarnation(), false)));
+                        }
+                    });
         }
     }
 
-    /** A view is sent only in answer to a message, so a node that hears nothing cannot spread its gloom. */
-    private CompletableFuture<Void> exchange(int node, View offered) {
+    private List<Integer> witnessesTo(int suspect) {
+        List<Integer> neighbours = new ArrayList<>();
+        for (int distance = 1; distance < size(); distance *= 2) {
+            neighbours.add((transport.self() + distance) % size());
+        }
+        Collections.shuffle(neighbours);
+        return neighbours.stream()
+                .filter(node -> node != suspect && view.isUp(node))
+                .limit(WITNESSES)
+                .toList();
+    }
+
+    /** Changes are sent only in answer to a message, so a node that hears nothing cannot spread its gloom. */
+    private CompletableFuture<Void> exchange(int node, Gossip answered, Duration timeout) {
         if (node == transport.self()) {
             return CompletableFuture.completedFuture(null);
         }
-        return calls.call(node, GOSSIP.encode(new Gossip(digest, copy.version(), offered)), PING_TIMEOUT)
-                .thenCompose(bytes -> {
-                    Gossip reply = hear(node, bytes);
-                    return reply.digest() == digest || offered != null
-                            ? CompletableFuture.completedFuture(null)
-                            : exchange(node, view);
-                });
+        return calls.call(node, gossip(node, answered), timeout).thenCompose(bytes -> {
+            Gossip reply = hear(node, bytes);
+            return reply.digest() == digest || answered != null
+                    ? CompletableFuture.completedFuture(null)
+                    : exchange(node, reply, timeout);
+        });
     }
 
     private CompletableFuture<byte[]> answer(int from, byte[] bytes) {
-        Gossip ping = hear(from, bytes);
-        Gossip reply = new Gossip(digest, copy.version(), ping.digest() == digest ? null : view);
-        return CompletableFuture.completedFuture(GOSSIP.encode(reply));
+        return CompletableFuture.completedFuture(gossip(from, hear(from, bytes)));
+    }
+
+    private byte[] gossip(int node, Gossip answered) {
+        boolean lacks = answered != null && answered.digest() != digest;
+        return GOSSIP.encode(new Gossip(
+                digest,
+                copy.version(),
+                news.own(),
+                news.heardFrom(node),
+                lacks ? answered.own().incarnation() : 0,
+                lacks ? news.since(answered.heard(), view) : null));
     }
 
     private Gossip hear(int from, byte[] bytes) {
         Gossip gossip = GOSSIP.decode(bytes);
         catchUp.heard(from, gossip.version());
-        if (gossip.view() != null) {
-            update(view.merge(gossip.view()));
+        if (gossip.digest() == digest || gossip.answers() == incarnation) {
+            news.caughtUpWith(from, gossip.own());
+        }
+        if (gossip.changes() != null) {
+            update(view.merge(gossip.changes()));
         }
         return gossip;
     }
@@ -188,12 +243,16 @@ public final class Liveness {
         view = own.incarnation() == incarnation && own.up() == serving
                 ? heard
                 : heard.with(transport.self(), new Status(own.epoch() + 1, incarnation, serving));
-        if (view.equals(before)) {
+        if (view == before) {
             return;
         }
         digest = view.digest();
-        before.nodes().forEach((node, status) -> {
-            if (view.nodes().get(node).incarnation() != status.incarnation()) {
+        view.nodes().forEach((node, status) -> {
+            Status old = before.nodes().get(node);
+            if (status != old) {
+                news.changed(node);
+            }
+            if (old != null && old.incarnation() != status.incarnation()) {
                 restartListeners.forEach(listener -> listener.accept(node));
             }
         });

@@ -30,11 +30,19 @@ record View(Map<Integer, Status> nodes, long term, int leader) {
         return merge(new View(Map.of(node, status), 0, -1));
     }
 
+    /** This very view, if the other has nothing new. */
     View merge(View other) {
+        View later = other.term > term || (other.term == term && other.leader > leader) ? other : this;
+        if (later == this && other.nodes.entrySet().stream().allMatch(node -> knows(node.getKey(), node.getValue()))) {
+            return this;
+        }
         Map<Integer, Status> merged = new HashMap<>(nodes);
         other.nodes.forEach((node, status) -> merged.merge(node, status, Status::newer));
-        View later = other.term > term || (other.term == term && other.leader > leader) ? other : this;
         return new View(merged, later.term, later.leader);
+    }
+
+    private boolean knows(int node, Status status) {
+        return nodes.get(node) instanceof Status own && Status.newer(own, status) == own;
     }
 
     /** Equal for equal views, and almost never for others. */

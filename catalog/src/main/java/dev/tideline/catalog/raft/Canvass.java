@@ -8,14 +8,11 @@ import dev.tideline.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +29,7 @@ final class Canvass {
     private final RaftRun run;
     private final Transport transport;
     private final Copy copy;
-    private final int seeds;
+    private final OldClusters oldClusters;
     private final boolean override;
     private final long start = ThreadLocalRandom.current().nextLong();
     private final Map<Integer, Report> reports = new ConcurrentHashMap<>();
@@ -41,11 +38,11 @@ final class Canvass {
     private long naggedNanos = System.nanoTime();
     private long floorNanos;
 
-    Canvass(RaftRun run, Transport transport, Copy copy, int seeds, boolean override) {
+    Canvass(RaftRun run, Transport transport, Copy copy, OldClusters oldClusters, boolean override) {
         this.run = run;
         this.transport = transport;
         this.copy = copy;
-        this.seeds = seeds;
+        this.oldClusters = oldClusters;
         this.override = override;
     }
 
@@ -57,7 +54,8 @@ final class Canvass {
         Report own = run.report();
         Map<Integer, Report> heard = Map.copyOf(reports);
         Floor.Evidence evidence = Floor.weigh(transport.self(), own, heard);
-        if (evidence != Floor.Evidence.TOO_LITTLE && Floor.isFounding(own, heard) && someSeedKnowsACluster()) {
+        // Five empty founders are not a new cluster if other nodes remember an old one.
+        if (evidence != Floor.Evidence.TOO_LITTLE && Floor.isFounding(own, heard) && oldClusters.anySeedKnowsOne()) {
             evidence = Floor.Evidence.TOO_LITTLE;
         }
         if (evidence == Floor.Evidence.TOO_LITTLE && !override) {
@@ -93,16 +91,6 @@ final class Canvass {
                     .thenAccept(reply -> reports.put(voter, RaftMessage.REPORTS.decode(reply.body())))
                     .whenComplete((_, _) -> asking.remove(voter));
         }
-    }
-
-    /** Five empty founders are not a new cluster if other nodes remember an old one. */
-    private boolean someSeedKnowsACluster() {
-        List<CompletableFuture<Boolean>> answers = IntStream.range(0, seeds)
-                .mapToObj(seed -> run.rpc
-                        .send(seed, new RaftMessage.AskForCluster(), TIMEOUT)
-                        .handle((reply, failure) -> failure == null && reply.body().length > 0))
-                .toList();
-        return answers.stream().anyMatch(CompletableFuture::join);
     }
 
     private void nag(Map<Integer, Report> heard) {

@@ -3,6 +3,7 @@ package dev.tideline.catalog.raft;
 import dev.tideline.catalog.copy.CatchUp;
 import dev.tideline.catalog.copy.Copy;
 import dev.tideline.catalog.copy.Deltas;
+import dev.tideline.catalog.copy.Tree;
 import dev.tideline.catalog.liveness.Liveness;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.columns.wire.Codec;
@@ -17,8 +18,9 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
-/** Gets an entry into the log from any node: straight to the leader or, if that is silent, by way of other voters. */
+/** Gets an entry into the log from any node: straight to the leader or, if that is silent, by way of other voters. A far node sends it up the {@link Tree} first. */
 public final class Proposals {
     /** What is known of an entry. */
     public enum Fate {
@@ -32,6 +34,12 @@ public final class Proposals {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
     private static final long POLL_MILLIS = 25;
     private static final int POLLS_BEFORE_HEDGING = 16;
+
+    private static final int POLLS_BEFORE_HEDGING_IN_TREE = 80;
+    private static final int POLLS_BEFORE_FAR_RETRY = 10;
+
+    /** For a proposal's version: the proposer gets new entries from its parent, so the receipt need bring none. */
+    private static final long WANTS_NO_DELTAS = Long.MAX_VALUE - 1;
 
     private record Proposal(Entry entry, long version, boolean relayed) {}
 
@@ -51,38 +59,49 @@ public final class Proposals {
     private final CatchUp catchUp;
     private final Liveness liveness;
     private final Voter voter;
-    private final List<Integer> founders;
+    private final Supplier<Tree> tree;
     private final Leading leading;
     private final Calls calls;
 
     public Proposals(
-            Transport transport, Copy copy, CatchUp catchUp, Liveness liveness, Voter voter, List<Integer> founders) {
+            Transport transport, Copy copy, CatchUp catchUp, Liveness liveness, Voter voter, Supplier<Tree> tree) {
         this.self = transport.self();
         this.copy = copy;
         this.catchUp = catchUp;
         this.liveness = liveness;
         this.voter = voter;
-        this.founders = founders;
+        this.tree = tree;
         this.leading = new Leading(copy);
         this.calls = new Calls(transport, CHANNEL, (_, bytes) -> serve(PROPOSALS.decode(bytes)));
     }
 
-    /** Patience is counted in polls rather than by the clock, so a pause of this process does not use it up. */
+    /** Patience is counted in polls rather than by the clock, so a pause of this process does not use it up. A far node has it twice: for the tree, and for the voters. */
     public Fate commit(Entry entry, Duration patience) throws InterruptedException {
-        byte[] proposal = PROPOSALS.encode(new Proposal(entry, copy.version(), false));
+        boolean far = tree.get().isFar(self);
+        byte[] proposal = PROPOSALS.encode(new Proposal(entry, far ? WANTS_NO_DELTAS : copy.version(), false));
+        long polls = patience.toMillis() / POLL_MILLIS;
+        long treeAnsweredAt = 0;
         BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
         Set<Integer> waitingOn = new HashSet<>();
         int inDoubt = 0;
         int leader = -1;
         int attempts = 0;
-        for (long poll = 0; poll < patience.toMillis() / POLL_MILLIS; poll++) {
+        long hedgeAt = 0;
+        for (long poll = 0; poll < (far ? 2 * polls : polls); poll++) {
             if (leader != liveness.lastLeader()) {
                 leader = liveness.lastLeader();
                 waitingOn.clear();
                 attempts = 0;
             }
-            if (waitingOn.isEmpty() || poll % POLLS_BEFORE_HEDGING == 0) {
-                int node = attempts % 2 == 0 && leader >= 0 ? leader : anyVoter(attempts / 2);
+            Tree now = tree.get();
+            // Being turned away shows that the tree works. Were all to call the voters then, they might never elect
+            // anyone.
+            boolean inTree = now.isFar(self) && poll - treeAnsweredAt < polls;
+            if (waitingOn.isEmpty() || poll >= hedgeAt) {
+                hedgeAt = poll + (inTree ? POLLS_BEFORE_HEDGING_IN_TREE : POLLS_BEFORE_HEDGING);
+                int node = inTree
+                        ? now.uplink(self, attempts, liveness::isUp)
+                        : attempts % 2 == 0 && leader >= 0 ? leader : anyVoter(attempts / 2);
                 attempts++;
                 if (waitingOn.add(node)) {
                     inDoubt++;
@@ -93,26 +112,29 @@ public final class Proposals {
             }
             if (ended.poll(POLL_MILLIS, TimeUnit.MILLISECONDS) instanceof Attempt(int node, Receipt receipt)) {
                 if (receipt != null && receipt.version() > 0) {
-                    return catchUpWith(receipt, patience) ? Fate.APPLIED : Fate.UNKNOWN;
+                    return catchUpWith(receipt, far, patience) ? Fate.APPLIED : Fate.UNKNOWN;
                 }
                 waitingOn.remove(node);
                 inDoubt -= receipt == null ? 0 : 1;
-                Thread.sleep(POLL_MILLIS);
+                treeAnsweredAt = inTree && receipt != null ? poll : treeAnsweredAt;
+                poll += far ? POLLS_BEFORE_FAR_RETRY : 0;
+                Thread.sleep(POLL_MILLIS * (far ? POLLS_BEFORE_FAR_RETRY : 1));
             }
         }
         return inDoubt == 0 ? Fate.NEVER_LOGGED : Fate.UNKNOWN;
     }
 
     private int anyVoter(int turn) {
-        List<Integer> voters =
-                copy.state().voters().isEmpty() ? founders : copy.state().voters();
+        List<Integer> voters = tree.get().voters();
         return voters.get((self + turn) % voters.size());
     }
 
-    private boolean catchUpWith(Receipt receipt, Duration patience) throws InterruptedException {
+    private boolean catchUpWith(Receipt receipt, boolean far, Duration patience) throws InterruptedException {
         copy.apply(receipt.deltas());
         for (long poll = 0; poll < patience.toMillis() / POLL_MILLIS; poll++) {
-            catchUp.heard(receipt.leader(), receipt.version());
+            if (!far || poll * POLL_MILLIS > CALL_TIMEOUT.toMillis()) {
+                catchUp.heard(receipt.leader(), receipt.version());
+            }
             if (copy.await(receipt.version(), POLL_MILLIS)) {
                 return true;
             }
@@ -126,6 +148,10 @@ public final class Proposals {
                     .thenApply(
                             version -> new Receipt(self, version, copy.after(proposal.version(), Deltas.INLINE_BYTES)))
                     .thenApply(RECEIPTS::encode);
+        }
+        Tree now = tree.get();
+        if (now.isFar(self) && !proposal.relayed()) {
+            return calls.call(now.uplink(self, 0, liveness::isUp), PROPOSALS.encode(proposal), CALL_TIMEOUT);
         }
         int leader = liveness.lastLeader();
         if (proposal.relayed() || leader < 0 || leader == self) {

@@ -25,13 +25,13 @@ public final class SlowLeaders {
     private static final int SLOWER_BY = 5;
     private static final int COMPLAINTS = 2;
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration QUIET_AFTER_YIELDING = Duration.ofSeconds(5);
+    private static final Duration SHORTEST_REIGN = Duration.ofSeconds(5);
 
     private final int self;
     private final Voter voter;
     private final Liveness liveness;
     private final Map<Integer, Deque<Long>> roundTrips = new HashMap<>();
-    private long yieldedNanos = System.nanoTime();
+    private long settledNanos = System.nanoTime();
 
     public SlowLeaders(int self, Voter voter, Liveness liveness) {
         this.self = self;
@@ -48,6 +48,8 @@ public final class SlowLeaders {
             yieldIfAsked(run);
             return;
         }
+        // Under a burst of writes every leader looks slow, and the lead must not go round and round.
+        settledNanos = System.nanoTime();
         int leader = liveness.lastLeader();
         List<Integer> others = run.groups().getFirst().keySet().stream()
                 .filter(node -> node != self && node != leader && liveness.isUp(node))
@@ -78,12 +80,12 @@ public final class SlowLeaders {
         List<Integer> complainers = run.complaints.keySet().stream()
                 .filter(run.groups().getFirst()::containsKey)
                 .toList();
-        if (complainers.size() >= COMPLAINTS && System.nanoTime() - yieldedNanos > QUIET_AFTER_YIELDING.toNanos()) {
+        if (complainers.size() >= COMPLAINTS && System.nanoTime() - settledNanos > SHORTEST_REIGN.toNanos()) {
             int heir = complainers.stream()
                     .min(Comparator.comparing(node -> run.appenders.get(node).uselessFor()))
                     .orElseThrow();
             LOG.warn("Voters {} find node {} slow, so it hands the lead to node {}", complainers, self, heir);
-            yieldedNanos = System.nanoTime();
+            settledNanos = System.nanoTime();
             run.handLeadTo(heir);
         }
     }

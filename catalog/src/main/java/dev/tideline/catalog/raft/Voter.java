@@ -32,6 +32,7 @@ public final class Voter implements AutoCloseable {
     private final Liveness liveness;
     private final RaftDisk disk;
     private final Calls calls;
+    private final OldClusters oldClusters;
 
     private final CountDownLatch closing = new CountDownLatch(1);
     private final Thread supervisor =
@@ -55,6 +56,7 @@ public final class Voter implements AutoCloseable {
                 transport,
                 CHANNEL,
                 (from, bytes) -> serve(from, RaftMessage.CODEC.decode(bytes)).thenApply(RaftMessage.REPLIES::encode));
+        this.oldClusters = new OldClusters(calls, settings);
         supervisor.start();
     }
 
@@ -75,7 +77,10 @@ public final class Voter implements AutoCloseable {
             case RaftMessage.Install(byte[] request) -> inbox().install(request);
             case RaftMessage.TakeOver(byte[] request) -> inbox().takeOver(request);
             case RaftMessage.AskReport(long start) -> inbox().report(from, start);
-            case RaftMessage.AskForCluster _ -> aside(new byte[knowsACluster() ? 1 : 0]);
+            case RaftMessage.AskForCluster _ ->
+                oldClusters
+                        .oneIsKnownBelow(transport.self())
+                        .thenCompose(below -> aside(new byte[below || knowsACluster() ? 1 : 0]));
             case RaftMessage.Complain _ -> {
                 if (run instanceof RaftRun running) {
                     running.complaints.put(from, System.nanoTime());
@@ -129,7 +134,7 @@ public final class Voter implements AutoCloseable {
     private void live() throws IOException {
         try (RaftRun started = start()) {
             run = started;
-            var canvass = new Canvass(started, transport, copy, settings.seeds(), override);
+            var canvass = new Canvass(started, transport, copy, oldClusters, override);
             var scrubber = new Scrubber(started, disk);
             while (started.failure() == null && isWanted()) {
                 scrubber.stepIfDue();

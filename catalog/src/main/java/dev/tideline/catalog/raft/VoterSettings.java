@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.copy.Tree;
 import dev.tideline.transport.Address;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,8 +29,11 @@ public record VoterSettings(
         RaftConfigKeys.Rpc.setType(properties, new TransportRpc.Type());
         RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
 
-        Rpc.setTimeoutMin(properties, millis(1000));
-        Rpc.setTimeoutMax(properties, millis(1600));
+        // When hundreds of nodes load at once, the voters are loading too, and a sync can take seconds. Only writes
+        // wait for an election.
+        int slack = new Tree(List.of(0, 1, 2, 3, 4), seeds).hasFarNodes() ? 3 : 1;
+        Rpc.setTimeoutMin(properties, millis(slack * 1000));
+        Rpc.setTimeoutMax(properties, millis(slack * 1600));
         Rpc.setFirstElectionTimeoutMin(properties, millis(100));
         Rpc.setFirstElectionTimeoutMax(properties, millis(900));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(2000));

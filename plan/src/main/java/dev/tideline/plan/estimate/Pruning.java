@@ -3,10 +3,7 @@ package dev.tideline.plan.estimate;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.SegmentList;
-import dev.tideline.columns.table.SegmentList.Slice;
-import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.Expression;
@@ -20,7 +17,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
 /** Leaves out the segments that committed metadata proves to hold no matching row. */
@@ -39,54 +35,20 @@ public final class Pruning {
         List<Expression> conjuncts = Expressions.conjuncts(Expressions.remap(condition, scan.ordinals()::get));
         BitSet partitions = partitions(table.table(), conjuncts);
         partitions.stream().filter(wanted.negate()).forEach(partitions::clear);
-        List<Expression> telling = telling(conjuncts, table::overlap);
+        // Most conditions could hold in every segment, and one look at what all segments share shows that.
+        List<Sieve> telling = conjuncts.stream()
+                .map(Sieve::new)
+                .filter(sieve -> !sieve.passes(table::overlap))
+                .toList();
         if (telling.isEmpty() && partitions.cardinality() == table.table().partitions()) {
             return table.segments();
         }
         return new SegmentList(partitions.stream()
                 .mapToObj(table::pages)
                 .flatMap(List::stream)
-                .map(page -> slice(page, telling))
+                .map(page -> Sieve.sift(page, telling))
                 .filter(slice -> slice.size() > 0)
                 .toList());
-    }
-
-    /** Most conditions could hold in every segment, and one look at what all segments share shows that. */
-    private static List<Expression> telling(List<Expression> conjuncts, IntFunction<ColumnStatistics> overlap) {
-        return conjuncts.stream()
-                .filter(conjunct -> !mayMatch(List.of(conjunct), overlap))
-                .toList();
-    }
-
-    /** A page is unpacked only if its summaries leave the matter open, and then only the columns in question. */
-    private static Slice slice(SegmentPage page, List<Expression> conjuncts) {
-        if (!mayMatch(conjuncts, page::statistics)) {
-            return new Slice(page, new BitSet(0));
-        }
-        List<Expression> telling = page.size() == 1 ? List.of() : telling(conjuncts, page::overlap);
-        if (telling.isEmpty()) {
-            return Slice.whole(page);
-        }
-        BitSet used = new BitSet();
-        telling.forEach(conjunct -> used.or(Expressions.columnsUsed(conjunct)));
-        ColumnStatistics[][] columns = new ColumnStatistics[used.length()][];
-        used.stream().forEach(ordinal -> columns[ordinal] = page.column(ordinal));
-        BitSet chosen = new BitSet(page.size());
-        for (int index = 0; index < page.size(); index++) {
-            int segment = index;
-            chosen.set(segment, mayMatch(telling, ordinal -> columns[ordinal][segment]));
-        }
-        return new Slice(page, chosen);
-    }
-
-    private static boolean mayMatch(List<Expression> conjuncts, IntFunction<ColumnStatistics> statistics) {
-        IntFunction<Range> columns = ordinal -> Range.of(statistics.apply(ordinal));
-        for (Expression conjunct : conjuncts) {
-            if (!Ranges.of(conjunct, columns).mayBeTrue()) {
-                return false;
-            }
-        }
-        return true;
     }
 
     /** If the conditions list the partition key's possible values, only their partitions. */

@@ -2,6 +2,7 @@ package dev.tideline.server.gateway;
 
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Snapshot;
@@ -70,6 +71,11 @@ final class View implements AutoCloseable {
     private static Planner.View forPlanner(StoredView view) {
         return new Planner.View(
                 view.query(), view.columns().stream().map(Column::name).toList());
+    }
+
+    /** For a load, which reads no rows and which every node may be starting at once. It takes no snapshot. */
+    CatalogState unhurried() {
+        return interruption.whileWatching(catalog::readUnhurried);
     }
 
     private Optional<Defined> aggregate(String name) {

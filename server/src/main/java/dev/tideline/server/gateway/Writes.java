@@ -3,6 +3,7 @@ package dev.tideline.server.gateway;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Outcome;
@@ -12,6 +13,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.Plan;
 import dev.tideline.server.copy.BatchFrames;
 import dev.tideline.server.copy.ColumnMapping;
@@ -83,17 +85,17 @@ final class Writes {
                 yield "INSERT 0 " + save(storage.beginWrite(table, loadId), rows, caller);
             }
             case Statement.CopyFrom copy -> {
-                Table table = target(copy.table(), view);
+                Table table = target(copy.table(), view.unhurried());
                 ColumnMapping mapping = ColumnMapping.of(table.name(), table.columns(), copy.columns());
-                yield copy(table, view, loadId, caller, out -> {
+                yield copy(table, loadId, caller, out -> {
                     InputStream data = caller.client().copyIn(mapping.given().size(), false, caller.interruption());
                     new RecordBatches(new RecordReader(data, copy.format()), mapping, "COPY " + table.name())
                             .readAll(copy.format().header(), out);
                 });
             }
             case Statement.CopyBatches(String name) -> {
-                Table table = target(name, view);
-                yield copy(table, view, loadId, caller, out -> {
+                Table table = target(name, view.unhurried());
+                yield copy(table, loadId, caller, out -> {
                     InputStream data = caller.client().copyIn(table.columns().size(), true, caller.interruption());
                     BatchFrames.read(data, table.columns(), out);
                 });
@@ -178,10 +180,8 @@ final class Writes {
         return new Command.CreateTable(name, columns, key, key.isEmpty() ? spread : partitions);
     }
 
-    private String copy(Table table, View view, Optional<String> loadId, Caller caller, Source rows)
-            throws IOException {
-        // A load reads nothing, and may take hours. It should not keep old files from deletion.
-        view.close();
+    private String copy(Table table, Optional<String> loadId, Caller caller, Source rows) throws IOException {
+
         return "COPY " + save(storage.beginWrite(table, loadId), rows, caller);
     }
 
@@ -206,11 +206,18 @@ final class Writes {
     }
 
     private static Table target(String name, View view) {
-        if (SystemTables.find(name).isPresent() || view.storedView(name).isPresent()) {
+        return target(name, view.storedView(name).isPresent(), view.table(name));
+    }
+
+    private static Table target(String name, CatalogState state) {
+        return target(name, state.views().containsKey(name), state.table(name).map(TableSnapshot::table));
+    }
+
+    private static Table target(String name, boolean isView, Optional<Table> table) {
+        if (SystemTables.find(name).isPresent() || isView) {
             throw SqlException.notSupported("Writing to a system table or a view");
         }
-        return view.table(name)
-                .orElseThrow(
-                        () -> new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+        return table.orElseThrow(
+                () -> new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
     }
 }

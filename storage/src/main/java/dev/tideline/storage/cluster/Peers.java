@@ -1,7 +1,10 @@
 package dev.tideline.storage.cluster;
 
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.copy.Tree;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Member;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -46,6 +49,10 @@ public final class Peers {
         }
     }
 
+    public boolean areMany() {
+        return Tree.of(catalog.local()).hasFarNodes();
+    }
+
     public long beats() {
         return beats;
     }
@@ -66,11 +73,13 @@ public final class Peers {
 
     /** Down for so long that its snapshots and uploads are no longer kept. One that was sent away is not waited for. */
     public boolean isAbandoned(int node) {
-        return switch (catalog.local().members().get(node).duty()) {
-            case ACTIVE -> isDownFor(node, ABANDONED_BEATS);
-            case DRAINING -> isGone(node);
-            case DRAINED -> !isUp(node);
-        };
+        List<Member> members = catalog.local().members();
+        return node < members.size()
+                && switch (members.get(node).duty()) {
+                    case ACTIVE -> isDownFor(node, ABANDONED_BEATS);
+                    case DRAINING -> isGone(node);
+                    case DRAINED -> !isUp(node);
+                };
     }
 
     /** Neither draining nor drained. */

@@ -29,7 +29,7 @@ final class Shipment {
     private static final Logger LOG = LoggerFactory.getLogger(Shipment.class);
     private static final int PARCEL_BYTES = 1 << 20;
     private static final int PARCEL_FILES = 64;
-    private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
+
     private static final long RETRY_NANOS = Duration.ofMillis(250).toNanos();
     private static final int MOST_FAILURES = 4;
     private static final long POLL_MILLIS = 100;
@@ -75,15 +75,17 @@ final class Shipment {
 
     private final Replicas replicas;
     private final Peers peers;
+    private final Pace pace;
     private final long upload;
     private final List<File> files;
     private final Map<Integer, Lane> lanes = new HashMap<>();
     private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
     private int idlePolls;
 
-    Shipment(Replicas replicas, Peers peers, long upload, List<Cargo> cargo) {
+    Shipment(Replicas replicas, Peers peers, Pace pace, long upload, List<Cargo> cargo) {
         this.replicas = replicas;
         this.peers = peers;
+        this.pace = pace;
         this.upload = upload;
         this.files = cargo.stream().map(File::new).toList();
     }
@@ -180,6 +182,7 @@ final class Shipment {
         lane.completing = null;
         if (failure == null) {
             idlePolls = 0;
+            pace.took(System.nanoTime() - lane.sentNanos);
             if (!lane.stalled) {
                 peers.trust(lane.node);
             }
@@ -197,7 +200,9 @@ final class Shipment {
     }
 
     private void checkPace(Lane lane) {
-        if (lane.completing != null && !lane.stalled && System.nanoTime() - lane.sentNanos > PATIENCE_NANOS) {
+        if (lane.completing != null
+                && !lane.stalled
+                && System.nanoTime() - lane.sentNanos > pace.patienceNanos(peers.areMany())) {
             lane.stalled = true;
             peers.suspect(lane.node);
         }

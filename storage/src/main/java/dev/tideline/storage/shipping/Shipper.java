@@ -11,6 +11,7 @@ public final class Shipper {
 
     private final Replicas replicas;
     private final Peers peers;
+    private final Pace pace = new Pace();
 
     public Shipper(Replicas replicas, Peers peers) {
         this.replicas = replicas;
@@ -23,6 +24,6 @@ public final class Shipper {
      * @return the segments in the same order, each with the nodes that now hold it durably
      */
     public List<Segment> ship(long upload, List<Cargo> cargo) {
-        return new Shipment(replicas, peers, upload, cargo).run();
+        return new Shipment(replicas, peers, pace, upload, cargo).run();
     }
 }

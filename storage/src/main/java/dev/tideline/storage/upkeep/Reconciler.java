@@ -3,17 +3,15 @@ package dev.tideline.storage.upkeep;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Command.ReplicaChange;
 import dev.tideline.columns.table.Segment;
-import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.Peers;
 import dev.tideline.storage.cluster.Uploads;
 import dev.tideline.storage.disk.SegmentStore;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +26,8 @@ public final class Reconciler {
     private final Peers peers;
     private final Uploads uploads;
     private final SegmentStore store;
-    private Set<TableSnapshot> checkedTables = Set.of();
+    private final Holdings holdings;
+    private long checkedVersion = -1;
     private long checkedChanges = -1;
 
     public Reconciler(Catalog catalog, Peers peers, Uploads uploads, SegmentStore store) {
@@ -36,35 +35,34 @@ public final class Reconciler {
         this.peers = peers;
         this.uploads = uploads;
         this.store = store;
+        this.holdings = new Holdings(catalog.self());
     }
 
     public synchronized void reconcile() {
         long changes = store.healthChanges() + peers.changes();
-        Set<TableSnapshot> tables =
-                Set.copyOf(catalog.local().snapshot().tables().values());
-        int self = catalog.self();
-        List<ReplicaChange> lost = new ArrayList<>();
-        List<Segment> found = new ArrayList<>();
-        for (TableSnapshot table : tables) {
-            if (changes == checkedChanges && checkedTables.contains(table)) {
-                continue;
-            }
-            for (Segment segment : table.segments()) {
-                boolean listed = segment.replicas().contains(self);
-                // The last record stays: the disk may only be unmounted, or the file partly readable.
-                if (listed && segment.replicas().size() > 1 && !holds(segment)) {
-                    lost.add(new ReplicaChange(segment.id(), List.of(), List.of(self)));
-                } else if (!listed && isScarce(segment) && holds(segment)) {
-                    found.add(segment);
-                }
-            }
+        CatalogState state = catalog.local();
+        boolean checkAll = changes != checkedChanges;
+        if (!checkAll && state.version() == checkedVersion) {
+            return;
         }
-        offer(found);
+        checkedChanges = -1; // If this fails, the next look is at everything.
+        List<Segment> news = holdings.follow(state.snapshot());
+        List<ReplicaChange> lost = (checkAll ? holdings.all() : news)
+                .stream()
+                        // The last record stays: the disk may only be unmounted, or the file partly readable.
+                        .filter(segment -> segment.replicas().size() > 1 && !holds(segment))
+                        .map(segment -> new ReplicaChange(segment.id(), List.of(), List.of(catalog.self())))
+                        .toList();
+        offer(store.copies().stream()
+                .filter(copy -> !holdings.lists(copy.segment()))
+                .flatMap(copy -> state.segment(copy.segment()).stream())
+                .filter(segment -> isScarce(segment) && holds(segment))
+                .toList());
         if (!lost.isEmpty()) {
             LOG.warn("{} of this node's copies are missing or damaged", lost.size());
             catalog.submit(new Command.ChangeReplicas(0, lost)).orThrow();
         }
-        checkedTables = tables;
+        checkedVersion = state.version();
         checkedChanges = changes;
     }
 

@@ -24,6 +24,9 @@ public final class Steward {
     /** A table is at rest when no rows have been added for this long. */
     private static final int REST_BEATS = 4;
 
+    /** In a large cluster each round of merging is hundreds of commits, so it must not fit between two frequent loads. */
+    private static final int REST_BEATS_AMONG_MANY = 30;
+
     private static final int RETRY_BEATS = 10;
     private static final int BATCH_FILES = 2048;
     private static final long BATCH_ROWS = 4 << 20;
@@ -31,6 +34,8 @@ public final class Steward {
 
     /** Surveying a huge table that keeps changing may take at most one part in this many of a thread. */
     private static final int SURVEY_SHARE = 20;
+
+    private static final long MOST_REST_MILLIS = 2000;
 
     /** All that a survey depends on. Table snapshots compare by identity. */
     private record Circumstances(
@@ -99,7 +104,8 @@ public final class Steward {
         }
         boolean progressed = move(moves, true) || merge(content.table(), merges) || move(moves, false);
         if (surveyTime.toMillis() > 20) {
-            Thread.sleep(surveyTime.multipliedBy(SURVEY_SHARE));
+            // The time may have gone to a pause or to cold code, and a repair must not wait twenty times as long.
+            Thread.sleep(Math.min(surveyTime.toMillis() * SURVEY_SHARE, MOST_REST_MILLIS));
         }
         return progressed;
     }
@@ -111,7 +117,7 @@ public final class Steward {
             watch.rows = rows;
             watch.content = content;
         }
-        return peers.beats() - watch.grewAtBeat >= REST_BEATS
+        return peers.beats() - watch.grewAtBeat >= (peers.areMany() ? REST_BEATS_AMONG_MANY : REST_BEATS)
                 ? CompactionPolicy.AT_REST
                 : CompactionPolicy.WHILE_LOADING;
     }

@@ -94,7 +94,13 @@ public final class Survey {
         boolean urgent = replicas.stream().filter(node -> !peers.isGone(node)).count() < COPIES;
         boolean astray = !home.containsAll(replicas) && home.stream().allMatch(peers::isUp) && !aboutToMerge;
         if (!sources.isEmpty() && (urgent || astray)) {
-            moves.add(new Move(pick(sources, segment.partition()), segment, home, urgent, targets));
+            // Both survivors share a repair, since a node of a large cluster has only a few partitions.
+            moves.add(new Move(
+                    pick(sources, segment.partition() + (urgent ? Long.hashCode(segment.checksum()) : 0)),
+                    segment,
+                    home,
+                    urgent,
+                    targets));
         }
     }
 
@@ -102,8 +108,8 @@ public final class Survey {
         return (count, holders, usable) -> placement.choose(partition, shard, count, holders, usable);
     }
 
-    private static int pick(List<Integer> candidates, int partition) {
-        return candidates.stream().sorted().toList().get(partition % candidates.size());
+    private static int pick(List<Integer> candidates, int lot) {
+        return candidates.stream().sorted().toList().get(Math.floorMod(lot, candidates.size()));
     }
 
     private static long rows(List<Segment> segments) {

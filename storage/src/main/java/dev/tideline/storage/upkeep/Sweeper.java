@@ -25,6 +25,7 @@ public final class Sweeper {
     private final Pins pins;
     private final SegmentStore store;
     private final Intake intake;
+    private final Holdings holdings;
 
     /** Copies compare by identity, so writing a file again withdraws its sentence. */
     private Map<Copy, Long> retiredAtVersion = Map.of();
@@ -38,11 +39,12 @@ public final class Sweeper {
         this.pins = pins;
         this.store = store;
         this.intake = intake;
+        this.holdings = new Holdings(catalog.self());
     }
 
     public void sweep() throws IOException {
         if (startVersion < 0) {
-            startVersion = catalog.read().version();
+            startVersion = catalog.readUnhurried().version();
         }
         CatalogState state = catalog.local();
         intake.deletePartialFiles(state::hasEnded);
@@ -66,9 +68,10 @@ public final class Sweeper {
     }
 
     private void retire(CatalogState state) {
+        holdings.follow(state.snapshot());
         Map<Copy, Long> retired = new HashMap<>();
         for (Copy copy : store.copies()) {
-            if (isUnlistedForGood(copy, state)) {
+            if (!holdings.lists(copy.segment()) && isUnlistedForGood(copy, state)) {
                 retired.put(copy, retiredAtVersion.getOrDefault(copy, state.version()));
             }
         }

@@ -1,0 +1,52 @@
+package dev.tideline.catalog.liveness;
+
+import dev.tideline.columns.wire.Codec;
+import dev.tideline.transport.Calls;
+import dev.tideline.transport.Channel;
+import dev.tideline.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/**
+ * Second opinions on a silent node. In a large cluster some node is always starved of time or badly connected, and on
+ * its word alone healthy nodes would keep being reported down.
+ */
+final class Witnesses {
+    private static final Channel CHANNEL = Channel.urgent(17);
+    private static final Duration TIMEOUT = Duration.ofSeconds(4);
+    private static final Codec<Integer> NODES = Codec.of(Integer.class);
+    private static final Codec<Testimony> TESTIMONIES = Codec.of(Testimony.class);
+
+    /** The later of two outweighs the earlier. */
+    private enum Testimony {
+        NONE,
+        SILENT,
+        ANSWERS
+    }
+
+    private final Calls calls;
+
+    Witnesses(Transport transport, IntFunction<CompletableFuture<Void>> ping) {
+        calls = new Calls(
+                transport,
+                CHANNEL,
+                (_, bytes) -> ping.apply(NODES.decode(bytes))
+                        .handle((_, failure) ->
+                                TESTIMONIES.encode(failure == null ? Testimony.ANSWERS : Testimony.SILENT)));
+    }
+
+    /** True if one of them cannot reach the suspect either, and none can. */
+    CompletableFuture<Boolean> confirm(int suspect, List<Integer> witnesses) {
+        return witnesses.stream()
+                .map(witness -> calls.call(witness, NODES.encode(suspect), TIMEOUT)
+                        .thenApply(TESTIMONIES::decode)
+                        .exceptionally(_ -> Testimony.NONE))
+                .reduce(
+                        CompletableFuture.completedFuture(Testimony.NONE),
+                        (one, other) ->
+                                one.thenCombine(other, (first, second) -> first.compareTo(second) > 0 ? first : second))
+                .thenApply(Testimony.SILENT::equals);
+    }
+}

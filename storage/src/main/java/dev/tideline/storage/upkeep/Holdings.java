@@ -1,0 +1,61 @@
+package dev.tideline.storage.upkeep;
+
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SegmentPage;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.TableSnapshot;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The segments that the catalog lists on one node. Following a commit unpacks only that node's changed pages. */
+final class Holdings {
+    private final int node;
+    private final Set<Long> listed = new HashSet<>();
+
+    /** Snapshots and pages compare by identity. */
+    private Map<TableSnapshot, List<SegmentPage>> tables = Map.of();
+
+    private Set<SegmentPage> pages = Set.of();
+
+    Holdings(int node) {
+        this.node = node;
+    }
+
+    /** Moves on to a snapshot, and gives the node's segments in the pages that are new. */
+    List<Segment> follow(Snapshot snapshot) {
+        Map<TableSnapshot, List<SegmentPage>> before = tables;
+        Set<SegmentPage> old = pages;
+        tables = new HashMap<>();
+        pages = new HashSet<>();
+        for (TableSnapshot table : snapshot.tables().values()) {
+            tables.put(
+                    table,
+                    before.containsKey(table)
+                            ? before.get(table)
+                            : table.pages().filter(page -> page.isHeldBy(node)).toList());
+            pages.addAll(tables.get(table));
+        }
+        own(old.stream().filter(page -> !pages.contains(page))).forEach(segment -> listed.remove(segment.id()));
+        List<Segment> news = own(pages.stream().filter(page -> !old.contains(page)));
+        news.forEach(segment -> listed.add(segment.id()));
+        return news;
+    }
+
+    List<Segment> all() {
+        return own(pages.stream());
+    }
+
+    boolean lists(long segment) {
+        return listed.contains(segment);
+    }
+
+    private List<Segment> own(Stream<SegmentPage> some) {
+        return some.flatMap(page -> page.segments().stream())
+                .filter(segment -> segment.replicas().contains(node))
+                .toList();
+    }
+}
