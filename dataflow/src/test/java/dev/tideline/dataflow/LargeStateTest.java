@@ -26,6 +26,7 @@ import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -186,6 +187,19 @@ class LargeStateTest {
         assertThat(column(rows).sorted().toArray())
                 .isEqualTo(LongStream.range(0, ROWS).toArray());
         assertThat(cluster.node(0).spills().damagedReads()).isEqualTo(damages);
+    }
+
+    @Test
+    void aWideUnionNeitherSwampsTheGatewayNorWaitsForALatePartition() {
+        int branches = 30;
+        String sql = String.join(" UNION ALL ", Collections.nCopies(branches, "SELECT x, y FROM t WHERE x < 40000"));
+        Client client =
+                start(sql, segment -> segment.partition() == LATE ? List.of(NODES - 1) : replicas(segment, NODES - 1));
+        cluster.node(NODES - 1).pause(25 * SECOND);
+        cluster.runUntil(client::isOver, 24 * SECOND);
+        assertThat(client.error()).isNull();
+        assertThat(client.rows().size()).isEqualTo(branches * 39_000);
+        assertThat(finish(client).size()).isEqualTo(branches * 40_000);
     }
 
     @Test

@@ -36,6 +36,7 @@ public final class Stage {
     private boolean anyLaunched;
     private boolean allLaunched;
     private boolean rollCall;
+    private Turns turns;
 
     public Stage(Query query, Pipeline pipeline, Output output, Outlet outlet) {
         this.query = query;
@@ -45,6 +46,11 @@ public final class Stage {
         this.covered = new int[pipeline.inputs().size()];
         pipeline.inputs().forEach(input -> input.side().whenComplete(this::launchIfComplete));
         query.add(this);
+    }
+
+    /** Call while wiring. */
+    public void takeTurns(Turns shared) {
+        turns = shared;
     }
 
     /** No more of this stage's rows are needed. */
@@ -152,14 +158,22 @@ public final class Stage {
 
     private void start(Pass pass) {
         running.add(pass);
-        // Not at once: a pass with no units ends as it starts, which must not look like the end of all passes.
-        query.decide(() -> pass.start(outlet, rollCall, () -> {
+        Runnable start = () -> pass.start(outlet, rollCall, () -> {
             running.remove(pass);
+            if (turns != null) {
+                turns.giveBack();
+            }
             if (running.isEmpty() && !waiting.isEmpty()) {
                 start(waiting.remove());
             }
             finishIfDone();
-        }));
+        });
+        // Not at once: a pass with no units ends as it starts, which must not look like the end of all passes.
+        if (turns == null) {
+            query.decide(start);
+        } else {
+            turns.take(start);
+        }
     }
 
     private void finishIfDone() {

@@ -7,6 +7,7 @@ import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.dataflow.gateway.Seal;
 import dev.tideline.dataflow.gateway.Shuffle;
 import dev.tideline.dataflow.gateway.Stage;
+import dev.tideline.dataflow.gateway.Turns;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.plan.Plan;
@@ -23,8 +24,16 @@ record Exchanges(Query query) {
 
     Feed gather(Placed placed, Output.Form form, boolean early, Consumer<Stage> onStage) {
         List<Feed> feeds = new ArrayList<>(placed.feeds());
+        boolean wide = form instanceof Output.Form.Rows && placed.pipelines().size() > Turns.AT_ONCE;
+        Turns turns = new Turns(query);
         for (Pipeline pipeline : placed.pipelines()) {
-            Feed arriving = sink -> onStage.accept(send(pipeline, form, early, sink, _ -> {}));
+            Feed arriving = sink -> {
+                Stage stage = send(pipeline, form, early, sink, _ -> {});
+                if (wide && pipeline.scanUnits().size() > query.nodeCount()) {
+                    stage.takeTurns(turns);
+                }
+                onStage.accept(stage);
+            };
             feeds.add(query.options().allBarriers() ? arriving.behindBarrier(query.budget()) : arriving);
         }
         return feeds.size() == 1 ? feeds.getFirst() : Feed.union(feeds);

@@ -1,0 +1,59 @@
+package dev.tideline.dataflow.gateway;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+
+import java.util.ArrayDeque;
+
+/**
+ * Lets the branches of a wide union send their rows a few at a time. Every node may send so much for each job before
+ * it is asked for more, so many jobs at once would swamp the gateway. Lives on the control thread.
+ */
+public final class Turns {
+    public static final int AT_ONCE = 2;
+
+    private static final long STANDSTILL = 400 * MILLISECOND;
+    private static final long WATCH_INTERVAL = 50 * MILLISECOND;
+
+    private final Query query;
+    private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    private int allowed = AT_ONCE;
+    private int taken;
+    private boolean watching;
+    private long quietNanos;
+
+    public Turns(Query query) {
+        this.query = query;
+    }
+
+    void take(Runnable start) {
+        waiting.add(start);
+        startMore();
+    }
+
+    void giveBack() {
+        taken--;
+        startMore();
+    }
+
+    private void startMore() {
+        while (taken < allowed && !waiting.isEmpty()) {
+            taken++;
+            query.decide(waiting.remove());
+        }
+        if (!watching && !waiting.isEmpty()) {
+            watching = true;
+            query.host().controlAfter(WATCH_INTERVAL, () -> query.decide(this::watch));
+        }
+    }
+
+    /** Branches that wait for an unreachable partition send nothing, and must not hold the others' rows back. */
+    private void watch() {
+        watching = false;
+        quietNanos = query.isCongested() ? 0 : Math.min(quietNanos + WATCH_INTERVAL, query.nanosSinceProgress());
+        if (quietNanos >= STANDSTILL) {
+            quietNanos = 0;
+            allowed = taken + AT_ONCE;
+        }
+        startMore();
+    }
+}
