@@ -51,6 +51,9 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--memory", paramLabel = "SIZE", description = "The default is half of the machine's.")
     private String memory;
 
+    @Option(names = "--cache", paramLabel = "SIZE", description = "The part of that for column chunks. The default, and the most, is about half.")
+    private String cache;
+
     @Option(names = "--cores", paramLabel = "C", description = "The default is all of the machine's.")
     private int cores = Runtime.getRuntime().availableProcessors();
 
@@ -76,6 +79,7 @@ final class NodeCommand implements Callable<Integer> {
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         NodeResources resources =
                 new NodeResources(memory == null ? machineBytes / 2 : NodeResources.parseBytes(memory), cores);
+        long cacheBytes = Math.min(resources.cacheBytes(), cache == null ? Long.MAX_VALUE : NodeResources.parseBytes(cache));
         List<String> command = resources.command(new NodeOptions(
                 directory.toAbsolutePath(),
                 host,

@@ -71,7 +71,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         Intake intake = new Intake(store, scratch, background.pool("sync", SYNC_THREADS));
         replicas = new Replicas(transport, store, intake, background.pool("disk", DISK_THREADS));
         shipper = new Shipper(replicas, peers);
-        scrubber = new Scrubber(store);
+        scrubber = new Scrubber(store, cache);
         reconciler = new Reconciler(catalog, peers, uploads, store);
         Sweeper sweeper = new Sweeper(catalog, peers, pins, store, intake);
         Steward steward = new Steward(

@@ -22,13 +22,13 @@ record Floors(Driver driver) {
 
     private static final int KEYS = 5;
 
-    /** No statistics can answer it, and no row passes. */
+    /** No square leaves 3, so no row passes, but no statistics can tell that. */
     private static final Template EMPTY = new Template(
             "empty_scatter_gather",
             0,
             "barrier",
             "floor",
-            "SELECT carrier, COUNT(*) FROM tiny_events WHERE pieces + depot_id = -customer_id GROUP BY carrier");
+            "SELECT carrier, COUNT(*) FROM tiny_events WHERE MOD(shipment_id * shipment_id, 4) = 3 GROUP BY carrier");
 
     /** One node's scan of its share is taken to be the processor time that the average node spends on the query's rows. */
     void sum() throws Exception {

@@ -101,6 +101,11 @@ public final class ChunkCache {
         return usedBytes;
     }
 
+    /** Rises whenever something had to be read. */
+    public long misses() {
+        return clock;
+    }
+
     /** Whether there is room for chunks that nobody has asked for yet. */
     public synchronized boolean hasRoomToSpare() {
         return usedBytes < limitBytes * 3 / 4;

@@ -68,7 +68,10 @@ sealed interface Content {
 
         @Override
         public byte[] read(long offset, long length) throws IOException {
-            return DISK.call(file, () -> file.read(offset, length));
+            return DISK.call(file, () -> {
+ExactReads.announce(file.path(), offset, length);
+return file.read(offset, length);
+});
         }
 
         @Override

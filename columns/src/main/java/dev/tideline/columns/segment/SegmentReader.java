@@ -10,7 +10,9 @@ import dev.tideline.columns.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Reads one segment, verifying all that it reads, and throws {@link SegmentUnavailableException} if it is
@@ -21,6 +23,11 @@ public final class SegmentReader {
     private final ChunkCache cache;
     private final ChunkCache.Shelf shelf;
     private final Runnable onDamage;
+
+    /** By their places in the file. */
+    private volatile Map<Integer, Chunk> held = Map.of();
+
+    private volatile boolean readDisk;
 
     private SegmentReader(Content content, ChunkCache.Key key, ChunkCache cache, Runnable onDamage) {
         this.content = content;
@@ -65,11 +72,34 @@ public final class SegmentReader {
     public Chunk chunk(int stripe, int column) {
         int index = stripe * shelf.directory.layouts().size() + column;
         Chunk chunk = shelf.slots[index].get();
+        chunk = chunk != null ? chunk : held.get(index);
         if (chunk == null) {
             chunk = load(index);
+            readDisk = !(content instanceof Content.InMemory);
             cache.offer(shelf.slots[index], chunk);
         }
         return chunk;
+    }
+
+    /** Fetches these columns for these rows, and keeps them for as long as this reader lives, even if the cache will not. */
+    public SegmentReader holding(int fromRow, int toRow, List<Integer> columns) {
+        Map<Integer, Chunk> fetched = new HashMap<>();
+        for (int stripe = fromRow / Chunk.MAX_ROWS; stripe < Math.ceilDiv(toRow, Chunk.MAX_ROWS); stripe++) {
+            for (int column : columns) {
+                fetched.put(stripe * shelf.directory.layouts().size() + column, chunk(stripe, column));
+            }
+        }
+        held = fetched;
+        return this;
+    }
+
+    public long heldBytes() {
+        return held.values().stream().mapToLong(Chunk::bytes).sum();
+    }
+
+    /** Whether this reader has wanted a chunk that was not cached. */
+    public boolean hasReadDisk() {
+        return readDisk;
     }
 
     /** Reads all of it into the cache. */

@@ -36,6 +36,9 @@ public interface Host {
     /** Runs a short piece of work after those already waiting. */
     void compute(Runnable task);
 
+    /** Runs work that mostly waits for the disk, on a thread that no rows are waiting for. */
+    void read(Runnable task);
+
     /** How many pieces of work are waiting for a core. */
     int computeBacklog();
 

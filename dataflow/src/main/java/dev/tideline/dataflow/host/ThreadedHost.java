@@ -4,6 +4,8 @@ import dev.tideline.columns.Heap;
 import dev.tideline.columns.table.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +28,9 @@ public final class ThreadedHost implements Host, AutoCloseable {
     }
 
     private static final long TURN_NANOS = 500_000;
+    /** Enough to keep a disk busy. With many more, a slow disk's answers would take so long that it passed for hung. */
+    private static final int READERS_PER_CORE = 3;
+
     private static final Logger LOG = LoggerFactory.getLogger(ThreadedHost.class);
 
     private final Cluster cluster;
@@ -34,6 +39,7 @@ public final class ThreadedHost implements Host, AutoCloseable {
     private final ScheduledExecutorService controlLoop;
     private final int cores;
     private final ComputePool pool;
+    private final ExecutorService readers;
 
     public ThreadedHost(
             Cluster cluster, ScheduledExecutorService controlLoop, int cores, long budgetBytes, Path spillFolder) {
@@ -43,6 +49,7 @@ public final class ThreadedHost implements Host, AutoCloseable {
         this.controlLoop = controlLoop;
         this.cores = cores;
         this.pool = new ComputePool(cores, controlLoop);
+        this.readers = Executors.newFixedThreadPool(READERS_PER_CORE * cores, Thread.ofPlatform().name("read-ahead").daemon().factory());
     }
 
     @Override
@@ -106,6 +113,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
     }
 
     @Override
+    public void read(Runnable task) {
+        readers.execute(() -> runLogged(task));
+    }
+
+    @Override
     public int computeBacklog() {
         return pool.backlog();
     }
@@ -128,6 +140,7 @@ public final class ThreadedHost implements Host, AutoCloseable {
     @Override
     public void close() {
         pool.close();
+readers.shutdownNow();
     }
 
     /** Half a decision could count a unit and lose its rows. */

@@ -13,6 +13,7 @@ import dev.tideline.dataflow.protocol.Post;
 import dev.tideline.dataflow.protocol.Work;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** This node's queue of tasks for one job. The control thread adds to it, and lanes take from it. */
 final class Assignment {
@@ -21,7 +22,7 @@ final class Assignment {
     private final Host host;
     private final JobId id;
     private final byte[] definition;
-    private final SegmentSource segments;
+    private final ReadAhead readAhead;
     private final MemoryBudget budget;
     private final Shelf shelf;
     private final Fetches fetches;
@@ -43,7 +44,7 @@ final class Assignment {
         this.host = post.host();
         this.id = id;
         this.definition = definition;
-        this.segments = segments;
+        this.readAhead = new ReadAhead(host, segments, budget);
         this.budget = budget;
         this.shelf = shelf;
         this.fetches = new Fetches(post, id, budget, this::enqueue);
@@ -107,8 +108,8 @@ final class Assignment {
         return fragment;
     }
 
-    SegmentSource segments() {
-        return segments;
+    ReadAhead readAhead() {
+        return readAhead;
     }
 
     MemoryBudget budget() {
@@ -137,6 +138,7 @@ final class Assignment {
             post.reply(
                     new Message.Returned(id, queue.stream().mapToInt(Task::unit).toArray(), Reason.NOT_STARTED));
             queue.forEach(fetches::release);
+queue.forEach(readAhead::release);
             queue.clear();
             queuedWeight = 0;
         }
@@ -165,10 +167,15 @@ final class Assignment {
             long startedAt = host.nanos();
             Task next;
             do {
+                if (awaitedRead() instanceof CompletableFuture<?> read) {
+                    read.thenRun(() -> host.compute(() -> step(lane)));
+                    return;
+                }
                 Task task = take();
                 if (task != null) {
                     lane.run(task);
                     fetches.release(task);
+                    readAhead.release(task);
                 }
                 next = peek();
                 lane.deliverDue(next);
@@ -199,6 +206,10 @@ final class Assignment {
             queuedWeight -= task.work().weight();
         }
         return task;
+    }
+
+    private synchronized CompletableFuture<?> awaitedRead() {
+        return rollCall ? null : readAhead.prepare(queue);
     }
 
     private synchronized Task peek() {

@@ -145,7 +145,7 @@ final class Lane {
     }
 
     private void scan(Work.Morsel morsel, Sink in) {
-        SegmentReader reader = assignment.segments().open(morsel.segment(), morsel.checksum());
+        SegmentReader reader = assignment.readAhead().open(morsel);
         if (assignment.isRollCall()) {
             return;
         }

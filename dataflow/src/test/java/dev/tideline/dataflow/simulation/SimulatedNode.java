@@ -189,6 +189,9 @@ public final class SimulatedNode {
         }
 
         @Override
+        public void read(Runnable task) { compute(task); }
+
+        @Override
         public int computeBacklog() {
             return waiting.size();
         }

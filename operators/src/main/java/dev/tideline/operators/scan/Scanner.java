@@ -83,6 +83,11 @@ public final class Scanner {
         stripe.slice.recycle();
     }
 
+    /** The table's columns that the last stripe needed. */
+    public List<Integer> fetchedOrdinals() {
+        return stripe.fetchedOrdinals();
+    }
+
     private void promoteSelectiveSieves() {
         for (int i = infallibleSieves - 1; i > 0; i--) {
             if (sieves.get(i).costPerRowDropped() < sieves.get(i - 1).costPerRowDropped()) {

@@ -13,6 +13,7 @@ import dev.tideline.plan.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The stripe of a segment that a scanner is at, and the rows still wanted. A column is fetched only when asked for. */
 final class Stripe {
@@ -55,6 +56,10 @@ final class Stripe {
             chunks[column] = segment.chunk(number, ordinals.get(column));
         }
         return chunks[column];
+    }
+
+    List<Integer> fetchedOrdinals() {
+        return IntStream.range(0, chunks.length).filter(column -> chunks[column] != null).mapToObj(ordinals::get).sorted().toList();
     }
 
     /** Decodes the slice's rows. */

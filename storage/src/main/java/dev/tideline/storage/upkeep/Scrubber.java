@@ -1,5 +1,6 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.storage.disk.Copy;
 import dev.tideline.storage.disk.SegmentStore;
 import java.util.ArrayDeque;
@@ -12,6 +13,9 @@ import java.util.List;
 public final class Scrubber {
     /** 8 MB/s at the usual beat, which covers a terabyte in a day and a half. */
     private static final long BYTES_PER_BEAT = 4 << 20;
+
+    /** While queries read from the disk, they get nearly all of it. */
+    private static final long BYTES_PER_BUSY_BEAT = BYTES_PER_BEAT / 16;
 
     /** Opening a file costs about as much as reading this much of it. */
     private static final long BYTES_PER_FILE = 32 << 10;
@@ -27,11 +31,14 @@ public final class Scrubber {
 
     private final SegmentStore store;
     private final Deque<Copy> unchecked = new ArrayDeque<>();
+    private final ChunkCache cache;
+    private long missesSeen;
     private int restBeats;
     private long allowanceBytes = BYTES_AT_START;
 
-    public Scrubber(SegmentStore store) {
+    public Scrubber(SegmentStore store, ChunkCache cache) {
         this.store = store;
+        this.cache = cache;
     }
 
     public synchronized void scrub() {
@@ -51,6 +58,8 @@ public final class Scrubber {
                 store.verify(copy);
             }
         }
-        allowanceBytes = Math.min(allowanceBytes, 0) + BYTES_PER_BEAT;
+        boolean busy = cache.misses() != missesSeen && !cache.hasRoomToSpare();
+        missesSeen = cache.misses();
+        allowanceBytes = Math.min(allowanceBytes, 0) + (busy ? BYTES_PER_BUSY_BEAT : BYTES_PER_BEAT);
     }
 }

@@ -1,0 +1,53 @@
+package dev.tideline.columns.segment;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/**
+ * Tells Linux which bytes of a file are wanted. Left to guess, it reads megabytes beyond them, which are other columns, or rows that other
+ * replicas are scanning. Only advice: where it fails, or on another system, reads are merely slower.
+ */
+final class ExactReads {
+    private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
+
+    /** O_NONBLOCK, so that opening never waits, and O_CLOEXEC. */
+    private static final int READ_ONLY = 0x800 | 0x80000;
+
+    private static final int WILL_NEED = 3;
+    private static final MethodHandle OPEN = function("open", ADDRESS, JAVA_INT);
+    private static final MethodHandle ADVISE = function("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+    private static final MethodHandle CLOSE = function("close", JAVA_INT);
+
+    private ExactReads() {}
+
+    /** Starts the disk on these bytes. A read that then finds them under way sets off no guessing. */
+    static void announce(Path file, long offset, long length) {
+        if (!LINUX || length <= 0) {
+            return;
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), READ_ONLY);
+            if (descriptor >= 0) {
+                int _ = (int) ADVISE.invokeExact(descriptor, offset, length, WILL_NEED);
+                int _ = (int) CLOSE.invokeExact(descriptor);
+            }
+        } catch (RuntimeException | Error failure) {
+            throw failure;
+        } catch (Throwable impossible) {
+            throw new AssertionError(impossible);
+        }
+    }
+
+    private static MethodHandle function(String name, MemoryLayout... arguments) {
+        Linker linker = Linker.nativeLinker();
+        return LINUX ? linker.downcallHandle(linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, arguments)) : null;
+    }
+}
