@@ -6,6 +6,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 ## The goal
 - [The main job](the-main-job.md): why the number is p99 time to the final answer, and why it takes a cluster.
 - [Measuring fairly](measuring-fairly.md): how the first benchmark leaned our way, and what was changed.
+- [A benchmark for many machines](a-benchmark-for-many-machines.md): answers for billions of rows in one pass, and loading without small segments.
 
 ## When a row may leave
 - [What monotonicity changed](what-monotonicity-changed.md): one bit for each operator is not enough; merging, leaving and finishing are separate questions.
@@ -32,6 +33,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 
 ## Work on rows
 - [The storage format](storage-format.md): our own bit-packed segments, with every type stored as ordered integers.
+- [Scanning from cold disks](reading-cold-disks.md): the disks ran at their cap, and read the wrong bytes.
 - [Scanning packed data](scanning-packed-data.md): compare before decoding, and decode only what survives.
 - [Evaluating expressions](evaluating-expressions.md): a fast loop that hopes, and a slow definition that it may fall back on.
 - [One key table](one-key-table.md): groupings, joins and recursion number their keys in the same way.

@@ -51,7 +51,10 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--memory", paramLabel = "SIZE", description = "The default is half of the machine's.")
     private String memory;
 
-    @Option(names = "--cache", paramLabel = "SIZE", description = "The part of that for column chunks. The default, and the most, is about half.")
+    @Option(
+            names = "--cache",
+            paramLabel = "SIZE",
+            description = "The part of that for column chunks. The default, and the most, is about half.")
     private String cache;
 
     @Option(names = "--cores", paramLabel = "C", description = "The default is all of the machine's.")
@@ -79,16 +82,10 @@ final class NodeCommand implements Callable<Integer> {
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         NodeResources resources =
                 new NodeResources(memory == null ? machineBytes / 2 : NodeResources.parseBytes(memory), cores);
-        long cacheBytes = Math.min(resources.cacheBytes(), cache == null ? Long.MAX_VALUE : NodeResources.parseBytes(cache));
+        long cacheBytes =
+                Math.min(resources.cacheBytes(), cache == null ? Long.MAX_VALUE : NodeResources.parseBytes(cache));
         List<String> command = resources.command(new NodeOptions(
-                directory.toAbsolutePath(),
-                host,
-                port,
-                addresses,
-                resources.cacheBytes(),
-                protection,
-                trustDisk,
-                rack));
+                directory.toAbsolutePath(), host, port, addresses, cacheBytes, protection, trustDisk, rack));
         Files.writeString(Path.of(System.getProperty("tideline.commandFile")), String.join("\0", command) + "\0");
         return 0;
     }

@@ -49,7 +49,9 @@ public final class ThreadedHost implements Host, AutoCloseable {
         this.controlLoop = controlLoop;
         this.cores = cores;
         this.pool = new ComputePool(cores, controlLoop);
-        this.readers = Executors.newFixedThreadPool(READERS_PER_CORE * cores, Thread.ofPlatform().name("read-ahead").daemon().factory());
+        this.readers = Executors.newFixedThreadPool(
+                READERS_PER_CORE * cores,
+                Thread.ofPlatform().name("read-ahead").daemon().factory());
     }
 
     @Override
@@ -140,7 +142,7 @@ public final class ThreadedHost implements Host, AutoCloseable {
     @Override
     public void close() {
         pool.close();
-readers.shutdownNow();
+        readers.shutdownNow();
     }
 
     /** Half a decision could count a unit and lose its rows. */

@@ -44,7 +44,7 @@ final class Assignment {
         this.host = post.host();
         this.id = id;
         this.definition = definition;
-        this.readAhead = new ReadAhead(host, segments, budget);
+        this.readAhead = new ReadAhead(host::read, host.cores(), segments, budget);
         this.budget = budget;
         this.shelf = shelf;
         this.fetches = new Fetches(post, id, budget, this::enqueue);
@@ -138,7 +138,7 @@ final class Assignment {
             post.reply(
                     new Message.Returned(id, queue.stream().mapToInt(Task::unit).toArray(), Reason.NOT_STARTED));
             queue.forEach(fetches::release);
-queue.forEach(readAhead::release);
+            queue.forEach(readAhead::release);
             queue.clear();
             queuedWeight = 0;
         }

@@ -159,6 +159,9 @@ final class Lane {
                 morsel.fromRow(),
                 morsel.toRow(),
                 Sink.of(rows -> passUnlessStopped(rows, in), in::finish));
+        if (reader.hasReadDisk()) {
+            assignment.readAhead().neededDisk(scanner.fetchedOrdinals());
+        }
     }
 
     private void passUnlessStopped(Batch rows, Sink in) {

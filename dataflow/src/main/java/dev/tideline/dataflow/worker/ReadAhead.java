@@ -1,17 +1,17 @@
 package dev.tideline.dataflow.worker;
 
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.segment.SegmentUnavailableException;
-import dev.tideline.columns.SqlException;
-import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Work;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Once a job has had to wait for the disk, reads its next morsels on other threads. The disk then works while the core does, and the core is
@@ -20,7 +20,8 @@ import java.util.concurrent.CompletableFuture;
 final class ReadAhead {
     private static final int MORSELS_PER_CORE = 3;
 
-    private final Host host;
+    private final Executor readers;
+    private final int cores;
     private final SegmentSource segments;
     private final MemoryBudget budget;
     private final Map<Work.Morsel, CompletableFuture<SegmentReader>> reads = new IdentityHashMap<>();
@@ -28,8 +29,9 @@ final class ReadAhead {
     /** Those that the latest scan from disk fetched. A selective filter needs most columns too seldom to read them ahead. */
     private volatile List<Integer> columns;
 
-    ReadAhead(Host host, SegmentSource segments, MemoryBudget budget) {
-        this.host = host;
+    ReadAhead(Executor readers, int cores, SegmentSource segments, MemoryBudget budget) {
+        this.readers = readers;
+        this.cores = cores;
         this.segments = segments;
         this.budget = budget;
     }
@@ -57,17 +59,25 @@ final class ReadAhead {
     }
 
     private synchronized CompletableFuture<?> startReads(Collection<Task> upcoming) {
-        int most = budget.isTight() ? 1 : MORSELS_PER_CORE * host.cores();
-        upcoming.stream().flatMap(task -> morsels(task).stream()).limit(most).forEach(morsel -> reads.computeIfAbsent(morsel, this::read));
-        return morsels(upcoming.iterator().next()).stream().map(reads::get).filter(read -> read != null && !read.isDone()).findFirst().orElse(null);
+        int most = budget.isTight() ? 1 : MORSELS_PER_CORE * cores;
+        upcoming.stream()
+                .flatMap(task -> morsels(task).stream())
+                .limit(most)
+                .forEach(morsel -> reads.computeIfAbsent(morsel, this::read));
+        return morsels(upcoming.iterator().next()).stream()
+                .map(reads::get)
+                .filter(read -> read != null && !read.isDone())
+                .findFirst()
+                .orElse(null);
     }
 
     private CompletableFuture<SegmentReader> read(Work.Morsel morsel) {
         CompletableFuture<SegmentReader> read = new CompletableFuture<>();
-        host.read(() -> {
+        readers.execute(() -> {
             try {
                 if (!budget.isClosed() && !read.isDone()) {
-                    SegmentReader reader = segments.open(morsel.segment(), morsel.checksum()).holding(morsel.fromRow(), morsel.toRow(), columns);
+                    SegmentReader reader = segments.open(morsel.segment(), morsel.checksum())
+                            .holding(morsel.fromRow(), morsel.toRow(), columns);
                     budget.reserve(reader.heldBytes());
                     if (!read.complete(reader)) {
                         budget.reserve(-reader.heldBytes());

@@ -189,7 +189,9 @@ public final class SimulatedNode {
         }
 
         @Override
-        public void read(Runnable task) { compute(task); }
+        public void read(Runnable task) {
+            compute(task);
+        }
 
         @Override
         public int computeBacklog() {
