@@ -36,9 +36,10 @@ record Driver(Machines machines, Answers answers, Records records, int perKind, 
         switch (phase) {
             case LOAD -> new Loads(machines, answers.workload()).oversee(records, Duration.ofSeconds(seconds));
             case WARM -> {
-                // First the gateways of the crowd, and then the one that the lone client uses.
-                measure(phase.label(), analysts(HEALTHY, mix()), 40, seconds / 2);
-                measure(phase.label(), analysts(HEALTHY, mix()), 1, seconds / 2);
+                // The crowd shows the compilers what is hot on every gateway. They get the processor only once it has
+                // gone.
+                measure(phase.label(), analysts(HEALTHY, mix()), 40, seconds / 4);
+                measure(phase.label(), analysts(HEALTHY, mix()), 1, seconds * 3 / 4);
             }
             case HEALTHY -> eachKind(phase, HEALTHY);
             case CPU, NETWORK, MOVING, KILLED -> eachKind(phase, FAILING);
