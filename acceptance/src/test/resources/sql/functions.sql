@@ -48,3 +48,4 @@ SELECT to_date('soon', 'YYYY-MM-DD')
 SELECT id, to_timestamp(f), to_timestamp(l), to_timestamp(1700000000.25), make_timestamp(2024, 2, 29, k, 7, 1.5), date_bin('7 hours', ts, timestamp '2025-01-01 00:00:01') FROM a
 SELECT make_timestamp(2024, 1, 1, 25, 0, 0)
 SELECT i * 2147483647 + NULL FROM a
+SELECT id, t SIMILAR TO '(a|b)%', t NOT SIMILAR TO '_', t SIMILAR TO '[a-z_]+', t SIMILAR TO '\d{2}\%', t SIMILAR TO 'a.b', t SIMILAR TO 'a|ab', t SIMILAR TO '[[:alpha:]]_?', t SIMILAR TO NULL FROM a

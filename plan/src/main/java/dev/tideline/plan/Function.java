@@ -52,7 +52,7 @@ public enum Function {
 
     /** A text, then a literal pattern. */
     TO_TIMESTAMP,
-    /** Months, days and microseconds. */
+    /** Months, days and microseconds, as BIGINTs or as doubles. A fraction passes down to the next part. */
     MAKE_INTERVAL,
     /** The interval of so many microseconds, with its whole days taken out. */
     ELAPSED,

@@ -18,7 +18,10 @@ final class OperatorChains {
         return Stream.of(
                         chains("p", "NOT", "AND ?,OR ?,IS TRUE,IS NOT FALSE,IS UNKNOWN,= NOT ?,::int,+ 1"),
                         chains("i", "-", "+ ?,- - ?,* ?,& ?,| ?,# ?,/ 2,% 3,= true,IS TRUE"),
-                        chains("t", "NOT", "|| ?,LIKE ?,NOT ILIKE ? ESCAPE '!',~ ?,!~* ?,= true,IS TRUE"))
+                        chains(
+                                "t",
+                                "NOT",
+                                "|| ?,LIKE ?,SIMILAR TO '(a|t)%',NOT ILIKE ? ESCAPE '!',~ ?,!~* ?,= true,IS TRUE"))
                 .flatMap(List::stream);
     }
 

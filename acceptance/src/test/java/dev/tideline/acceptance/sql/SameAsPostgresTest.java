@@ -117,6 +117,14 @@ class SameAsPostgresTest {
     }
 
     @Test
+    void anAverageOfIntervalsDoesNotOverflowWhereTheirSumDoes() {
+        String query = "SELECT %s(interval '100000 years 1 hour') FROM a";
+        assertThat(Answer.of(twins.tideline(), query.formatted("avg")).rows())
+                .containsExactly(List.of("100000 years 01:00:00"));
+        assertThat(Answer.of(twins.tideline(), query.formatted("sum")).error()).isEqualTo("22008");
+    }
+
+    @Test
     void realsAndIntervalsTravelInBinary() throws SQLException {
         List<Answer> answers = new ArrayList<>();
         for (Connection connection : List.of(twins.postgres(), twins.tideline())) {

@@ -34,7 +34,10 @@ final class IntervalFunctions {
 
     private static Interval interval(Function function, Object[] values) {
         return switch (function) {
-            case MAKE_INTERVAL -> Interval.of((long) values[0], (long) values[1], (long) values[2]);
+            case MAKE_INTERVAL ->
+                values[0] instanceof Double months
+                        ? ofFractions(months, (double) values[1], (double) values[2])
+                        : Interval.of((long) values[0], (long) values[1], (long) values[2]);
             case ELAPSED -> Interval.elapsed((long) values[0]);
             case AGE -> age((long) values[0], (long) values[1]);
             case INTERVAL_ADD -> add(Interval.unpack(values[0]), Interval.unpack(values[1]));
@@ -65,15 +68,19 @@ final class IntervalFunctions {
         return Interval.of(-(long) interval.months(), -(long) interval.days(), Math.negateExact(interval.micros()));
     }
 
-    /** A fraction of a month becomes days, and a fraction of a day becomes time. Nothing is carried upward. */
     private static Interval scale(Interval interval, DoubleUnaryOperator scaling) {
-        double months = scaling.applyAsDouble(interval.months());
-        double days = scaling.applyAsDouble(interval.days());
+        return ofFractions(
+                scaling.applyAsDouble(interval.months()),
+                scaling.applyAsDouble(interval.days()),
+                scaling.applyAsDouble(interval.micros()));
+    }
+
+    /** A fraction of a month becomes days, and a fraction of a day becomes time. Nothing is carried upward. */
+    private static Interval ofFractions(double months, double days, double time) {
         double spareDays = toMillionths(months % 1 * 30);
         double spareSeconds = toMillionths((days % 1 + spareDays - (long) spareDays) * (DAY / SECOND));
         long carriedDays = (long) (spareSeconds / (DAY / SECOND));
-        double micros = Math.rint(
-                scaling.applyAsDouble(interval.micros()) + (spareSeconds - carriedDays * (DAY / SECOND)) * SECOND);
+        double micros = Math.rint(time + (spareSeconds - carriedDays * (DAY / SECOND)) * SECOND);
         if (!(Math.abs(micros) < Long.MAX_VALUE)) {
             throw Interval.outOfRange();
         }

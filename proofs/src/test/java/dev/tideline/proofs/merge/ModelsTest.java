@@ -59,6 +59,22 @@ class ModelsTest {
     }
 
     @Test
+    void stringAggregateIsABag() {
+        List<List<Object>> domain = List.of(row("b", "", "1"), row("1:", "", "2"), row("a", "", "3"));
+        Plan.Grouped plan = aggregate(BuiltIn.STRING_AGG, List.of(), Type.TEXT, Type.TEXT, Type.TEXT);
+        Subject<IntExpr> model = new Models.Bag(z3);
+        forEveryInput(domain, (rows, cut) -> {
+            StringBuilder expected = new StringBuilder();
+            for (List<Object> key : domain) {
+                long copies = evaluate(model, rows, row -> List.of(row.equals(key) ? 1L : 0L))
+                        .getFirst();
+                expected.repeat((String) key.getFirst(), (int) copies);
+            }
+            assertThat(grouped(plan, rows, cut)).containsExactly(row(rows.isEmpty() ? null : expected.toString()));
+        });
+    }
+
+    @Test
     void groupByIsAMapOfSums() {
         List<List<Object>> domain = List.of(row(0L, 1L), row(0L, -1L), row(1L, 5L), row(null, 2L), row(null, 0L));
         Plan.Grouped plan = aggregate(BuiltIn.SUM, List.of(0), Type.BIGINT, Type.BIGINT);

@@ -4,12 +4,9 @@ import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
-import dev.tideline.plan.Function;
-import dev.tideline.sql.typing.Arithmetic;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Intervals;
 import dev.tideline.sql.typing.Term;
-import java.util.ArrayList;
 import java.util.List;
 
 /** An aggregate as a query calls it: one or more measures, and how their results make its value. */
@@ -20,7 +17,7 @@ record Compound(List<Measure> parts, java.util.function.Function<List<Expression
                 : measure.arguments().getFirst().type();
         boolean sums = measure.function() == BuiltIn.SUM;
         if (type.equals(Type.INTERVAL) && (sums || measure.function() == BuiltIn.AVG)) {
-            return ofIntervals(measure, sums);
+            return ofIntervals(measure);
         }
         if (measure.arguments().stream().anyMatch(argument -> argument.type().equals(Type.REAL))
                 && AggregateCalls.isChangedByRepeats(measure.function())) {
@@ -38,24 +35,15 @@ record Compound(List<Measure> parts, java.util.function.Function<List<Expression
         return finish.apply(parts.stream().map(result).toList());
     }
 
-    /** Months, days and microseconds are summed apart. */
-    private static Compound ofIntervals(Measure measure, boolean sums) {
+    /** Months, days and microseconds are aggregated apart, so an average does not overflow where the sum would. */
+    private static Compound ofIntervals(Measure measure) {
         if (measure.distinct()) {
             throw SqlException.notSupported("A DISTINCT sum or average of intervals");
         }
-        List<Expression> fields = Intervals.parts(measure.arguments().getFirst());
-        List<Measure> parts = new ArrayList<>(
-                fields.stream().map(field -> Measure.of(BuiltIn.SUM, field)).toList());
-        if (sums) {
-            return new Compound(parts, Intervals::fromParts);
-        }
-        parts.add(Measure.of(BuiltIn.COUNT, fields.getFirst()));
         return new Compound(
-                parts,
-                results -> Arithmetic.apply(
-                                Function.DIVIDE,
-                                Term.of(Intervals.fromParts(results.subList(0, fields.size()))),
-                                Term.of(results.getLast()))
-                        .value());
+                Intervals.parts(measure.arguments().getFirst()).stream()
+                        .map(part -> new Measure(measure.function(), List.of(part)))
+                        .toList(),
+                Intervals::fromParts);
     }
 }

@@ -15,6 +15,7 @@ import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.Literals;
+import dev.tideline.sql.typing.SimilarPatterns;
 import dev.tideline.sql.typing.Term;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -178,6 +179,9 @@ final class ExpressionBinder {
             case IN, NOT_IN -> Conditions.notIf(kind == SqlKind.NOT_IN, in(call.operand(0), call.operand(1)));
             case BETWEEN -> between(call, (SqlBetweenOperator) call.getOperator());
             case LIKE -> like(call, (SqlLikeOperator) call.getOperator());
+            case SIMILAR ->
+                Conditions.notIf(
+                        ((SqlLikeOperator) call.getOperator()).isNegated(), similar(all(call.getOperandList())));
             default -> {
                 if (!RowComparison.isComparison(kind)) {
                     throw Syntax.unsupported(call);
@@ -231,6 +235,14 @@ final class ExpressionBinder {
         }
         return Conditions.notIf(
                 operator.isNegated(), library.call("like", terms).value());
+    }
+
+    private Expression similar(List<Term> terms) {
+        Term pattern = SimilarPatterns.asRegularExpression(terms.subList(1, terms.size()));
+        return scope.binding()
+                .library()
+                .call("~", List.of(terms.getFirst(), pattern))
+                .value();
     }
 
     private static boolean isCaseless(Term escape) {

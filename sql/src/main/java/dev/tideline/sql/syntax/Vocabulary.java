@@ -16,12 +16,12 @@ final class Vocabulary {
 
     /** Words that are keywords only in these sequences. */
     static final List<String[]> PHRASES = phrases("""
-            group by,order by,nulls first,nulls last,with recursive,grouping sets,is unknown,is not unknown,\
+            similar to,group by,order by,nulls first,nulls last,with recursive,grouping sets,is unknown,is not unknown,\
             fetch first,fetch next,rows only,row only,partition by,within group,current row,\
             unbounded preceding,unbounded following""");
 
     private static final List<String[]> UNSUPPORTED_PHRASES = phrases("""
-            similar to,from only,join only,at time zone,with ties,with ordinality,on conflict,limit null,using <,using >,\
+            from only,join only,at time zone,with ties,with ordinality,on conflict,limit null,using <,using >,\
             groups between,groups unbounded,exclude current,exclude group,exclude ties""");
     static final Set<String> UNSUPPORTED_WORDS =
             Set.of("array", "collate", "for", "into", "overlaps", "tablesample", "default", "returning");
