@@ -23,6 +23,7 @@
     <module>proofs</module>
     <module>bench</module>
     <module>drill</module>
+    <module>fuzz</module>
     <module>acceptance</module>
   </modules>
 

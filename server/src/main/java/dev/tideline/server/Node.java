@@ -56,6 +56,7 @@ public final class Node {
         // Nothing here uses Java's serialisation. This keeps it so, whatever a library is sent.
         ObjectInputFilter.Config.setSerialFilter(_ -> ObjectInputFilter.Status.REJECTED);
         try {
+            Heap.guard();
             start(NodeOptions.fromArguments(arguments));
         } catch (Exception | Error e) {
             LOG.error("The node could not start", e);
@@ -63,8 +64,8 @@ public final class Node {
         }
     }
 
-    private static void start(NodeOptions options) throws Exception {
-        Heap.guard();
+    /** Returns once the node answers SQL. */
+    public static ReplicatedCatalog start(NodeOptions options) throws Exception {
         long workingBytes = Runtime.getRuntime().maxMemory() - options.cacheBytes();
         Protection.Keys keys = options.protection().load(options.host(), System.getenv());
         Optional<Identity> toClients = keys.credentials().map(Credentials::toClients);
@@ -118,6 +119,7 @@ public final class Node {
         listener.serve(new Doorkeeper(gateway, catalog, log));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(listener, catalog), "stop"));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());
+        return catalog;
     }
 
     private static void stop(SqlListener listener, ReplicatedCatalog catalog) {

@@ -1,6 +1,7 @@
 package dev.tideline.transport;
 
 import dev.tideline.columns.Heap;
+import java.util.function.ObjIntConsumer;
 import dev.tideline.transport.tls.Credentials;
 import dev.tideline.transport.tls.Handshakes;
 import io.netty.channel.EventLoop;
@@ -56,6 +57,7 @@ public final class Transport implements AutoCloseable {
     private long quietUntilNanos = System.nanoTime();
     private final LongAdder messages = new LongAdder();
     private final LongAdder bytes = new LongAdder();
+    private volatile ObjIntConsumer<byte[]> eavesdropper = (_, _) -> {};
     private volatile IntPredicate deafTo = _ -> false;
     private volatile Function<byte[], CompletableFuture<byte[]>> strangers =
             _ -> CompletableFuture.completedFuture(null);
@@ -149,6 +151,11 @@ public final class Transport implements AutoCloseable {
         deafTo = senders;
     }
 
+    /** For the fuzzer, which starts from real messages. It is shown each that arrives, and its channel's number. */
+    public void eavesdrop(ObjIntConsumer<byte[]> listener) {
+        eavesdropper = listener;
+    }
+
     /** The network thread. Its timers are good to well under a millisecond. */
     public ScheduledExecutorService loop() {
         return loop;
@@ -231,6 +238,7 @@ public final class Transport implements AutoCloseable {
             count(message);
         }
         try {
+            eavesdropper.accept(message, channel);
             receiver.receive(from, message);
         } catch (RuntimeException | OutOfMemoryError e) {
             Heap.haltIfOutOfMemory(e);

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.raft.RaftMessage.Reply;
 import java.io.IOException;
@@ -143,7 +144,7 @@ final class Inbox implements AutoCloseable {
                 byte[] body = work.call();
                 require(run.failure() == null);
                 reply.complete(new Reply(run.tokens.own(), body));
-            } catch (ServerNotReadyException | InterruptedException e) {
+            } catch (ServerNotReadyException | InvalidProtocolBufferException | InterruptedException e) {
                 reply.completeExceptionally(e);
             } catch (Exception e) {
                 run.fail(e instanceof ExecutionException ? e.getCause() : e);

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.columns.wire.Codec;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,6 +23,13 @@ public record Entry(String id, long since, int part, int parts, byte[] bytes, lo
 
     public static final Codec<Entry> CODEC = Codec.stored(Entry.class);
     static final Codec<Command> COMMANDS = Codec.of(Command.class);
+
+    /** An entry that could not be applied would stop every voter, each time that it replayed its log. */
+    public Entry {
+        if (id == null || bytes == null || bytes.length > PART_BYTES || part < 0 || part >= parts) {
+            throw new MalformedException("An entry is incomplete");
+        }
+    }
 
     /** The entries to commit, one after another. */
     public static List<Entry> of(Command command, long since) {

@@ -59,6 +59,7 @@ final class Rules {
 
     static CatalogState.Step apply(CatalogState before, Command command, long clockMillis) {
         try {
+            WellFormed.check(command);
             Rules rules = new Rules(before, clockMillis);
             return rules.finish(rules.run(command));
         } catch (SqlException refusal) {
@@ -111,6 +112,9 @@ final class Rules {
         if (tables.ids().containsKey(create.name()) || views.byName().containsKey(create.name())) {
             throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
         }
+        require(
+                create.partitions() > 0 && create.partitionKey().stream().allMatch(column -> column >= 0 && column < create.columns().size()),
+                "a table's partitions are impossible");
         tables = tables.create(
                 new Table(version, create.name(), create.columns(), create.partitionKey(), create.partitions()));
         return version;

@@ -1,5 +1,8 @@
 package dev.tideline.cli.files;
 
+import dev.tideline.columns.SqlState;
+import java.io.EOFException;
+import java.util.zip.ZipException;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -25,8 +28,13 @@ public final class DataFiles {
             throws IOException {
         if (isParquet(file)) {
             ParquetFiles.read(file, table, columns, out);
-        } else {
+            return;
+        }
+        try {
             CsvFiles.read(file, table, columns, csvHeader, out);
+        } catch (ZipException | EOFException e) {
+            String why = e instanceof ZipException ? e.getMessage() : "it ends too soon";
+            throw new SqlException(SqlState.BAD_COPY_FORMAT, file + " is not a sound gzip file: " + why);
         }
     }
 

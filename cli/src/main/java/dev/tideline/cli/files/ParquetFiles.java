@@ -28,8 +28,13 @@ final class ParquetFiles {
 
     private ParquetFiles() {}
 
+    private interface Step<T> {
+        T take() throws IOException;
+    }
+
     static void read(Path file, String table, List<Column> columns, Consumer<Batch> out) throws IOException {
-        try (ParquetFileReader parquet = ParquetFileReader.open(InputFile.of(file))) {
+        InputFile input = InputFile.of(file);
+        try (ParquetFileReader parquet = reading(file, () -> ParquetFileReader.open(input))) {
             FileSchema schema = parquet.getFileSchema();
             if (!schema.isFlatSchema()) {
                 throw SqlException.notSupported(file + ": a nested column");
@@ -39,21 +44,39 @@ final class ParquetFiles {
                     table,
                     columns,
                     schema.getColumns().stream().map(ColumnSchema::name).toList());
-            try (ColumnReaders readers = parquet.buildColumnReaders(ColumnProjection.all())
-                    .batchSize(BATCH_ROWS)
-                    .build()) {
-                for (long before = 0; readers.nextBatch(); before += readers.getRecordCount()) {
-                    List<Vector> vectors = new ArrayList<>();
-                    for (int i = 0; i < mapping.given().size(); i++) {
-                        vectors.add(convert(
-                                readers.getColumnReader(i), mapping.given().get(i), file, before));
-                    }
-                    out.accept(mapping.complete(readers.getRecordCount(), vectors));
+            try (ColumnReaders readers = reading(file, () -> {
+                ParquetClaims.check(input, parquet.getFileMetaData());
+                return parquet.buildColumnReaders(ColumnProjection.all()).batchSize(BATCH_ROWS).build();
+            })) {
+                for (long before = 0; reading(file, readers::nextBatch); before += readers.getRecordCount()) {
+                    long rowsBefore = before;
+                    out.accept(reading(file, () -> convert(readers, mapping, file, rowsBefore)));
                 }
             }
-        } catch (ParquetReadException e) {
-            throw new SqlException(SqlState.BAD_COPY_FORMAT, file + " is not a sound Parquet file: " + e.getMessage());
         }
+    }
+
+    /** On bad bytes the reader may fail in any way. What becomes of the batches is not its fault, and stays outside. */
+    private static <T> T reading(Path file, Step<T> step) {
+        try {
+            return step.take();
+        } catch (SqlException e) {
+            throw e;
+        } catch (UnsupportedOperationException e) {
+            throw new SqlException(SqlState.NOT_SUPPORTED, file + ": " + e.getMessage());
+        } catch (IOException | RuntimeException | StackOverflowError e) {
+            throw new SqlException(SqlState.BAD_COPY_FORMAT, file + " is not a sound Parquet file: " + e.getMessage());
+        } catch (OutOfMemoryError e) {
+            throw new SqlException(SqlState.RESOURCE_LIMIT, file + " has a page that does not fit in memory.");
+        }
+    }
+
+    private static Batch convert(ColumnReaders readers, ColumnMapping mapping, Path file, long rowsBefore) {
+        List<Vector> vectors = new ArrayList<>();
+        for (int i = 0; i < mapping.given().size(); i++) {
+            vectors.add(convert(readers.getColumnReader(i), mapping.given().get(i), file, rowsBefore));
+        }
+        return mapping.complete(readers.getRecordCount(), vectors);
     }
 
     private static Vector convert(ColumnReader reader, Column column, Path file, long rowsBefore) {

@@ -101,7 +101,7 @@ final class ParquetValues {
         return within(
                 greatest,
                 values,
-                row -> BigDecimal.valueOf(values.applyAsLong(row), scale).toPlainString());
+                row -> BigDecimal.valueOf(values.applyAsLong(row), scale).toString());
     }
 
     private Copier unsigned() {
@@ -112,7 +112,7 @@ final class ParquetValues {
 
     private Copier wideDecimals(int scale) {
         byte[][] values = reader.getBinaries();
-        return throughText(row -> new BigDecimal(new BigInteger(values[row]), scale).toPlainString());
+        return throughText(row -> new BigDecimal(new BigInteger(values[row]), scale).toString());
     }
 
     private Copier doubles(IntToDoubleFunction values) {

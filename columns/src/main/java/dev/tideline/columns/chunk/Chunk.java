@@ -59,7 +59,7 @@ public sealed interface Chunk permits OrderedChunk, PlainTextChunk, WideChunk {
             case WIDE -> new WideChunk(nulls, new PackedLongs(in, rows), new PackedLongs(in, rows));
             case TEXT ->
                 in.readBoolean()
-                        ? new PlainTextChunk(nulls, in.readDictionary())
+                        ? PlainTextChunk.read(in, nulls, rows)
                         : new DictionaryChunk(nulls, in.readDictionary(), new PackedLongs(in, rows));
         };
     }

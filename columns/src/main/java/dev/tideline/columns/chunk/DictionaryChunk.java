@@ -1,5 +1,6 @@
 package dev.tideline.columns.chunk;
 
+import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.DictionaryBuilder;
 import dev.tideline.columns.TextVector;
@@ -13,6 +14,9 @@ final class DictionaryChunk extends OrderedChunk {
 
     DictionaryChunk(NullMask nulls, Dictionary dictionary, PackedLongs codes) {
         super(nulls, codes);
+        if (!codes.areBelow(dictionary.size())) {
+throw new MalformedException("A code is not in the dictionary");
+}
         this.dictionary = dictionary;
     }
 

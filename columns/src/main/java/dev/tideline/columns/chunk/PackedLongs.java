@@ -84,6 +84,33 @@ final class PackedLongs {
         return maximum;
     }
 
+    /** Whether every number is from zero to {@code limit - 1}. A block's width has room above its greatest, so it looks. */
+    boolean areBelow(int limit) {
+        long[] excess = new long[WORDS_PER_BLOCK];
+        for (int block = 0; block < offsets.length; block++) {
+            if (least[block] < 0 || least[block] > greatest[block] || greatest[block] >= limit) {
+                return false;
+            }
+            int width = width(block);
+            long span = greatest[block] - least[block];
+            long room = (1L << width) - 1;
+            if (least[block] + room < limit) {
+                continue;
+            }
+            if (SIMD && width <= SimdPacking.MAX_COMPARED_WIDTH) {
+                SimdPacking.flipBetween(bytes, offsets[block], width, span, room, excess, words(block));
+            } else {
+                BitPacking.flipBetween(bytes, offsets[block], width, span, room, excess, words(block));
+            }
+            for (long word : excess) {
+                if (word != 0) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
     long bytes() {
         return 128 + bytes.length + 20L * offsets.length;
     }

@@ -1,5 +1,7 @@
 package dev.tideline.columns.chunk;
 
+import dev.tideline.columns.wire.WireReader;
+import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.DictionaryBuilder;
 import dev.tideline.columns.TextVector;
@@ -26,6 +28,14 @@ record PlainTextChunk(NullMask nulls, Dictionary strings) implements Chunk {
             inRowOrder.add(vector, row);
         }
         out.writeDictionary(((TextVector) inRowOrder.build()).dictionary());
+    }
+
+    static PlainTextChunk read(WireReader in, NullMask nulls, int rows) {
+        Dictionary strings = in.readDictionary();
+        if (strings.size() != rows) {
+            throw new MalformedException("There are " + strings.size() + " strings for " + rows + " rows");
+        }
+        return new PlainTextChunk(nulls, strings);
     }
 
     @Override

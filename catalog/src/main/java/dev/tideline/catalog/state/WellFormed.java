@@ -1,0 +1,39 @@
+package dev.tideline.catalog.state;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Segment;
+import java.lang.reflect.RecordComponent;
+import java.util.List;
+import java.util.Optional;
+
+/** The codec lets any reference be null. One that got into the catalog would trip every node that read it, for ever. */
+final class WellFormed {
+    private WellFormed() {}
+
+    static void check(Object value) {
+        switch (value) {
+            case null -> throw new SqlException(SqlState.INTERNAL, "a command is incomplete");
+            // Packing a segment into its page reads all of it, inside the rule.
+            case Segment _ -> {}
+            case List<?> list -> list.forEach(WellFormed::check);
+            case Optional<?> optional -> optional.ifPresent(WellFormed::check);
+            case Record record -> {
+                for (RecordComponent component : record.getClass().getRecordComponents()) {
+                    if (!component.getName().equals("loadId")) {
+                        check(read(component, record));
+                    }
+                }
+            }
+            default -> {}
+        }
+    }
+
+    private static Object read(RecordComponent component, Record record) {
+        try {
+            return component.getAccessor().invoke(record);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

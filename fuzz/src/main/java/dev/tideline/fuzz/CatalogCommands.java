@@ -1,0 +1,89 @@
+package dev.tideline.fuzz;
+
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Entry;
+import dev.tideline.catalog.state.History;
+import dev.tideline.catalog.state.Member;
+import dev.tideline.catalog.state.StoredView;
+import dev.tideline.catalog.state.User;
+import dev.tideline.catalog.state.Users;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.segment.EncodedSegment;
+import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.catalog.state.Upload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The commands that reach the catalog through the internal port. On that port, most mutations look like retries and are
+ * skipped. Here each is applied. It stays in the log for good, so whatever it leaves behind must be usable.
+ */
+final class CatalogCommands implements Target {
+    private static final Command.CreateTable TABLE = new Command.CreateTable("t", Sample.COLUMNS, List.of(0), 4);
+
+    private final List<byte[]> seeds = new ArrayList<>();
+    private History history = History.EMPTY;
+
+    CatalogCommands() {
+        run(new Command.Found(IntStream.range(0, 5).mapToObj(node -> new Member(node, "host", node, true)).toList()));
+        long table = run(TABLE);
+        long first = run(new Command.BeginUpload(0));
+        Segment saved = segment(first);
+        run(new Command.CommitLoad(first, table, List.of(saved), "load"));
+        run(new Command.ChangeUsers(new Users.Create("ada", Optional.of("x"), List.of(User.Role.READER))));
+        long open = run(new Command.BeginUpload(1));
+        var other = new Command.CreateTable("u", Sample.COLUMNS, List.of(), 2);
+        List.of(
+                        other,
+                        new Command.CommitLoad(open, table, List.of(segment(open)), null),
+                        new Command.CreateAndLoad(open, other, List.of(segment(open)), "other"),
+                        new Command.MergeSegments(open, table, List.of(new Command.Merge(List.of(saved.id()), segment(open)))),
+                        new Command.ChangeReplicas(0, List.of(new Command.ReplicaChange(saved.id(), List.of(3), List.of(0), 3))),
+                        new Command.Join("new", 1),
+                        new Command.NameRack(1, "rack"),
+                        new Command.ChangeVoter(List.of(0, 1, 2, 3, 4), 4, false),
+                        new Command.CreateAggregate("a", new byte[3]),
+                        new Command.CreateView(new StoredView("v", "SELECT 1", Sample.COLUMNS, List.of("t"), List.of()), false, open),
+                        new Command.ChangeUsers(new Users.Grant(List.of("ada"), List.of(User.Role.ADMIN), true)),
+                        new Command.DropTable("t"))
+                .forEach(command -> seeds.add(Entry.of(command, 0).getFirst().bytes()));
+    }
+
+    @Override
+    public List<byte[]> seeds() {
+        return seeds;
+    }
+
+    @Override
+    public void take(byte[] input) {
+        try (var _ = new Allocation()) {
+            History after = history.apply(new Entry("fuzzed", history.version(), 0, 1, input, 0));
+            History restored = History.decode(after.encode());
+            int nodes = restored.state().members().size();
+            for (TableSnapshot table : restored.state().snapshot().tables().values()) {
+                table.table().partitionKey().forEach(table.table().columns()::get);
+                for (Segment segment : table.segments()) {
+                    if (segment.replicas().isEmpty() || segment.replicas().stream().anyMatch(node -> node < 0 || node >= nodes)) {
+                        throw new AssertionError("A segment is said to be on " + segment.replicas());
+                    }
+                }
+            }
+        }
+    }
+
+    private long run(Command command) {
+        Entry entry = Entry.of(command, history.version()).getFirst();
+        seeds.add(entry.bytes());
+        history = history.apply(entry);
+        return history.outcome(entry.id()).orElseThrow().orThrow().id();
+    }
+
+    private static Segment segment(long upload) {
+        EncodedSegment encoded = SegmentWriter.encode(Sample.COLUMNS.stream().map(Column::type).toList(), List.of(Sample.batch(5)));
+        return SEGMENT;
+    }
+}
