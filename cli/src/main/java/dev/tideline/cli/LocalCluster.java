@@ -58,7 +58,7 @@ public final class LocalCluster {
     private volatile Settings settings;
     private final int seeds;
     private final NodeResources resources;
-    private final LocalSecrets secrets;
+    private LocalSecrets secrets;
     private final LocalRoster roster;
 
     private LocalCluster(Path directory, ClusterFile file) {
@@ -153,6 +153,12 @@ public final class LocalCluster {
             throw new IllegalStateException("Secured nodes cannot talk to open ones. Stop the cluster first.");
         }
         secrets.create();
+        return this;
+    }
+
+    /** Looks for the secret and the password there, and not in the cluster's own folder. */
+    public LocalCluster withSecretsIn(Path folder) {
+        secrets = new LocalSecrets(folder.toAbsolutePath());
         return this;
     }
 

@@ -84,6 +84,6 @@ final class CatalogCommands implements Target {
 
     private static Segment segment(long upload) {
         EncodedSegment encoded = SegmentWriter.encode(Sample.COLUMNS.stream().map(Column::type).toList(), List.of(Sample.batch(5)));
-        return SEGMENT;
+        return new Segment(Upload.segmentId(upload, 0), encoded.checksum(), 1, encoded.rows(), encoded.bytes().length, List.of(0, 1, 2), encoded.statistics());
     }
 }

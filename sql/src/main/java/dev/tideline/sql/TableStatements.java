@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -14,7 +15,6 @@ import java.util.List;
 final class TableStatements {
     private static final List<String> CONSTRAINTS =
             List.of("primary", "unique", "check", "references", "foreign", "constraint", "default", "generated");
-    private static final int MOST_PARTITIONS = 65536;
 
     private TableStatements() {}
 
@@ -35,8 +35,8 @@ final class TableStatements {
             key = tokens.list(tokens::name);
             tokens.expect("partitions");
             partitions = tokens.integer();
-            if (partitions < 1 || partitions > MOST_PARTITIONS) {
-                throw new SqlException(SqlState.INVALID_PARAMETER, "PARTITIONS must be from 1 to " + MOST_PARTITIONS);
+            if (partitions < 1 || partitions > Table.MOST_PARTITIONS) {
+                throw new SqlException(SqlState.INVALID_PARAMETER, "PARTITIONS must be from 1 to " + Table.MOST_PARTITIONS);
             }
         }
         if (columns.isEmpty()) {

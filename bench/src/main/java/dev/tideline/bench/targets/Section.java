@@ -21,6 +21,7 @@ public enum Section {
     SHOP(study -> new OtherData(study).shop()),
     MEDIANS(study -> new OtherData(study).medians()),
     COST(study -> new Costs(study).measure()),
+    SECURITY(study -> new Security(study).measure()),
     LOST(study -> new LostNodes(study).measure()),
     DUCKDB(study -> new Rivals(study).duckDb()),
     CLUSTERS(study -> new Rivals(study).trinoAndSpark());

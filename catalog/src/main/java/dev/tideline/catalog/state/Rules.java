@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import java.util.Collection;
 import dev.tideline.catalog.state.Command.AbortUpload;
 import dev.tideline.catalog.state.Command.BeginUpload;
 import dev.tideline.catalog.state.Command.ChangeReplicas;
@@ -113,7 +114,7 @@ final class Rules {
             throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
         }
         require(
-                create.partitions() > 0 && create.partitionKey().stream().allMatch(column -> column >= 0 && column < create.columns().size()),
+                create.partitions() > 0 && create.partitions() <= Table.MOST_PARTITIONS && create.partitionKey().stream().allMatch(column -> column >= 0 && column < create.columns().size()),
                 "a table's partitions are impossible");
         tables = tables.create(
                 new Table(version, create.name(), create.columns(), create.partitionKey(), create.partitions()));
@@ -239,7 +240,14 @@ final class Rules {
         Set<Long> seen = new HashSet<>();
         for (Segment segment : segments) {
             require(Upload.of(segment.id()) == upload && seen.add(segment.id()), "a segment's id is not its own");
+            requireMembers(segment.replicas());
         }
+    }
+
+    private void requireMembers(Collection<Integer> replicas) {
+        require(
+                !replicas.isEmpty() && replicas.stream().allMatch(node -> node >= 0 && (node < members.size() || members.isEmpty())),
+                "a segment's replicas are not members");
     }
 
     private void end(long upload) {
@@ -261,6 +269,7 @@ final class Rules {
             }
             Set<Integer> replicas = new LinkedHashSet<>(old.replicas());
             replicas.addAll(change.added());
+            requireMembers(replicas);
             for (Integer node : change.removed()) {
                 if (replicas.size() > Math.max(1, change.fewest())) {
                     replicas.remove(node);

@@ -11,6 +11,8 @@ import java.util.List;
  * @param partitionKey the columns whose hash picks a row's partition; empty if rows go anywhere
  */
 public record Table(long id, String name, List<Column> columns, List<Integer> partitionKey, int partitions) {
+    public static final int MOST_PARTITIONS = 65536;
+
     /**
      * A column that a scan may ask for after the real ones. It tells each stored row from every other, on whichever
      * replica it is read. It has no statistics.
