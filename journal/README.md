@@ -58,6 +58,10 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Views, intervals and chance](views-intervals-and-chance.md): `random()` that survives retries, and four more features that needed no new operator.
 - [The wire protocol](wire-protocol.md): speaking PostgreSQL without losing "early" or "final".
 
+## Security
+- [TLS on one core](tls-on-one-core.md): one key for all nodes, BoringSSL against the JDK, and where a role is checked.
+- [Fuzzing the ports](fuzzing-the-ports.md): one null that stopped every voter for good, and Parquet files that asked for gigabytes.
+
 ## Checks by others
 - [The drill](the-drill.md): finding the snapshot that a query read, and testing for a third copy from outside.
 - [The soak](the-soak.md): telling a leak from noise, and the two that it found.

@@ -5,6 +5,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.ObjectInputStream;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +61,34 @@ class ModuleOrderTest {
         confine("io.netty..", "transport");
         confine("com.microsoft.z3..", "solver");
         confine("org.duckdb..", "bench");
+    }
+
+    @Test
+    void nothingIsDeserialisedAndCalciteRunsNothing() {
+        noClasses()
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(ObjectInputStream.class)
+                .check(CLASSES);
+        // These would compile Java, open connections or call functions of Calcite's own.
+        forbid(
+                "sql",
+                "org.apache.calcite.jdbc..",
+                "org.apache.calcite.adapter..",
+                "org.apache.calcite.rex..",
+                "org.apache.calcite.tools..",
+                "org.apache.calcite.interpreter..",
+                "org.codehaus..");
+        for (String name : List.of("algebra", "plan", "sql", "operators")) {
+            forbid(name, "java.nio.file..", "java.net..");
+        }
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(module("solver"), module("cli"), module("bench"))
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(ProcessBuilder.class)
+                .check(CLASSES);
     }
 
     private static void forbid(String name, String... packages) {

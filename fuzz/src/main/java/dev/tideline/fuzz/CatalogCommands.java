@@ -5,6 +5,7 @@ import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.StoredView;
+import dev.tideline.catalog.state.Upload;
 import dev.tideline.catalog.state.User;
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.Column;
@@ -12,7 +13,6 @@ import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
-import dev.tideline.catalog.state.Upload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +29,9 @@ final class CatalogCommands implements Target {
     private History history = History.EMPTY;
 
     CatalogCommands() {
-        run(new Command.Found(IntStream.range(0, 5).mapToObj(node -> new Member(node, "host", node, true)).toList()));
+        run(new Command.Found(IntStream.range(0, 5)
+                .mapToObj(node -> new Member(node, "host", node, true))
+                .toList()));
         long table = run(TABLE);
         long first = run(new Command.BeginUpload(0));
         Segment saved = segment(first);
@@ -41,13 +43,16 @@ final class CatalogCommands implements Target {
                         other,
                         new Command.CommitLoad(open, table, List.of(segment(open)), null),
                         new Command.CreateAndLoad(open, other, List.of(segment(open)), "other"),
-                        new Command.MergeSegments(open, table, List.of(new Command.Merge(List.of(saved.id()), segment(open)))),
-                        new Command.ChangeReplicas(0, List.of(new Command.ReplicaChange(saved.id(), List.of(3), List.of(0), 3))),
+                        new Command.MergeSegments(
+                                open, table, List.of(new Command.Merge(List.of(saved.id()), segment(open)))),
+                        new Command.ChangeReplicas(
+                                0, List.of(new Command.ReplicaChange(saved.id(), List.of(3), List.of(0), 3))),
                         new Command.Join("new", 1),
                         new Command.NameRack(1, "rack"),
                         new Command.ChangeVoter(List.of(0, 1, 2, 3, 4), 4, false),
                         new Command.CreateAggregate("a", new byte[3]),
-                        new Command.CreateView(new StoredView("v", "SELECT 1", Sample.COLUMNS, List.of("t"), List.of()), false, open),
+                        new Command.CreateView(
+                                new StoredView("v", "SELECT 1", Sample.COLUMNS, List.of("t"), List.of()), false, open),
                         new Command.ChangeUsers(new Users.Grant(List.of("ada"), List.of(User.Role.ADMIN), true)),
                         new Command.DropTable("t"))
                 .forEach(command -> seeds.add(Entry.of(command, 0).getFirst().bytes()));
@@ -67,7 +72,8 @@ final class CatalogCommands implements Target {
             for (TableSnapshot table : restored.state().snapshot().tables().values()) {
                 table.table().partitionKey().forEach(table.table().columns()::get);
                 for (Segment segment : table.segments()) {
-                    if (segment.replicas().isEmpty() || segment.replicas().stream().anyMatch(node -> node < 0 || node >= nodes)) {
+                    if (segment.replicas().isEmpty()
+                            || segment.replicas().stream().anyMatch(node -> node < 0 || node >= nodes)) {
                         throw new AssertionError("A segment is said to be on " + segment.replicas());
                     }
                 }
@@ -83,7 +89,15 @@ final class CatalogCommands implements Target {
     }
 
     private static Segment segment(long upload) {
-        EncodedSegment encoded = SegmentWriter.encode(Sample.COLUMNS.stream().map(Column::type).toList(), List.of(Sample.batch(5)));
-        return new Segment(Upload.segmentId(upload, 0), encoded.checksum(), 1, encoded.rows(), encoded.bytes().length, List.of(0, 1, 2), encoded.statistics());
+        EncodedSegment encoded =
+                SegmentWriter.encode(Sample.COLUMNS.stream().map(Column::type).toList(), List.of(Sample.batch(5)));
+        return new Segment(
+                Upload.segmentId(upload, 0),
+                encoded.checksum(),
+                1,
+                encoded.rows(),
+                encoded.bytes().length,
+                encoded.statistics(),
+                List.of(0, 1, 2));
     }
 }

@@ -41,8 +41,13 @@ public final class Harness {
         }
     }
 
-    public static void fuzzerTearDown() throws Exception {
-        target.audit();
-        System.err.println(Main.AUDITED);
+    /** Jazzer would never exit if this threw. */
+    public static void fuzzerTearDown() {
+        try {
+            target.audit();
+            System.err.println(Main.AUDITED);
+        } catch (Exception | AssertionError failure) {
+            failure.printStackTrace();
+        }
     }
 }

@@ -81,7 +81,9 @@ final class InternalPort implements Target {
             // It follows the input on one connection, so its answer shows that the network thread has got through that.
             // A greeting in the sender's name may rightly have closed that connection.
             Duration patience = Duration.ofMillis(Sockets.PATIENCE_MILLIS);
-            echo.call(VICTIM, new byte[0], patience).exceptionallyCompose(_ -> echo.call(VICTIM, new byte[0], patience)).get();
+            echo.call(VICTIM, new byte[0], patience)
+                    .exceptionallyCompose(_ -> echo.call(VICTIM, new byte[0], patience))
+                    .get();
         }
         cluster.checkThreads();
     }

@@ -41,10 +41,21 @@ final class LiveCluster {
 
     private LiveCluster(Path scratch) throws Exception {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> uncaught.add(failure));
-        List<String> seeds = IntStream.range(0, NODES).mapToObj(node -> "127.0.0.1:" + sqlPort(node)).toList();
+        List<String> seeds = IntStream.range(0, NODES)
+                .mapToObj(node -> "127.0.0.1:" + sqlPort(node))
+                .toList();
         List<Callable<ReplicatedCatalog>> starts = IntStream.range(0, NODES)
-                .<Callable<ReplicatedCatalog>>mapToObj(node -> () -> Node.start(new NodeOptions(
-                        scratch.resolve("node-" + node), "127.0.0.1", sqlPort(node), seeds, 16 << 20, Protection.NONE, false)))
+                .<Callable<ReplicatedCatalog>>mapToObj(node -> () -> Node.start(
+                        new NodeOptions(
+                                scratch.resolve("node-" + node),
+                                "127.0.0.1",
+                                sqlPort(node),
+                                seeds,
+                                16 << 20,
+                                Protection.NONE,
+                                false,
+                                ""),
+                        _ -> {}))
                 .toList();
         try (var threads = Executors.newCachedThreadPool()) {
             for (Future<ReplicatedCatalog> started : threads.invokeAll(starts)) {
@@ -59,7 +70,9 @@ final class LiveCluster {
 
     /** An input that names the witness could drop it or add to it, and be within its rights. */
     static boolean namesWitness(byte[] input) {
-        return new String(input, StandardCharsets.ISO_8859_1).toLowerCase(Locale.ROOT).contains(WITNESS);
+        return new String(input, StandardCharsets.ISO_8859_1)
+                .toLowerCase(Locale.ROOT)
+                .contains(WITNESS);
     }
 
     int sqlPort(int node) {
@@ -71,7 +84,8 @@ final class LiveCluster {
     }
 
     List<String> run(int node, String sql) throws SQLException {
-        try (StreamingClient client = new StreamingClient("postgresql://tideline@127.0.0.1:" + sqlPort(node) + "/tideline")) {
+        try (StreamingClient client =
+                new StreamingClient("postgresql://tideline@127.0.0.1:" + sqlPort(node) + "/tideline")) {
             List<String> rows = new ArrayList<>();
             client.run(sql, row -> rows.add(String.join("|", row)));
             return rows;
@@ -94,14 +108,17 @@ final class LiveCluster {
             }
         }
         run(0, "DROP TABLE IF EXISTS %1$s_copy; CREATE TABLE %1$s_copy AS SELECT * FROM %1$s".formatted(WITNESS));
-        run(0, "DROP TABLE IF EXISTS sample; CREATE TABLE sample (" + Sample.DEFINITION + ") PARTITION BY HASH (i) PARTITIONS 3");
+        run(
+                0,
+                "DROP TABLE IF EXISTS sample; CREATE TABLE sample (" + Sample.DEFINITION
+                        + ") PARTITION BY HASH (i) PARTITIONS 3");
         run(0, "INSERT INTO sample (i, l, s, f) VALUES (1, 2, 'a', 0.5), (2, 1, 'b', NULL), (3, 3, NULL, 2)");
         checkThreads();
     }
 
     private static int freePorts() {
         while (true) {
-            int first = ThreadLocalRandom.current().nextInt(13_200, 13_480);
+            int first = ThreadLocalRandom.current().nextInt(13_320, 13_480);
             if (IntStream.range(first, first + NODES * PORTS_PER_NODE).allMatch(LocalCluster::isFree)) {
                 return first;
             }

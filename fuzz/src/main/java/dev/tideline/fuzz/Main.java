@@ -24,7 +24,8 @@ import picocli.CommandLine.Parameters;
         name = "tideline fuzz",
         sortOptions = false,
         showDefaultValues = true,
-        description = "Feeds mutated inputs to the ports and the file readers. Exit code 0 means that nothing was found.")
+        description =
+                "Feeds mutated inputs to the ports and the file readers. Exit code 0 means that nothing was found.")
 public final class Main implements Callable<Integer> {
     static final String AUDITED = "The last audit passed.";
     private static final Pattern PROGRESS = Pattern.compile("(?m)^(?:#|stat::number_of_executed_units: )(\\d+)\\s");
@@ -42,7 +43,9 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--jobs", description = "Targets at a time. Each needs a core and up to 3 GB.")
     private int jobs = 4;
 
-    @Option(names = "--dir", description = "Keeps each target's corpus, log and findings. A later run goes on from there.")
+    @Option(
+            names = "--dir",
+            description = "Keeps each target's corpus, log and findings. A later run goes on from there.")
     private Path directory = Path.of(System.getProperty("tideline.root", "."), "target", "fuzz");
 
     @Option(names = "--help", usageHelp = true, description = "Shows this text.")
@@ -54,14 +57,21 @@ public final class Main implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly)));
+        Runtime.getRuntime()
+                .addShutdownHook(
+                        new Thread(() -> ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly)));
         boolean clean = true;
         try (var threads = Executors.newFixedThreadPool(jobs)) {
-            for (Future<Outcome> run : targets.stream().map(target -> threads.submit(() -> fuzz(target))).toList()) {
+            for (Future<Outcome> run : targets.stream()
+                    .map(target -> threads.submit(() -> fuzz(target)))
+                    .toList()) {
                 Outcome outcome = run.get();
                 System.out.printf(
                         "%-14s %,12d inputs, %d findings%s%n",
-                        outcome.target(), outcome.inputs(), outcome.findings(), outcome.finished() ? "" : ", and it did not finish");
+                        outcome.target(),
+                        outcome.inputs(),
+                        outcome.findings(),
+                        outcome.finished() ? "" : ", and it did not finish");
                 clean &= outcome.finished() && outcome.findings() == 0;
             }
         }
@@ -103,14 +113,23 @@ public final class Main implements Callable<Integer> {
                 "-print_final_stats=1",
                 corpus.toString()));
         Path log = folder.resolve("log");
-        Process process = new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+        Process process = new ProcessBuilder(command)
+                .directory(folder.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
         process.waitFor(seconds + START_SECONDS, TimeUnit.SECONDS);
         process.destroyForcibly().waitFor();
         try (Stream<Path> files = Files.walk(scratch)) {
-            files.sorted(Comparator.reverseOrder()).forEach(file -> file.toFile().delete());
+            files.sorted(Comparator.reverseOrder())
+                    .forEach(file -> file.toFile().delete());
         }
         String text = Files.readString(log, ISO_8859_1);
-        long inputs = PROGRESS.matcher(text).results().mapToLong(line -> Long.parseLong(line.group(1))).max().orElse(0);
+        long inputs = PROGRESS.matcher(text)
+                .results()
+                .mapToLong(line -> Long.parseLong(line.group(1)))
+                .max()
+                .orElse(0);
         return new Outcome(target, inputs, FINDING.matcher(text).results().count(), text.contains(AUDITED));
     }
 }

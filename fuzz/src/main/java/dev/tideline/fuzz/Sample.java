@@ -31,7 +31,8 @@ final class Sample {
             new Column("t", Type.TIMESTAMP, true));
     static final String DEFINITION =
             COLUMNS.stream().map(column -> column.name() + " " + column.type()).collect(Collectors.joining(", "));
-    static final String ROW = "1,-9000000000,true,1.5e-3,12.25,123456789012345678901.5,\"café, \"\"x\"\"\",2026-02-28,2026-01-02 03:04:05.678";
+    static final String ROW =
+            "1,-9000000000,true,1.5e-3,12.25,123456789012345678901.5,\"café, \"\"x\"\"\",2026-02-28,2026-01-02 03:04:05.678";
 
     /** A file can truly hold any number of rows in a few bytes. Reading them is not a hang. */
     private static final int ENOUGH_ROWS = 50_000;
@@ -77,7 +78,8 @@ final class Sample {
                 }
             });
         } catch (SqlException refusal) {
-            if (refusal.state() == SqlState.INTERNAL || refusal.getSuppressed().length > 0 && refusal.getSuppressed()[0] instanceof AssertionError) {
+            if (refusal.state() == SqlState.INTERNAL
+                    || refusal.getSuppressed().length > 0 && refusal.getSuppressed()[0] instanceof AssertionError) {
                 throw refusal;
             }
         } catch (Enough _) {

@@ -16,7 +16,8 @@ import java.util.List;
 /** Segments. An input is a whole file, or else a column's number, a count of rows and one chunk. */
 final class SegmentFile implements Target {
     private static final int HEADER_BYTES = 3;
-    private static final List<Type> TYPES = Sample.COLUMNS.stream().map(Column::type).toList();
+    private static final List<Type> TYPES =
+            Sample.COLUMNS.stream().map(Column::type).toList();
 
     @Override
     public List<byte[]> seeds() {
@@ -26,7 +27,11 @@ final class SegmentFile implements Target {
             seeds.add(SegmentWriter.encode(TYPES, List.of(batch)).bytes());
             for (int column = 0; column < TYPES.size(); column++) {
                 byte[] chunk = Chunk.encode(batch.column(column));
-                seeds.add(ByteBuffer.allocate(HEADER_BYTES + chunk.length).put((byte) column).putChar((char) (rows - 1)).put(chunk).array());
+                seeds.add(ByteBuffer.allocate(HEADER_BYTES + chunk.length)
+                        .put((byte) column)
+                        .putChar((char) (rows - 1))
+                        .put(chunk)
+                        .array());
             }
         }
         return seeds;
@@ -35,7 +40,10 @@ final class SegmentFile implements Target {
     @Override
     public void take(byte[] input) {
         Forgery segment = input.length >= HEADER_BYTES && input[0] >= 0 && input[0] < TYPES.size()
-                ? Forgery.ofChunk(TYPES.get(input[0]), ByteBuffer.wrap(input).getChar(1) + 1, Arrays.copyOfRange(input, HEADER_BYTES, input.length))
+                ? Forgery.ofChunk(
+                        TYPES.get(input[0]),
+                        ByteBuffer.wrap(input).getChar(1) + 1,
+                        Arrays.copyOfRange(input, HEADER_BYTES, input.length))
                 : Forgery.ofFile(input);
         try (var _ = new Allocation()) {
             read(segment);
@@ -45,7 +53,8 @@ final class SegmentFile implements Target {
     private static void read(Forgery segment) {
         boolean intact = SegmentReader.verify(segment.bytes(), segment.checksum());
         try {
-            for (Batch batch : SegmentReader.of(segment.bytes(), segment.checksum()).readAll()) {
+            for (Batch batch :
+                    SegmentReader.of(segment.bytes(), segment.checksum()).readAll()) {
                 batch.columns().forEach(vector -> {
                     for (int row = 0; row < batch.size(); row++) {
                         vector.get(row);

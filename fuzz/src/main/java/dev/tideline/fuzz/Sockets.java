@@ -23,7 +23,9 @@ final class Sockets {
                 socket.getOutputStream().write(request);
                 socket.shutdownOutput();
                 byte[] buffer = new byte[8192];
-                for (int count; reply.size() < ENOUGH_BYTES && (count = socket.getInputStream().read(buffer)) > 0; ) {
+                for (int count;
+                        reply.size() < ENOUGH_BYTES
+                                && (count = socket.getInputStream().read(buffer)) > 0; ) {
                     reply.write(buffer, 0, count);
                 }
             } catch (SocketException _) {

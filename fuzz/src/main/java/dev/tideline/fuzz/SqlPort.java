@@ -41,11 +41,21 @@ record SqlPort(LiveCluster cluster) implements Target {
                 LOGIN + framed("Q", "SELECT 1\0") + framed("X", ""),
                 framed("", "\4\u00d2\26\57") + framed("", "\0\3\0\0user\0tideline\0options\0-c DateStyle=ISO\0\0"),
                 framed("", "\4\u00d2\26\56abcdefgh"),
-                stranger + framed("p", "SCRAM-SHA-256\0\0\0\0\13n,,n=,r=abc") + framed("p", "c=biws,r=abc,p=" + "A".repeat(43) + "="),
+                stranger
+                        + framed("p", "SCRAM-SHA-256\0\0\0\0\13n,,n=,r=abc")
+                        + framed("p", "c=biws,r=abc,p=" + "A".repeat(43) + "="),
                 script("QCOPY sample FROM STDIN (FORMAT csv, NULL 'x', QUOTE '\"')\0", "d" + row + "\n", "c"),
                 script("QCOPY sample (i, s) FROM STDIN\0", "d1\ta\\tb\\101\\x41\n2\t\\N\n", "d\\.\n", "fno\0"),
                 script("QCOPY sample FROM STDIN (FORMAT batches)\0", "d" + batch, "c"),
-                script("Ps\0SELECT * FROM sample WHERE i > $1\0\0\0", "DSs\0", "Bp\0s\0\0\0\0\1\0\0\0\0010\0\1\0\1", "DPp\0", "Ep\0\0\0\0\1", "H", "CSs\0", "S")));
+                script(
+                        "Ps\0SELECT * FROM sample WHERE i > $1\0\0\0",
+                        "DSs\0",
+                        "Bp\0s\0\0\0\0\1\0\0\0\0010\0\1\0\1",
+                        "DPp\0",
+                        "Ep\0\0\0\0\1",
+                        "H",
+                        "CSs\0",
+                        "S")));
         STATEMENTS.forEach(sql -> seeds.add(script("Q" + sql + "\0")));
         // A parameter of each type, in binary.
         for (int oid : new int[] {16, 20, 21, 23, 25, 700, 701, 1082, 1114, 1184, 1700}) {
@@ -56,7 +66,11 @@ record SqlPort(LiveCluster cluster) implements Target {
                 case 1700 -> "\0\2\0\0\0\0\0\2\0\1\11\u00c4";
                 default -> "\0\0\0\0\1\2\3\4";
             };
-            seeds.add(script("P\0SELECT $1\0\0\1" + int32(oid), "B\0\0\0\1\0\1\0\1" + int32(value.length()) + value + "\0\1\0\1", "E\0\0\0\0\0", "S"));
+            seeds.add(script(
+                    "P\0SELECT $1\0\0\1" + int32(oid),
+                    "B\0\0\0\1\0\1\0\1" + int32(value.length()) + value + "\0\1\0\1",
+                    "E\0\0\0\0\0",
+                    "S"));
         }
         return seeds.stream().map(seed -> seed.getBytes(ISO_8859_1)).toList();
     }
@@ -73,12 +87,14 @@ record SqlPort(LiveCluster cluster) implements Target {
             Stream<String> messages = Stream.of(new String(input, ISO_8859_1).split(BETWEEN))
                     .filter(message -> !message.isEmpty())
                     .map(message -> framed(message.substring(0, 1), message.substring(1)));
-            Stream.concat(Stream.of(LOGIN), messages).forEach(message -> request.writeBytes(message.getBytes(ISO_8859_1)));
+            Stream.concat(Stream.of(LOGIN), messages)
+                    .forEach(message -> request.writeBytes(message.getBytes(ISO_8859_1)));
         }
         String reply = new String(Sockets.exchange(cluster.sqlPort(0), request.toByteArray()), ISO_8859_1);
         int internal = reply.indexOf("\0CXX000\0M");
         if (internal >= 0) {
-            throw new AssertionError("No clear error: " + reply.substring(internal + 9).split("\0")[0]);
+            throw new AssertionError(
+                    "No clear error: " + reply.substring(internal + 9).split("\0")[0]);
         }
         cluster.checkThreads();
     }

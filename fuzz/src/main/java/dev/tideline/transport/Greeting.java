@@ -8,6 +8,10 @@ public final class Greeting {
 
     public static byte[] of(Transport sender, int receiver) {
         byte[] hello = sender.link(receiver, true).hello().encode();
-        return ByteBuffer.allocate(2 * Connection.HEADER_BYTES + hello.length).putInt(hello.length).put((byte) 0).put(hello).array();
+        return ByteBuffer.allocate(2 * Connection.HEADER_BYTES + hello.length)
+                .putInt(hello.length)
+                .put((byte) 0)
+                .put(hello)
+                .array();
     }
 }

@@ -28,7 +28,9 @@ class RegressionTest {
         assertThat(seeds).isNotEmpty();
         seeds.forEach(seed -> feed(target, seed));
         try (Stream<Path> findings = Files.list(Path.of("src/test/resources/findings"))) {
-            for (Path file : findings.filter(path -> path.getFileName().toString().startsWith(kind + "-")).toList()) {
+            for (Path file : findings.filter(
+                            path -> path.getFileName().toString().startsWith(kind + "-"))
+                    .toList()) {
                 feed(target, Files.readAllBytes(file));
             }
         }
@@ -43,6 +45,8 @@ class RegressionTest {
     }
 
     private static void feed(Target target, byte[] input) {
-        assertThatCode(() -> target.take(input)).as(() -> HexFormat.of().formatHex(input)).doesNotThrowAnyException();
+        assertThatCode(() -> target.take(input))
+                .as(() -> HexFormat.of().formatHex(input))
+                .doesNotThrowAnyException();
     }
 }

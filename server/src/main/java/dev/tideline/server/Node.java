@@ -37,6 +37,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,7 +58,7 @@ public final class Node {
         ObjectInputFilter.Config.setSerialFilter(_ -> ObjectInputFilter.Status.REJECTED);
         try {
             Heap.guard();
-            start(NodeOptions.fromArguments(arguments));
+            start(NodeOptions.fromArguments(arguments), Runtime.getRuntime()::addShutdownHook);
         } catch (Exception | Error e) {
             LOG.error("The node could not start", e);
             System.exit(1);
@@ -65,7 +66,7 @@ public final class Node {
     }
 
     /** Returns once the node answers SQL. */
-    public static ReplicatedCatalog start(NodeOptions options) throws Exception {
+    public static ReplicatedCatalog start(NodeOptions options, Consumer<Thread> shutdownHooks) throws Exception {
         long workingBytes = Runtime.getRuntime().maxMemory() - options.cacheBytes();
         Protection.Keys keys = options.protection().load(options.host(), System.getenv());
         Optional<Identity> toClients = keys.credentials().map(Credentials::toClients);
@@ -117,7 +118,7 @@ public final class Node {
         logins.findUsersIn(catalog);
         Gateway gateway = new Gateway(catalog, storage, engine, new SystemTables(catalog, storage, log, activity), log);
         listener.serve(new Doorkeeper(gateway, catalog, log));
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(listener, catalog), "stop"));
+        shutdownHooks.accept(new Thread(() -> stop(listener, catalog), "stop"));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());
         return catalog;
     }

@@ -1,7 +1,6 @@
 package dev.tideline.transport;
 
 import dev.tideline.columns.Heap;
-import java.util.function.ObjIntConsumer;
 import dev.tideline.transport.tls.Credentials;
 import dev.tideline.transport.tls.Handshakes;
 import io.netty.channel.EventLoop;
@@ -28,6 +27,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import java.util.function.ObjIntConsumer;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,38 +1,40 @@
 package dev.tideline.transport;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.transport.tls.Credentials;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 
 /**
- * What TLS costs a node that has just started and has many peers. Not a test: journal/tls-on-one-core.md has the commands.
+ * The processor time that TLS costs a node that has just started and has many peers. Not a test: journal/tls-on-one-core.md has the commands.
  * Its arguments are {@code peers} or {@code hub}, the first port, and {@code open}, {@code secret} or a folder of PEM files.
  */
 final class TlsCosts {
     private static final int PEERS = 300;
     private static final Channel CHANNEL = Channel.urgent(1);
-    private static final int TRIPS = 50_000;
-    private static final int MEGABYTES = 1000;
+    private static final int TRIPS = 10_000;
+    private static final int MEGABYTES = 250;
 
     private TlsCosts() {}
 
     public static void main(String[] arguments) throws Exception {
         int port = Integer.parseInt(arguments[1]);
-        long start = System.nanoTime();
+        long start = cpuNanos();
         Path folder = Path.of(arguments[2]);
         Optional<Credentials> credentials = switch (arguments[2]) {
             case "open" -> Optional.empty();
             case "secret" -> Optional.of(Credentials.fromSecret("0123456789abcdef".repeat(2), "localhost"));
-            default -> Optional.of(Credentials.fromFiles(folder.resolve("node.pem"), folder.resolve("node.key"), folder.resolve("ca.pem")));
+            default ->
+                Optional.of(Credentials.fromFiles(
+                        folder.resolve("node.pem"), folder.resolve("node.key"), folder.resolve("ca.pem")));
         };
         if (arguments[0].equals("hub")) {
             Transport hub = new Transport("costs", 0, new Address("127.0.0.1", port), credentials);
-            System.out.printf("start %.0f ms; ", (System.nanoTime() - start) / 1e6);
+            System.out.printf("start %.0f ms; ", (cpuNanos() - start) / 1e6);
             measure(hub, port);
             return;
         }
@@ -48,35 +50,37 @@ final class TlsCosts {
         Semaphore replies = new Semaphore(0);
         hub.listen(CHANNEL, (_, _) -> replies.release());
         long residentBefore = residentKilobytes();
-        long start = System.nanoTime();
+        long start = cpuNanos();
         for (int node = 1; node <= PEERS; node++) {
             hub.addPeer(node, new Address("127.0.0.1", port + node));
             hub.send(node, CHANNEL, new byte[200]);
         }
         replies.acquire(PEERS);
-        System.out.printf("first fan-out %.0f ms, %d KB each; ", (System.nanoTime() - start) / 1e6, (residentKilobytes() - residentBefore) / PEERS);
+        System.out.printf(
+                "first fan-out %.0f ms, %d KB each; ",
+                (cpuNanos() - start) / 1e6, (residentKilobytes() - residentBefore) / PEERS);
 
-        long[] trips = new long[TRIPS];
         for (int trip = -TRIPS; trip < TRIPS; trip++) {
-            start = System.nanoTime();
+            start = trip == 0 ? cpuNanos() : start;
             hub.send(1, CHANNEL, new byte[200]);
             replies.acquire();
-            trips[Math.max(0, trip)] = System.nanoTime() - start;
         }
-        Arrays.sort(trips);
-        System.out.printf("round trip %.0f us; ", trips[TRIPS / 2] / 1e3);
+        System.out.printf("round trip %.0f us; ", (cpuNanos() - start) / 1e3 / TRIPS);
 
-        var process = ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class);
         byte[] megabyte = new byte[1 << 20];
         for (String pass : new String[] {"first", "second"}) {
-            start = process.getProcessCpuTime();
+            start = cpuNanos();
             for (int sent = 0; sent < MEGABYTES; sent++) {
                 hub.send(1, CHANNEL, megabyte);
                 replies.acquire();
             }
-            System.out.printf("%s GB %.0f ms of CPU; ", pass, (process.getProcessCpuTime() - start) / 1e6);
+            System.out.printf("%s 250 MB %.0f ms; ", pass, (cpuNanos() - start) / 1e6);
         }
         System.out.println();
+    }
+
+    private static long cpuNanos() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
     }
 
     private static long residentKilobytes() throws IOException {

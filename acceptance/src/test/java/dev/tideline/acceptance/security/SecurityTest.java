@@ -3,8 +3,10 @@ package dev.tideline.acceptance.security;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.sun.tools.attach.VirtualMachine;
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.Connections;
@@ -21,6 +23,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.management.ObjectName;
+import javax.management.remote.JMXConnectorFactory;
+import javax.management.remote.JMXServiceURL;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -272,6 +277,22 @@ class SecurityTest extends SecuredCluster {
         }
         assertThat(made).doesNotExist();
         assertThat(CLUSTER.query(0, "SELECT * FROM loot")).isEmpty();
+    }
+
+    /** The JDK's remote management deserialises what it is sent, so it shows what would become of any library that did. */
+    @Test
+    void aNodeDeserialisesNothing() throws Exception {
+        VirtualMachine node = VirtualMachine.attach(
+                "" + CLUSTER.local().process(4).orElseThrow().pid());
+        try {
+            var address = new JMXServiceURL(node.startLocalManagementAgent());
+            assertThatThrownBy(() -> JMXConnectorFactory.connect(address)
+                            .getMBeanServerConnection()
+                            .getMBeanInfo(new ObjectName("java.lang:type=Memory")))
+                    .hasStackTraceContaining("REJECTED");
+        } finally {
+            node.detach();
+        }
     }
 
     private static Process startNode(Path folder, Path log, List<String> options) throws IOException {

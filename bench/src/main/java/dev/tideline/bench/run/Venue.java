@@ -85,7 +85,8 @@ public final class Venue {
         cluster().stop();
         cluster = LocalCluster.open(directory).orElseThrow();
         if (cluster.passwordFile().isPresent() != secured) {
-            LocalCluster trial = cluster.withSecretsIn(Files.createDirectories(directory.resolve(secured ? "trial-secrets" : "no-secrets")));
+            LocalCluster trial = cluster.withSecretsIn(
+                    Files.createDirectories(directory.resolve(secured ? "trial-secrets" : "no-secrets")));
             cluster = secured ? trial.secure() : trial;
         }
         cluster.start();

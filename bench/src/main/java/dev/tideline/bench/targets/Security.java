@@ -35,7 +35,8 @@ record Security(Study study) {
                 .note(
                         "What security costs",
                         "TLS between nodes and to clients, and SCRAM logins. Each column follows a restart and %,d queries of warm-up; each run has %d queries of each kind."
-                                .formatted(study.effort().warmUp(), study.effort().secondary()),
+                                .formatted(
+                                        study.effort().warmUp(), study.effort().secondary()),
                         table);
     }
 
@@ -47,17 +48,28 @@ record Security(Study study) {
         figures.put("restart, s", Runner.secondsSince(start));
         var queries = study.eachKind(study.workload(), study.effort().secondary());
         var first = study.shared(study.workload().drawRounds(1, new Random(study.seed())));
-        figures.put("each query once, cold, s", study.run(name + "cold", "healthy", first).seconds());
+        figures.put(
+                "each query once, cold, s",
+                study.run(name + "cold", "healthy", first).seconds());
         study.warmUp(study.workload(), study.effort().warmUp());
 
         Run healthy = study.run(name + "healthy", "healthy", queries);
         figures.put("healthy, typical ms", healthy.timings().typical());
         figures.put("healthy, p99 ms", healthy.timings().tail());
         figures.put("healthy, CPU ms a query", 1000 * healthy.cpuSeconds() / queries.size());
-        figures.put("slow and failing, p99 ms", study.run(name + "slow+failing", "slow+failing", queries).timings().tail());
+        figures.put(
+                "slow and failing, p99 ms",
+                study.run(name + "slow+failing", "slow+failing", queries)
+                        .timings()
+                        .tail());
         figures.put("a new connection, ms", medianLoginMillis());
         figures.put("loading until saved, s", loadSeconds());
-        figures.put("largest node's peak, MiB", study.venue().processes().stream().mapToDouble(Meters::peakMegabytes).max().orElseThrow());
+        figures.put(
+                "largest node's peak, MiB",
+                study.venue().processes().stream()
+                        .mapToDouble(Meters::peakMegabytes)
+                        .max()
+                        .orElseThrow());
         return figures;
     }
 

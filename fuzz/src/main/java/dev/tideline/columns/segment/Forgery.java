@@ -16,6 +16,9 @@ public record Forgery(byte[] bytes, long checksum) {
 
     public static Forgery ofChunk(Type type, int rows, byte[] chunk) {
         byte[] directory = Directory.encode(rows, List.of(type), List.of(chunk));
-        return ofFile(ByteBuffer.allocate(directory.length + chunk.length).put(directory).put(chunk).array());
+        return ofFile(ByteBuffer.allocate(directory.length + chunk.length)
+                .put(directory)
+                .put(chunk)
+                .array());
     }
 }
