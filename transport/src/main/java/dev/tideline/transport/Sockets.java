@@ -84,7 +84,7 @@ final class Sockets implements AutoCloseable {
                     socket.config()
                             .setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int) UNACKNOWLEDGED_TIMEOUT.toMillis());
                 }
-                tls.ifPresent(handshakes -> socket.pipeline().addLast(handshakes.handler(socket.alloc(), dials)));
+                tls.ifPresent(handshakes -> handshakes.addTo(socket.pipeline(), dials));
                 socket.pipeline().addLast(connections.get());
             }
         };

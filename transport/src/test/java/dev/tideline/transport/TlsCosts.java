@@ -1,5 +1,6 @@
 package dev.tideline.transport;
 
+import java.util.concurrent.TimeUnit;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.transport.tls.Credentials;
 import java.io.IOException;
@@ -49,6 +50,13 @@ final class TlsCosts {
     private static void measure(Transport hub, int port) throws Exception {
         Semaphore replies = new Semaphore(0);
         hub.listen(CHANNEL, (_, _) -> replies.release());
+        // The network thread's own time between two ticks is how long it kept everything else waiting.
+        long[] lastAndLongest = new long[2];
+        var ticks = hub.loop().scheduleWithFixedDelay(() -> {
+            long now = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            lastAndLongest[1] = Math.max(lastAndLongest[1], lastAndLongest[0] == 0 ? 0 : now - lastAndLongest[0]);
+            lastAndLongest[0] = now;
+        }, 0, 1, TimeUnit.MILLISECONDS);
         long residentBefore = residentKilobytes();
         long start = cpuNanos();
         for (int node = 1; node <= PEERS; node++) {
@@ -59,6 +67,9 @@ final class TlsCosts {
         System.out.printf(
                 "first fan-out %.0f ms, %d KB each; ",
                 (cpuNanos() - start) / 1e6, (residentKilobytes() - residentBefore) / PEERS);
+
+        ticks.cancel(false);
+        System.out.printf("longest stall %.0f ms; ", hub.loop().submit(() -> lastAndLongest[1]).get() / 1e6);
 
         for (int trip = -TRIPS; trip < TRIPS; trip++) {
             start = trip == 0 ? cpuNanos() : start;

@@ -1,5 +1,6 @@
 package dev.tideline.transport.tls;
 
+import io.netty.channel.ChannelPipeline;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -30,12 +31,10 @@ public final class Handshakes {
     private final SslContext accepting;
     private final SslContext dialling;
     private final Executor executor;
+    private final Turnstile turnstile = new Turnstile();
 
     public Handshakes(Credentials credentials) throws IOException {
-        this(credentials, OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK);
-    }
-
-    Handshakes(Credentials credentials, SslProvider provider) throws IOException {
+        SslProvider provider = OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK;
         Identity own = credentials.toNodes();
         accepting = build(
                 SslContextBuilder.forServer(own.key(), own.chain()).clientAuth(ClientAuth.REQUIRE),
@@ -51,11 +50,11 @@ public final class Handshakes {
         rehearse();
     }
 
-    public SslHandler handler(ByteBufAllocator allocator, boolean dials) {
-        SslHandler handler = (dials ? dialling : accepting).newHandler(allocator, executor);
+    public void addTo(ChannelPipeline pipeline, boolean dials) {
+        SslHandler handler = (dials ? dialling : accepting).newHandler(pipeline.channel().alloc(), executor);
         handler.setHandshakeTimeoutMillis(LIMIT.toMillis());
         handler.setCloseNotifyFlushTimeoutMillis(GOODBYE.toMillis());
-        return handler;
+        pipeline.addLast(turnstile.gate(handler.handshakeFuture()), handler);
     }
 
     private static SslContext build(SslContextBuilder builder, Credentials credentials, SslProvider provider)
