@@ -60,7 +60,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 
 ## Security
 - [TLS on one core](tls-on-one-core.md): one key for all nodes, BoringSSL against the JDK, and where a role is checked.
-- [Fuzzing the ports](fuzzing-the-ports.md): one null that stopped every voter for good, and Parquet files that asked for gigabytes.
+- [Fuzzing the ports](fuzzing-the-ports.md): one null that stopped every voter for good, and a Parquet file that never ended.
 
 ## Checks by others
 - [The drill](the-drill.md): finding the snapshot that a query read, and testing for a third copy from outside.

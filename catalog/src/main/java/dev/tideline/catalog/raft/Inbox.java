@@ -1,6 +1,5 @@
 package dev.tideline.catalog.raft;
 
-import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.raft.RaftMessage.Reply;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 
 /** Hands other voters' requests to Ratis, if the fence lets them in. */
 final class Inbox implements AutoCloseable {

@@ -1,7 +1,7 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.columns.wire.Codec;
+import dev.tideline.columns.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

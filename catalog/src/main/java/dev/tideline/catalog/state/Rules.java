@@ -1,6 +1,5 @@
 package dev.tideline.catalog.state;
 
-import java.util.Collection;
 import dev.tideline.catalog.state.Command.AbortUpload;
 import dev.tideline.catalog.state.Command.BeginUpload;
 import dev.tideline.catalog.state.Command.ChangeReplicas;
@@ -23,6 +22,7 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -114,7 +114,11 @@ final class Rules {
             throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
         }
         require(
-                create.partitions() > 0 && create.partitions() <= Table.MOST_PARTITIONS && create.partitionKey().stream().allMatch(column -> column >= 0 && column < create.columns().size()),
+                create.partitions() > 0
+                        && create.partitions() <= Table.MOST_PARTITIONS
+                        && create.partitionKey().stream()
+                                .allMatch(column ->
+                                        column >= 0 && column < create.columns().size()),
                 "a table's partitions are impossible");
         tables = tables.create(
                 new Table(version, create.name(), create.columns(), create.partitionKey(), create.partitions()));
@@ -246,7 +250,9 @@ final class Rules {
 
     private void requireMembers(Collection<Integer> replicas) {
         require(
-                !replicas.isEmpty() && replicas.stream().allMatch(node -> node >= 0 && (node < members.size() || members.isEmpty())),
+                !replicas.isEmpty()
+                        && replicas.stream()
+                                .allMatch(node -> node >= 0 && (node < members.size() || members.isEmpty())),
                 "a segment's replicas are not members");
     }
 

@@ -1,6 +1,7 @@
 package dev.tideline.catalog.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
@@ -8,6 +9,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.wire.MalformedException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -57,6 +59,19 @@ class HistoryTest {
 
     private TableSnapshot snapshot(String name) {
         return history.state().snapshot().tables().get(name);
+    }
+
+    @Test
+    void whatWouldTripEveryNodeForEverIsRefused() {
+        assertThatThrownBy(() -> new Entry("id", 0, 0, 1, null, 0)).isInstanceOf(MalformedException.class);
+        List<Column> columns = table("t").columns();
+        for (Command command : List.of(
+                new Command.CreateTable("t", List.of(new Column("id", null, true)), List.of(), 1),
+                new Command.CreateTable("t", columns, List.of(1), 1),
+                new Command.CreateTable("t", columns, List.of(), Integer.MAX_VALUE),
+                new Command.CreateAggregate("a", null))) {
+            assertThat(run(command)).isInstanceOf(Outcome.Refused.class);
+        }
     }
 
     @Test
