@@ -30,6 +30,8 @@ Three columns would have touched every operator. So an interval is 128 bits: the
 already handle that layout. Equality is the price, since `1 day` and `24:00:00` differ in their low bits. The binder compares and groups by the length, and refuses set
 operations, which compare bits. `FixedLengths` turns intervals without months back into plain arithmetic, so the recorded plans did not change.
 
+The first average divided a sum of intervals. Ten million durations of about two months overflowed it, so each part is now averaged on its own.
+
 The surprise was the JDBC driver. It knows every other type of ours by heart, but asks `pg_type` about this one, so every query that returned an interval failed in the
 client, after the right rows had arrived. `DriverQueries` answers it.
 
