@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Clients that each ask again as soon as they are answered. A failure is recorded, and stops nothing. */
@@ -118,6 +119,7 @@ final class Analysts {
             if (query != null) {
                 failed(query, began, gateway, failure);
             }
+            LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
         }
     }
 

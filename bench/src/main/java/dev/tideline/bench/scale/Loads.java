@@ -26,7 +26,9 @@ record Loads(Machines machines, Workload workload) {
 
     /** Runs on each machine, through its own node. */
     void loadShare(int machine) throws Exception {
-        Machines.await(FORMING, () -> {
+        // The more machines ask, the less often, so that they do not keep the catalog from forming.
+        Duration interval = Duration.ofMillis(2000 + 5L * machines.count());
+        Machines.await(FORMING.multipliedBy(3), interval, () -> {
             try (StreamingClient client = new StreamingClient(machines.url(machine))) {
                 client.run("SELECT share FROM loaded_shares WHERE false");
                 return true;
@@ -49,7 +51,7 @@ record Loads(Machines machines, Workload workload) {
 
         start = System.nanoTime();
         machines.rows((workload.schema()
-                        + "CREATE TABLE loaded_shares (share INTEGER) PARTITION BY HASH (share) PARTITIONS 1")
+                        + "CREATE TABLE loaded_shares (share INTEGER) PARTITION BY HASH (share) PARTITIONS 16")
                 .replace("CREATE TABLE", "CREATE TABLE IF NOT EXISTS"));
         List<Integer> gateways = machines.gateways(machines.count());
         for (GeneratedTable table : workload.tables()) {

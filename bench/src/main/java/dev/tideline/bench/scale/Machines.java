@@ -41,15 +41,15 @@ record Machines(List<String> hosts) {
                 .collect(Collectors.toSet());
     }
 
-    /** Asks the last node that will take a connection. */
+    /** Asks a node near the far end, but not the lone client's gateway, whose work is being measured. */
     List<String[]> rows(String sql) throws SQLException {
-        for (int node = count() - 1; ; node--) {
+        for (int node = count() - 2; ; node--) {
             try (StreamingClient client = new StreamingClient(url(node))) {
                 List<String[]> rows = new ArrayList<>();
                 client.run(sql, rows::add);
                 return rows;
             } catch (SQLException failure) {
-                if (!isConnectionLost(failure) || node <= count() - 3) {
+                if (!isConnectionLost(failure) || node <= count() - 4) {
                     throw failure;
                 }
             }
@@ -66,6 +66,10 @@ record Machines(List<String> hosts) {
 
     /** Returns whether it came true in time. An error from a cluster that is still forming counts as "not yet". */
     static boolean await(Duration patience, Callable<Boolean> condition) throws Exception {
+        return await(patience, Duration.ofSeconds(1), condition);
+    }
+
+    static boolean await(Duration patience, Duration interval, Callable<Boolean> condition) throws Exception {
         long deadline = System.nanoTime() + patience.toNanos();
         while (true) {
             boolean late = System.nanoTime() > deadline;
@@ -80,7 +84,7 @@ record Machines(List<String> hosts) {
                     throw failure;
                 }
             }
-            Thread.sleep(Duration.ofSeconds(1));
+            Thread.sleep(interval);
         }
     }
 }
