@@ -32,7 +32,9 @@ No rewrite reaches this, as no proved step gives many rows for a key. But the se
 `Windows.v` is short. Such a window now runs where each partition lies, so the gateway no longer has to hold the table. A unit scans its morsels in a
 fixed order and the sort is stable, so two attempts break ties alike.
 
-## Still not built
+## Not built at the time
+Both came [later](a-seal-is-a-condition.md).
+
 A grouping sealed by ranges that outgrows the gateway starts over on reducers, which know no seals. It still says `sealed`.
 
 A mixed-sign `SUM` past its threshold needs a new kind of release, whose premise counts unmerged rows. On a large table it would fire only when nearly all are merged.

@@ -57,13 +57,14 @@ class LargeSealsTest {
     @CsvSource(
             delimiter = ';',
             value = {
-                "SELECT x, count(*) FROM t GROUP BY x; 70; SEALED; 0; 98000",
-                "SELECT x, count(*) FROM t GROUP BY x HAVING x + count(*) > 50001; 70; SEALED; 50000; 48000",
-                "SELECT x FROM t GROUP BY x HAVING count(*) = 2; 0; SEALED; 0; 98000",
-                "SELECT y, min(x) FROM t GROUP BY y; 70; BARRIER; 0; 69001",
-                "SELECT y FROM t GROUP BY y HAVING sum(z) > 4000; 70; BARRIER; 0; 98000"
+                "SELECT x, count(*) FROM t GROUP BY x; 70; SEALED; 0; 98000; 100000",
+                "SELECT x, count(*) FROM t GROUP BY x HAVING x + count(*) > 50001; 70; SEALED; 50000; 48000; 100000",
+                "SELECT x FROM t GROUP BY x HAVING count(*) = 2; 0; SEALED; 0; 98000; 100000",
+                "SELECT x / 2000, count(DISTINCT y) FROM t GROUP BY 1; 70; BARRIER; 0; 48; 50",
+                "SELECT y, min(x) FROM t GROUP BY y; 70; BARRIER; 0; 69001; 100000",
+                "SELECT y FROM t GROUP BY y HAVING sum(z) > 4000; 70; BARRIER; 0; 98000; 100000"
             })
-    void settledGroupsDoNotWait(String sql, int late, Wait label, long leastKey, long early) {
+    void settledGroupsDoNotWait(String sql, int late, Wait label, long leastKey, long early, long keys) {
         Dataset data = load(late);
         Snapshot snapshot = data.place(segment -> segment.partition() == late
                 ? List.of(NODES - 1)
@@ -89,9 +90,12 @@ class LargeSealsTest {
                         .mapToLong(row -> (Long) row.getFirst())
                         .sorted()
                         .toArray())
-                .isEqualTo(LongStream.range(leastKey, KEYS).toArray());
+                .isEqualTo(LongStream.range(leastKey, keys).toArray());
         if (sql.startsWith("SELECT x, count")) {
             assertThat(client.rows()).allMatch(row -> row.getLast().equals(2L));
+        }
+        if (sql.contains("DISTINCT")) {
+            assertThat(client.rows()).allMatch(row -> row.getLast().equals(2000L));
         }
         cluster.runUntil(() -> false, SECOND);
         assertThat(cluster.nodes()).allMatch(node -> node.reservedBytes() == 0);

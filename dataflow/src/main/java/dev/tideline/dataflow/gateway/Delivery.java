@@ -2,10 +2,21 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.protocol.Piece;
+import dev.tideline.plan.Expression;
 import java.util.function.Consumer;
 
 /** Carries a stage's pieces to the gateway's operators, and then tells them which units those covered. */
-public record Delivery(Query query, Sink sink, Consumer<int[]> whenMerged) implements Outlet {
+public record Delivery(Query query, Sink sink, Consumer<int[]> whenMerged, Consumer<Expression> whenSettled)
+        implements Outlet {
+    public Delivery(Query query, Sink sink, Consumer<int[]> whenMerged) {
+        this(query, sink, whenMerged, _ -> {});
+    }
+
+    @Override
+    public void settled(Expression condition) {
+        query.later(() -> whenSettled.accept(condition));
+    }
+
     @Override
     public void accept(Pass pass, Piece piece, int[] counted) {
         Piece.Sent sent = (Piece.Sent) piece.content();

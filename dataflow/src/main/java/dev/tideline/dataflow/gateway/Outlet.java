@@ -1,10 +1,14 @@
 package dev.tideline.dataflow.gateway;
 
 import dev.tideline.dataflow.protocol.Piece;
+import dev.tideline.plan.Expression;
 
 /** Where a stage's accepted pieces go. Called on the control thread. */
 public interface Outlet {
     void accept(Pass pass, Piece piece, int[] counted);
+
+    /** The passes so far have given all the rows of the groups that meet this condition. */
+    default void settled(Expression condition) {}
 
     /** Every unit of every pass has been counted. */
     void finish();

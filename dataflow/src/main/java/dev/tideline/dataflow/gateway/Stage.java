@@ -166,6 +166,9 @@ public final class Stage {
             if (running.isEmpty() && !waiting.isEmpty()) {
                 start(waiting.remove());
             }
+            if (running.isEmpty() && pipeline.source() instanceof Job.Source.Settling) {
+                outlet.settled(((Shuffle) pipeline.inputs().getFirst().side()).settledBy(covered[0]));
+            }
             finishIfDone();
         });
         // Not at once: a pass with no units ends as it starts, which must not look like the end of all passes.

@@ -4,6 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.gateway.Delivery;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Seal;
 import dev.tideline.dataflow.gateway.Stage;
@@ -11,11 +12,13 @@ import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.operators.group.Grouping;
 import dev.tideline.operators.join.JoinTable;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -58,12 +61,28 @@ final class GatewayFirst {
     static Feed sealed(Layout layout, Plan.Grouped step, Pipeline input, Seal seal, Supplier<Pipeline> reducers) {
         return out -> {
             GatewayFirst first = new GatewayFirst(layout, step, false, reducers, out);
-            first.stages.add(layout.exchanges.send(input, Groupings.partials(step), true, first.inlet(), units -> {
-                if (first.grouping != null) {
-                    seal.after(units).ifPresent(first.grouping::release);
-                }
-            }));
+            first.receive(input, units -> seal.after(units).ifPresent(first::release), _ -> {});
         };
+    }
+
+    /** @param key the position among this step's keys of the one by which the input's passes settle its rows */
+    static Feed settledBelow(Layout layout, Plan.Grouped step, Pipeline input, int key, Supplier<Pipeline> reducers) {
+        return out -> {
+            GatewayFirst first = new GatewayFirst(layout, step, false, reducers, out);
+            first.receive(input, _ -> {}, settled -> first.release(Expressions.remap(settled, _ -> key)));
+        };
+    }
+
+    private void receive(Pipeline input, Consumer<int[]> whenMerged, Consumer<Expression> whenSettled) {
+        Output output = new Output(Groupings.partials(step), new Output.Route.Send(true));
+        stages.add(
+                new Stage(layout.query, input, output, new Delivery(layout.query, inlet(), whenMerged, whenSettled)));
+    }
+
+    private void release(Expression settled) {
+        if (grouping != null) {
+            grouping.release(settled);
+        }
     }
 
     private Sink inlet() {

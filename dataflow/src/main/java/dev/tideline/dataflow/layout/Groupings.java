@@ -12,9 +12,11 @@ import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certificate.Wait;
+import dev.tideline.plan.certify.OverDistinct;
 import dev.tideline.plan.certify.PartitionKeys;
 import dev.tideline.plan.estimate.Bounds;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -41,7 +43,15 @@ record Groupings(Layout layout) {
                 || !large
                         && layout.estimates.distinct(grouped.input(), grouped.keys())
                                 <= layout.query.sizes().mostGatewayGroups();
-        if (early && SealedGrouping.of(layout, step).orElse(null) instanceof SealedGrouping sealed) {
+        Optional<OverDistinct> nested = step.release() instanceof Release.ByRange range
+                ? OverDistinct.of(grouped.input(), grouped.keys().get(range.key()))
+                : Optional.empty();
+        if (early && few && nested.isPresent()) {
+            return Placed.onGateway(overDistinct(grouped, (Release.ByRange) step.release(), nested.get()));
+        }
+        if (early
+                && nested.isEmpty()
+                && SealedGrouping.of(layout, step).orElse(null) instanceof SealedGrouping sealed) {
             // However many groups a true seal has, the first of them are worth the gateway's while.
             return few || !large && step.waits() != Wait.BARRIER
                     ? Placed.onGateway(sealed.onGateway())
@@ -59,6 +69,17 @@ record Groupings(Layout layout) {
         return few
                 ? Placed.onGateway(onGateway(grouped, input, false, List.of(grouped)))
                 : Placed.spread(byReducers(grouped, input.pipelines(), atOnce));
+    }
+
+    /** Reducers give the distinct rows of one stretch of keys at a time, and each stretch's groups then leave. */
+    private Feed overDistinct(Plan.Grouped grouped, Release.ByRange range, OverDistinct nested) {
+        Release.ByRange inner = new Release.ByRange(nested.key(), range.ordinal(), range.mapping());
+        Pipeline rows = SealedGrouping.byRange(layout, nested.distinct(), inner).byReducers();
+        for (Plan step : nested.between()) {
+            rows = rows.then(fragment -> Plans.withInputs(step, List.of(fragment)));
+        }
+        List<Pipeline> input = List.of(rows);
+        return GatewayFirst.settledBelow(layout, grouped, rows, range.key(), () -> byReducers(grouped, input, false));
     }
 
     /** With {@code atOnce}, reducers make passes while states still arrive, each giving the keys that are new. */

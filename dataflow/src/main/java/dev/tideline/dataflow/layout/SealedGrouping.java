@@ -23,10 +23,7 @@ record SealedGrouping(Layout layout, Plan.Grouped step, TableRead read, Supplier
         Supplier<TableRead> stored = () -> TableRead.chain(step.input(), layout);
         return Optional.ofNullable(
                 switch (certificate.release()) {
-                    case Release.ByRange range -> {
-                        TableRead read = stored.get().lowestFirst(range.ordinal());
-                        yield new SealedGrouping(layout, step, read, () -> new RangeSeal(range, range.key(), read));
-                    }
+                    case Release.ByRange range -> byRange(layout, step, range);
                     case Release.ByBounds bounds -> {
                         TableRead read = stored.get();
                         yield new SealedGrouping(
@@ -39,6 +36,11 @@ record SealedGrouping(Layout layout, Plan.Grouped step, TableRead read, Supplier
                     }
                     default -> null;
                 });
+    }
+
+    static SealedGrouping byRange(Layout layout, Plan.Grouped step, Release.ByRange range) {
+        TableRead read = TableRead.chain(step.input(), layout).lowestFirst(range.ordinal());
+        return new SealedGrouping(layout, step, read, () -> new RangeSeal(range, range.key(), read));
     }
 
     Feed onGateway() {

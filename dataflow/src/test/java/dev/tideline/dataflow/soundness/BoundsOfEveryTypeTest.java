@@ -44,6 +44,7 @@ class BoundsOfEveryTypeTest {
                 .entrySet().stream()
                         .flatMap(type -> Stream.of(
                                         "SELECT v, count(*), sum(k) FROM t GROUP BY v",
+                                        "SELECT v, count(DISTINCT k) FROM t GROUP BY v",
                                         "SELECT k % 3, min(v) FROM t GROUP BY 1",
                                         "SELECT k % 3, max(v) FROM t GROUP BY 1",
                                         "SELECT v, k, rank() OVER (PARTITION BY v ORDER BY k) FROM t",
@@ -67,7 +68,8 @@ class BoundsOfEveryTypeTest {
         Statement.CreateTable create =
                 (Statement.CreateTable) Statements.parse("CREATE TABLE t (k BIGINT, v " + type + ")");
         Table table = new Table(1, "t", create.columns(), List.of(), 3);
-        for (Sizes sizes : Arrival.LAYOUTS.subList(0, 2)) {
+        // The second layout merges on reducers. A distinct count leaves early only if its groups are on the gateway.
+        for (Sizes sizes : Arrival.LAYOUTS.subList(0, sql.contains("DISTINCT") ? 1 : 2)) {
             long early = IntStream.range(0, SEEDS)
                     .parallel()
                     .filter(seed -> leavesEarly(sql, fill(table, values.split(" "), new Random(seed)), sizes, seed))

@@ -65,7 +65,8 @@ final class RandomPlans {
     /** Steps whose rows are settled by the partition key or by segments' bounds, alone and on top of each other. */
     Plan settledScan() {
         Plan input = random.nextInt(3) == 0 ? filter(scan()) : scan();
-        return switch (random.nextInt(8)) {
+        return switch (random.nextInt(9)) {
+            case 7 -> totalByKey(Plans.distinct(Plans.select(input, List.of(DAY, AMOUNT))));
             case 0, 1 -> keysHaving(input, BuiltIn.SUM, AMOUNT);
             case 2 -> keysHaving(input, expressions.oneOf(BuiltIn.MIN, BuiltIn.MAX), DAY);
             case 3 -> window(input);

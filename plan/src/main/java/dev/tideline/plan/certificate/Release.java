@@ -28,7 +28,7 @@ public sealed interface Release {
 
     /**
      * A group, or a window, leaves once no unmerged segment's statistics admit its key. Between the step and the
-     * scan are only filters and projections.
+     * scan are only filters and projections, and perhaps a DISTINCT that keeps the key.
      *
      * @param key a position among the step's keys
      * @param ordinal the table column that the key is computed from

@@ -59,7 +59,11 @@ final class Seals {
         String noun = step instanceof Plan.Window ? "window" : "group";
         List<Expression> columns = Expressions.references(step.input().columns());
         for (int key = 0; key < keys.size(); key++) {
-            Source source = trace(step.input(), columns.get(keys.get(key)));
+            Optional<OverDistinct> nested =
+                    step instanceof Plan.Grouped ? OverDistinct.of(step.input(), keys.get(key)) : Optional.empty();
+            Source source = nested.isPresent()
+                    ? trace(nested.get().distinct().input(), nested.get().storedKey())
+                    : trace(step.input(), columns.get(keys.get(key)));
             TableSnapshot table = source == null
                     ? null
                     : Bounds.table(snapshot, source.scan()).orElse(null);
@@ -68,7 +72,8 @@ final class Seals {
             }
             Release release = new Release.ByRange(key, source.ordinal(), source.mapping());
             String name = table.table().columns().get(source.ordinal()).name();
-            if (noKeyNeedsEveryPartition(table, source)) {
+            // Over a DISTINCT, groups that are too many for the gateway wait for the end, so no less can be promised.
+            if (nested.isEmpty() && noKeyNeedsEveryPartition(table, source)) {
                 return Optional.of(new Verdict(
                         release,
                         Wait.SEALED,

@@ -44,10 +44,10 @@ final class SealCheck {
         return switch (step.plan()) {
             case Plan.Scan scan -> matches(scan, keys, seal);
             case Plan.Filter _, Plan.Project _ -> confined(step.inputs().getFirst(), below(step.plan(), keys), seal);
-            // An inner step must itself have let go of a partition's rows by the time that partition is in.
+            // An inner step must itself have let go of a key's rows by the time that key's segments are in.
             case Plan.Grouped _, Plan.Window _ ->
-                seal instanceof Release.ByPartition
-                        && (step.release() instanceof Release.AtOnce || step.release() instanceof Release.ByPartition)
+                (step.release() instanceof Release.AtOnce
+                                || seal instanceof Release.ByPartition && step.release() instanceof Release.ByPartition)
                         && confined(step.inputs().getFirst(), below(step.plan(), keys), seal);
             default -> false;
         };

@@ -204,6 +204,8 @@ class CheckerTest {
         Expression backwards = call(Function.DIVIDE, column(0), number(-7));
         assertAccepted(totals(withFirstColumn(week), 0), new Release.ByRange(0, 0, week));
         assertRejected(totals(withFirstColumn(week), 0), new Release.ByRange(0, DAY, week));
+        assertAccepted(totals(Plans.distinct(withFirstColumn(week)), 0), new Release.ByRange(0, 0, week));
+        assertRejected(totals(Plans.distinct(withFirstColumn(week)), DAY), new Release.ByRange(0, 0, week));
         assertRejected(totals(withFirstColumn(week), 0), new Release.ByRange(0, 0, column(0)));
         assertRejected(totals(withFirstColumn(weekday), 0), new Release.ByRange(0, 0, weekday));
         assertRejected(totals(withFirstColumn(backwards), 0), new Release.ByRange(0, 0, backwards));
