@@ -42,3 +42,7 @@ A group whose condition failed on a moving value was set aside until the end, to
 ## In the theorem
 A window turned out to be a grouping that gives many rows for a key, so it joined the theorem for whole plans as a third kind of output, and its own file went. Bounds needed one premise
 for groups and one for sorts. We had thought that sorts could not join, as bags have no order. But *which* rows leave is a statement about bags, and only their order is not.
+
+## When bounds are worth following
+Following bounds costs smaller pieces and a look at every segment. The old test, that some segment's values all come before another's, is met by any two single-row inserts. That mattered
+more once it covered text, the commonest key. It now leaves out segments 64 times smaller than the largest.

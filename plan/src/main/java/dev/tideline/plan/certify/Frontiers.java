@@ -55,8 +55,7 @@ final class Frontiers {
                 .filter(ordinal -> StoredColumns.scanBeneath(plan)
                         .flatMap(scan -> Bounds.table(snapshot, scan))
                         .filter(table -> mayBeNull || table.statistics(ordinal).nulls() == 0)
-                        .filter(table -> table.statistics(ordinal).hasBounds()
-                                && !table.overlap(ordinal).hasBounds())
+                        .filter(table -> StoredColumns.isClustered(table, ordinal))
                         .isPresent());
     }
 }

@@ -111,7 +111,7 @@ final class Seals {
     private static boolean boundsDiffer(TableSnapshot table, int ordinal) {
         if (table.statistics(ordinal).minimum() instanceof String) {
             // Text has no width to measure, so some segment must come wholly before another.
-            return !table.overlap(ordinal).hasBounds();
+            return StoredColumns.isClustered(table, ordinal);
         }
         double whole = span(table.statistics(ordinal));
         if (span(table.overlap(ordinal)) >= whole * WIDEST_USEFUL_SHARE) {
