@@ -16,7 +16,7 @@ a message. Only inputs that broke something are kept in the repository, or a uni
 | CSV | Bad gzip gave Java's exception, with no file name | `22P04` |
 
 The first is the lesson. The rules already caught their own exceptions, because a logged command is replayed for ever. This one was thrown a line before
-them. Reading on from there showed its relatives: the codec allows null anywhere, and a command could name replicas that are not members, or two billion
+them. Reading on from there showed its relatives: the codec allows null anywhere, and a command could move saved rows to a node that does not exist, or ask for two billion
 partitions. Those are refused now, as is a Raft message that does not parse, which used to restart the voter. Most mutated proposals are skipped as
 retries, so commands have a target of their own, which applies each and then saves and restores the catalog.
 

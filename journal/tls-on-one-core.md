@@ -52,3 +52,18 @@ leaves, and asks the voters only when it is about to refuse. A test grants and r
 Writes do pay for a read first.
 
 A secured node asks for a password even on loopback. Otherwise any proxy on its machine would be a way round the login.
+
+## Whole queries
+`./tideline bench --secure --rows 5000000 --nodes 5 --memory 1g --targets security --warm-up 200 --secondary-per-kind 20`, once, shortly before commit
+bec9a5b. The machine had about ten times more work than cores, so the tails are noise, and a quiet run should replace this one.
+
+| | open | secured |
+|---|---|---|
+| healthy, typical | 18.5 ms | 18.4 ms |
+| healthy, p99 | 50 ms | 42 ms |
+| slow and failing, p99 | 50 ms | 72 ms |
+| processor time for a query | 52.5 ms | 57.3 ms |
+| each query once, just after a restart | 3.6 s | 7.5 s |
+| a new connection | 1.5 ms | 13.7 ms |
+| loading | 4.4 s | 4.3 s |
+| the largest node's peak | 604 MiB | 656 MiB |

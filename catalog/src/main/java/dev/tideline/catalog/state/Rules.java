@@ -22,7 +22,6 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -225,7 +224,8 @@ final class Rules {
         return saved(command.table());
     }
 
-    private static void merge(Edits edits, long table, List<Long> parts, Segment merged) {
+    private void merge(Edits edits, long table, List<Long> parts, Segment merged) {
+        requireMembers(merged.replicas());
         long rows = 0;
         for (long part : parts) {
             Segment old = edits.segment(part);
@@ -244,16 +244,17 @@ final class Rules {
         Set<Long> seen = new HashSet<>();
         for (Segment segment : segments) {
             require(Upload.of(segment.id()) == upload && seen.add(segment.id()), "a segment's id is not its own");
-            requireMembers(segment.replicas());
+            require(
+                    !segment.replicas().isEmpty() && segment.replicas().stream().allMatch(node -> node >= 0),
+                    "a segment is nowhere");
         }
     }
 
-    private void requireMembers(Collection<Integer> replicas) {
+    /** Saved rows must never be moved to a node that does not exist. */
+    private void requireMembers(List<Integer> nodes) {
         require(
-                !replicas.isEmpty()
-                        && replicas.stream()
-                                .allMatch(node -> node >= 0 && (node < members.size() || members.isEmpty())),
-                "a segment's replicas are not members");
+                nodes.stream().allMatch(node -> node >= 0 && (node < members.size() || members.isEmpty())),
+                "a replica is not a member");
     }
 
     private void end(long upload) {
@@ -275,7 +276,7 @@ final class Rules {
             }
             Set<Integer> replicas = new LinkedHashSet<>(old.replicas());
             replicas.addAll(change.added());
-            requireMembers(replicas);
+            requireMembers(change.added());
             for (Integer node : change.removed()) {
                 if (replicas.size() > Math.max(1, change.fewest())) {
                     replicas.remove(node);
