@@ -37,7 +37,7 @@ With spilling merged and heavier queries added, a second run gave 84 exact, 15 c
 The wrong guess was that a `LIMIT` in a `WITH` that is read twice would choose different rows each time. The binder had seen to that.
 
 ## Still open
-- **Wide rows can still kill a node.** Joining two tables of 3 million rows on 1 KB keys gave 53200, and one node also ran out of heap. The cause was not traced.
+- **Wide rows can still kill a node.** Joining two tables of 3 million rows on 1 KB keys gave 53200, and one node also ran out of heap. The cause was not traced then; [an idle scanner's chunks](no-query-kills-a-node.md) are the likely one.
 - By reading only: a reducer asks again every 250 ms for data that may be on its way, which would make a slow link slower. The simulation has no bandwidth, so it cannot show this.
 - By reading only: a node that answers pings while its disk hangs is never "unreachable". With hedging off, the query waits for it past the deadline.
 - Whether an error is raised for a row that the answer does not need (dropped by a join's key filter, or after a first witness) can depend on timing. The rows never do.
