@@ -80,7 +80,7 @@ class LargeGraphTest {
     @Tag("long")
     void oneNodeInSixteenIsTwentyTimesSlow() throws SQLException {
         Links links = new Links(10_000_000);
-        try (TestCluster cluster = load(links, 16, "768m")) {
+        try (TestCluster cluster = load(links, 16, "2g")) {
             compare(cluster, "closure", 7, Links.reach(0, "true"), links.reachable());
             compare(
                     cluster,

@@ -204,6 +204,11 @@ public final class Pass {
         }
 
         @Override
+        public boolean isShortOfMemory() {
+            return query.budget().isTight();
+        }
+
+        @Override
         public boolean congested() {
             return job.output().route() instanceof Output.Route.Send && query.isCongested();
         }

@@ -101,6 +101,11 @@ final class Wave implements Coordinator.Client {
     }
 
     @Override
+    public boolean isShortOfMemory() {
+        return query.budget().isTight();
+    }
+
+    @Override
     public boolean congested() {
         return query.isCongested();
     }

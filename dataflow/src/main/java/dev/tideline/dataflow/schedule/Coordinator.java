@@ -25,6 +25,11 @@ public interface Coordinator {
         /** Whether to hand out no more work for now, since results are piling up. */
         boolean congested();
 
+        /** If so, pieces that arrive while it is congested are turned away, and made again when there is room. */
+        default boolean isShortOfMemory() {
+            return false;
+        }
+
         /** Some unit has advanced, though nothing may have been delivered. */
         default void progressed() {}
 

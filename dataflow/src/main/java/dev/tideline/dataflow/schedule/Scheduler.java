@@ -158,8 +158,9 @@ public final class Scheduler implements Coordinator {
     }
 
     private void deliver(Assignee sender, Piece piece) {
-        int[] counted = ledger.offer(piece.units());
-        client.attempted(new Counts(0, 0, 0, counted.length == 0 ? piece.units().length : 0));
+        boolean turnedAway = client.congested() && client.isShortOfMemory();
+        int[] counted = turnedAway ? new int[0] : ledger.offer(piece.units());
+        client.attempted(new Counts(0, 0, 0, counted.length == 0 && !turnedAway ? piece.units().length : 0));
         for (int unit : piece.units()) {
             sender.owed.clear(unit);
             uncovered.set(unit, !ledger.isCounted(unit));
