@@ -40,7 +40,7 @@ record Loads(Machines machines, Workload workload) {
     /** Runs on the driver, while the machines load their shares. */
     void oversee(Records records, Duration patience) throws Exception {
         long start = System.nanoTime();
-        Machines.await(FORMING, () -> machines.up().size() >= 0.95 * machines.count());
+        Machines.await(FORMING, () -> machines.up().size() >= machines.count() - Math.max(2, machines.count() / 20));
         Machines.await(LATECOMERS, () -> machines.up().size() == machines.count());
         Set<Integer> up = machines.up();
         System.out.printf(
