@@ -7,6 +7,8 @@ import java.util.function.Function;
 
 /** Joins, cuts, measures and fills batches. */
 public final class Batches {
+    private static final int MOST_BYTES_AHEAD = 8 << 20;
+
     private Batches() {}
 
     /** The rows of one or more batches with the same columns, in order. */
@@ -123,6 +125,14 @@ public final class Batches {
             return new TextVector(copy(parts, part -> ((TextVector) part).codes(), codes), first, nulls, size);
         }
         DictionaryBuilder merged = DictionaryBuilder.allowingRepeats();
+        long entries = 0;
+        long length = 0;
+        for (Vector part : parts) {
+            Dictionary its = ((TextVector) part).dictionary();
+            entries += Math.min(part.size(), its.size());
+            length += share(its, part.size());
+        }
+        merged.makeRoom((int) entries, (int) Math.min(length, MOST_BYTES_AHEAD));
         int at = 0;
         for (Vector part : parts) {
             merged.addAll((TextVector) part, codes, at);

@@ -35,6 +35,9 @@ public final class DictionaryBuilder {
     public void addAll(TextVector vector, int[] codes, int at) {
         Dictionary source = vector.dictionary();
         int[] sourceCodes = vector.codes();
+        if ((source.size() > mostHashed || size >= mostHashed) && addRun(vector, codes, at)) {
+            return;
+        }
         if (source != lastSource && source.size() > 8L * vector.size()) {
             for (int row = 0; row < vector.size(); row++) {
                 codes[at + row] = add(source, sourceCodes[row]);
@@ -54,25 +57,66 @@ public final class DictionaryBuilder {
         }
     }
 
+    /** Copies a stretch of the vector's dictionary in one go, if it has about one entry for each row. */
+    private boolean addRun(TextVector vector, int[] codes, int at) {
+        int[] sourceCodes = vector.codes();
+        int least = Integer.MAX_VALUE;
+        int greatest = 0;
+        for (int row = 0; row < vector.size(); row++) {
+            least = Math.min(least, sourceCodes[row]);
+            greatest = Math.max(greatest, sourceCodes[row]);
+        }
+        int entries = greatest - least + 1;
+        if (entries <= vector.size() / 2 || entries > vector.size() + vector.size() / 4) {
+            return false;
+        }
+        int[] starts = vector.dictionary().offsets();
+        int shift = offsets[size] - starts[least];
+        makeRoom(entries, starts[greatest + 1] - starts[least]);
+        System.arraycopy(
+                vector.dictionary().bytes(), starts[least], bytes, offsets[size], starts[greatest + 1] - starts[least]);
+        for (int entry = 1; entry <= entries; entry++) {
+            offsets[size + entry] = starts[least + entry] + shift;
+        }
+        for (int row = 0; row < vector.size(); row++) {
+            codes[at + row] = sourceCodes[row] - least + size;
+        }
+        size += entries;
+        return true;
+    }
+
+    /** Makes room for so many more entries, which take so many bytes. */
+    void makeRoom(int entries, int length) {
+        int end = Math.addExact(offsets[size], length);
+        if (end > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(end, bytes.length * 2));
+        }
+        if (size + entries >= offsets.length) {
+            offsets = Arrays.copyOf(offsets, Math.max(size + entries, 2 * size) + 1);
+        }
+    }
+
     /** The code here of an entry of another dictionary, which is added if it is new. */
     public int add(Dictionary source, int sourceCode) {
-        int from = source.offsets()[sourceCode];
-        int to = source.offsets()[sourceCode + 1];
+        return add(source.bytes(), source.offsets()[sourceCode], source.offsets()[sourceCode + 1]);
+    }
+
+    /** The same for a run of bytes. */
+    public int add(byte[] source, int from, int to) {
         if (size >= mostHashed) {
-            return append(source.bytes(), from, to);
+            return append(source, from, to);
         }
-        int hash = (int) RowHash.ofBytes(source.bytes(), from, to);
+        int hash = (int) RowHash.ofBytes(source, from, to);
         int slot = hash & slots.length - 1;
         for (; slots[slot] != 0; slot = slot + 1 & slots.length - 1) {
             int code = (int) slots[slot] - 1;
-            if (slots[slot] >> 32 == hash
-                    && Arrays.equals(bytes, offsets[code], offsets[code + 1], source.bytes(), from, to)) {
+            if (slots[slot] >> 32 == hash && Arrays.equals(bytes, offsets[code], offsets[code + 1], source, from, to)) {
                 return code;
             }
         }
-        append(source.bytes(), from, to);
+        append(source, from, to);
         slots[slot] = (long) hash << 32 | size;
-        if (size * 2 == slots.length) {
+        if (size * 2 >= slots.length) {
             grow();
         }
         return size - 1;
@@ -88,15 +132,10 @@ public final class DictionaryBuilder {
     }
 
     private int append(byte[] source, int from, int to) {
-        int end = Math.addExact(offsets[size], to - from);
-        if (end > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(end, bytes.length * 2));
-        }
-        if (size + 1 == offsets.length) {
-            offsets = Arrays.copyOf(offsets, 2 * size + 1);
-        }
-        System.arraycopy(source, from, bytes, offsets[size], to - from);
-        offsets[++size] = end;
+        makeRoom(1, to - from);
+        ShortStrings.append(source, from, bytes, offsets[size], to - from);
+        offsets[size + 1] = offsets[size] + to - from;
+        size++;
         return size - 1;
     }
 

@@ -111,6 +111,19 @@ final class Workload {
                     + " THEN 1 WHEN v NOT IN (SELECT w FROM dimensions) THEN 2 END FROM facts",
             "SELECT k, CASE WHEN g NOT IN (SELECT v FROM facts o WHERE o.k = f.g) THEN 1 ELSE 0 END FROM facts f");
 
+    /** Joins and groupings that each partition can do by itself, unless it is too large or is stored in several places. */
+    static final List<String> WITHIN_PARTITIONS = List.of(
+            "SELECT f.v, e.dst FROM facts f JOIN edges e ON e.src = f.k",
+            "SELECT f.v, e.dst FROM facts f LEFT JOIN edges e ON e.src = f.k AND e.dst > f.v",
+            "SELECT e.src, f.v FROM edges e LEFT JOIN facts f ON e.src = f.k WHERE e.dst < 20",
+            "SELECT dst FROM edges e WHERE NOT EXISTS (SELECT 1 FROM facts f WHERE f.k = e.src AND f.v > e.dst)",
+            "SELECT dst FROM edges WHERE src IN (SELECT k FROM facts GROUP BY k HAVING sum(v) > 30)",
+            "SELECT e.src, sum(f.v), max(d.w) FROM facts f, edges e, dimensions d WHERE e.src = f.k AND d.g = e.dst GROUP BY e.src ORDER BY 1",
+            "SELECT count(*), sum(d.w) FROM facts f, edges e, dimensions d, dimensions c WHERE e.src = f.k AND d.g = e.dst AND c.g = f.g AND c.w < 9",
+            "SELECT a.k, a.g FROM facts a WHERE a.v > 40 AND EXISTS (SELECT 1 FROM facts b WHERE b.k = a.k AND b.day <> a.day)"
+                    + " AND NOT EXISTS (SELECT 1 FROM facts c WHERE c.k = a.k AND c.v > a.v)",
+            "SELECT d.w, a.total FROM dimensions d JOIN (SELECT g, sum(v) AS total FROM facts GROUP BY g) a ON a.g = d.g WHERE d.w = 7");
+
     final Dataset dataset = new Dataset();
     private final Map<Table, List<List<Long>>> rows = new HashMap<>();
     private final Map<String, Plan> plans = new HashMap<>();
@@ -193,8 +206,9 @@ final class Workload {
                         .formatted(entry.getKey().name(), values.substring(1, values.length() - 1)));
             }
             Map<String, List<List<Object>>> answers = new HashMap<>();
-            for (String sql :
-                    Stream.concat(withAwkward().stream(), CHATTY.stream()).toList()) {
+            for (String sql : Stream.of(withAwkward(), CHATTY, WITHIN_PARTITIONS)
+                    .flatMap(List::stream)
+                    .toList()) {
                 answers.put(sql, read(statement.executeQuery(sql)));
             }
             return answers;

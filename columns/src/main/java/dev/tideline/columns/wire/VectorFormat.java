@@ -72,15 +72,36 @@ final class VectorFormat {
     }
 
     private static void writeText(WireWriter out, TextVector text, int size) {
+        if (size > 0 && isRun(text.codes(), size)) {
+            out.writeDictionary(text.dictionary(), text.codes()[0], size);
+            out.writeBoolean(true);
+            return;
+        }
         DictionaryBuilder builder = DictionaryBuilder.allowingRepeats();
         int[] codes = new int[text.size()];
         builder.addAll(text, codes, 0);
         out.writeDictionary(builder.build());
+        out.writeBoolean(false);
         out.writeInts(codes, size);
+    }
+
+    /** Whether each row's string follows the last row's, so that no codes need travel. */
+    private static boolean isRun(int[] codes, int size) {
+        int differences = 0;
+        for (int row = 0; row < size; row++) {
+            differences |= codes[row] - row ^ codes[0];
+        }
+        return differences == 0;
     }
 
     private static TextVector readText(WireReader in, boolean[] nulls, int size) {
         Dictionary dictionary = in.readDictionary();
+        if (in.readBoolean()) {
+            if (dictionary.size() != size) {
+                throw new MalformedException("There is not one string for each row");
+            }
+            return TextVector.oneForEachRow(dictionary, nulls);
+        }
         int[] codes = in.readInts(size);
         for (int code : codes) {
             if (code < 0 || code >= dictionary.size()) {

@@ -109,14 +109,33 @@ public final class WireWriter {
     }
 
     public void writeDictionary(Dictionary dictionary) {
-        long[] lengths = new long[dictionary.size()];
-        for (int code = 0; code < lengths.length; code++) {
-            lengths[code] = dictionary.length(code);
+        writeDictionary(dictionary, 0, dictionary.size());
+    }
+
+    /** Only so many entries, from the given one on. */
+    void writeDictionary(Dictionary dictionary, int first, int count) {
+        writeUnsigned(count);
+        writeLengths(dictionary.offsets(), first, count);
+        int from = dictionary.offsets()[first];
+        writeBytes(dictionary.bytes(), from, dictionary.offsets()[first + count] - from);
+    }
+
+    /** In the form that {@link #writeLongs} has, without making an array of them. */
+    private void writeLengths(int[] offsets, int first, int count) {
+        int least = count == 0 ? 0 : Integer.MAX_VALUE;
+        int greatest = 0;
+        for (int entry = first; entry < first + count; entry++) {
+            least = Math.min(least, offsets[entry + 1] - offsets[entry]);
+            greatest = Math.max(greatest, offsets[entry + 1] - offsets[entry]);
         }
-        writeUnsigned(lengths.length);
-        writeLongs(lengths, lengths.length);
-        int from = dictionary.offsets()[0];
-        writeBytes(dictionary.bytes(), from, dictionary.offsets()[lengths.length] - from);
+        int width = Integer.BYTES - Integer.numberOfLeadingZeros(greatest - least | 1) / Byte.SIZE;
+        writeSigned(least);
+        writeByte(width);
+        makeRoom((long) count * width + Long.BYTES);
+        for (int i = 0; i < count; i++) {
+            LittleEndian.putLong(bytes, size + i * width, offsets[first + i + 1] - offsets[first + i] - least);
+        }
+        size += count * width;
     }
 
     private void makeRoom(long more) {

@@ -25,11 +25,17 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
 
     public Pipeline join(Plan.Join join, Side right, boolean piecemeal) {
         List<Input> extended = new ArrayList<>(inputs);
-        int id = inputs.size() + 1;
+        int id = lastId() + 1;
         extended.add(new Input(id, right, piecemeal));
         Plan side = new Plan.Received(id, join.right().columns());
         return new Pipeline(
                 source, scanUnits, new Plan.Join(join.kind(), fragment, side, join.keys(), join.residual()), extended);
+    }
+
+    /** Inputs and neighbours are numbered together. */
+    public int lastId() {
+        return inputs.size()
+                + (source instanceof Job.Source.Table table ? table.neighbours().size() : 0);
     }
 
     /**

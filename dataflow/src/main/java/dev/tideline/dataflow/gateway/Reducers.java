@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.columns.Batch;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.dataflow.protocol.Unit;
@@ -70,6 +71,8 @@ final class Reducers {
                 .toArray()[Buckets.COUNT / 2];
         int parts = Math.clamp(
                 Math.max((long) Math.ceil(usualBucket / mostBytes), wanted / Buckets.COUNT), 1, Buckets.WIDTH);
+        wanted *=
+                stripes > 1 ? 1 : Math.clamp(rows / wanted / cachedRows(cores), 1, Math.max(1, Buckets.COUNT / wanted));
         long weight = WEIGHT_PER_ROW * rows / wanted;
         List<Buckets> work = new ArrayList<>();
         int from = 0;
@@ -92,6 +95,11 @@ final class Reducers {
             }
         }
         return work;
+    }
+
+    /** Several small units are quicker than one whose tables leave the cache, so long as each fetch is worth its message. */
+    private long cachedRows(int cores) {
+        return Math.max(2 * query.sizes().leastReducerRows(), (long) cores * Batch.USUAL_ROWS);
     }
 
     /** What a bucket has beyond the usual is a few keys' rows, so only cutting up an input can spread it. */

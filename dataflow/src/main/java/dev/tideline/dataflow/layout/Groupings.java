@@ -62,6 +62,10 @@ record Groupings(Layout layout) {
         if (grouped.keys().isEmpty() || !input.isAllSpread()) {
             return Placed.onGateway(onGateway(grouped, input, atOnce, List.of()));
         }
+        Optional<Pipeline> local = early ? Optional.empty() : new WholePartitions(layout).group(grouped, input);
+        if (local.isPresent()) {
+            return Placed.spread(local.get());
+        }
         if (atOnce && !large) {
             return Placed.onGateway(
                     GatewayFirst.atOnce(layout, grouped, input, () -> byReducers(grouped, input.pipelines(), true)));

@@ -3,6 +3,7 @@ package dev.tideline.dataflow.layout;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.Type;
 import dev.tideline.dataflow.gateway.Broadcast;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Shuffle;
@@ -19,12 +20,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Where a join runs: on the gateway if it is small, beside the left rows if only the right is, and else shuffled. */
+/** Where a join runs: within each partition if it can, on the gateway if it is small, beside the left rows if only the right is, and else shuffled. */
 record Joins(Layout layout) {
     private static final int SEMI_JOIN_DOUBT = 20;
 
-    /** A shuffled row costs about as much as building this many. */
+    /** A broadcast may be this many times the usual limit, where a shuffle would cost still more. */
+    private static final int BROADCAST_STRETCH = 3;
+
+    /** A shuffled row costs about as much as building this many, while their table stays in the processor's cache. */
     private static final int SHUFFLE_COST = 3;
+
+    /** A text value costs about as much to send as this many numbers. */
+    private static final int TEXT_COST = 4;
 
     Placed place(Certificate step, boolean early) {
         Plan.Join join = (Plan.Join) step.plan();
@@ -35,6 +42,10 @@ record Joins(Layout layout) {
         Optional<Plan.Sort> witness = Witness.best(join);
         Placed right =
                 witness.map(best -> records(best, wholeRight, bothStream)).orElse(wholeRight);
+        Optional<Pipeline> local = new WholePartitions(layout).join(join, left, right);
+        if (local.isPresent()) {
+            return Placed.spread(local.get());
+        }
         boolean provedLarge = layout.surprises.isLarge(join.right());
         double rightRows =
                 witness.isPresent() ? 1 : provedLarge ? Double.POSITIVE_INFINITY : layout.estimates.rows(join.right());
@@ -55,7 +66,7 @@ record Joins(Layout layout) {
         boolean hopeful = bothStream && join.kind() == JoinKind.SEMI;
         boolean tooLarge = hopeful
                 ? rightRows > SEMI_JOIN_DOUBT * mostRows
-                : rightRows > mostRows || shuffleIsCheaper(join, mostRows);
+                : rightRows > BROADCAST_STRETCH * mostRows || shuffleIsCheaper(join, mostRows);
         if (shuffles && (join.kind() == JoinKind.FULL || tooLarge)) {
             // A full join pads right rows, so it can take its left input in parts only if it puts the padding off.
             return shuffled(join, left, right, join.kind() == JoinKind.FULL ? bothStream : early, bothStream);
@@ -74,9 +85,17 @@ record Joins(Layout layout) {
     /** Every node builds the whole of a broadcast, but handles only its share of a shuffle. */
     private boolean shuffleIsCheaper(Plan.Join join, long mostBroadcastRows) {
         double rightRows = layout.estimates.rows(join.right());
-        double shuffledRows = rightRows + layout.estimates.rows(join.left());
-        return rightRows > mostBroadcastRows / 10.0
-                && rightRows * layout.query.nodeCount() > SHUFFLE_COST * shuffledRows;
+        double broadcast = volume(join.right()) * layout.query.nodeCount();
+        double shuffle =
+                (volume(join.left()) + volume(join.right())) * (rightRows > mostBroadcastRows ? 1 : SHUFFLE_COST);
+        return rightRows > mostBroadcastRows / 10.0 && broadcast > shuffle;
+    }
+
+    private double volume(Plan input) {
+        return layout.estimates.rows(input)
+                * input.types().stream()
+                        .mapToInt(type -> type.layout() == Type.Layout.TEXT ? TEXT_COST : 1)
+                        .sum();
     }
 
     /** @param movable the inputs, if a shuffle could take the join over */

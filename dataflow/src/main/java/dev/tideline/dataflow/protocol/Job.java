@@ -25,8 +25,21 @@ public record Job(Source source, Plan fragment, Map<Integer, List<Batch>> broadc
     }
 
     public sealed interface Source {
-        /** The given columns of the scanned rows that meet the condition. */
-        record Table(Plan.Scan scan, Expression condition, List<Integer> columns) implements Source {}
+        /**
+         * The given columns of the scanned rows that meet the condition.
+         *
+         * @param neighbours the other inputs that each unit reads for itself, from its own partition
+         */
+        record Table(Plan.Scan scan, Expression condition, List<Integer> columns, Map<Integer, Neighbour> neighbours)
+                implements Source {
+            public Table(Plan.Scan scan, Expression condition, List<Integer> columns) {
+                this(scan, condition, columns, Map.of());
+            }
+
+            public Table with(Map<Integer, Neighbour> others) {
+                return new Table(scan, condition, columns, others);
+            }
+        }
 
         /** Shuffled rows, or shuffled partial states for the fragment's lowest grouping. */
         record Shuffle(boolean partials) implements Source {}
@@ -53,4 +66,12 @@ public record Job(Source source, Plan fragment, Map<Integer, List<Batch>> broadc
             return new Policy(hedging, failureRate, deadlineNanos, true);
         }
     }
+
+    /**
+     * A join's right side that is partitioned like its left, and stored beside it.
+     *
+     * @param fragment a chain over this table, whose joins take their right sides from the job's other inputs
+     * @param larger it is read after the left side, whose keys then filter it, and not the other way round
+     */
+    public record Neighbour(Source.Table table, Plan fragment, boolean larger) {}
 }

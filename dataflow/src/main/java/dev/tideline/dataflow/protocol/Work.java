@@ -2,6 +2,8 @@ package dev.tideline.dataflow.protocol;
 
 import dev.tideline.columns.Batch;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** A unit of work, named by its data and never by an attempt. It counts once or not at all. */
 public sealed interface Work {
@@ -15,8 +17,10 @@ public sealed interface Work {
      * One morsel, or all those of a partition whose groups are finalized where they lie.
      *
      * @param partners rows for input {@link Job#PARTNERS} that only this unit needs, if there are any
+     * @param neighbours the same partition of each of the job's {@link Job.Neighbour}s
      */
-    record Scan(int partition, List<Morsel> morsels, List<Batch> partners) implements Work {
+    record Scan(int partition, List<Morsel> morsels, List<Batch> partners, Map<Integer, List<Morsel>> neighbours)
+            implements Work {
         /** A partner is sent, hashed and matched, and its matches are sent back. */
         private static final int PARTNER_WEIGHT = 50;
 
@@ -24,10 +28,24 @@ public sealed interface Work {
             this(partition, morsels, List.of());
         }
 
+        public Scan(int partition, List<Morsel> morsels, List<Batch> partners) {
+            this(partition, morsels, partners, Map.of());
+        }
+
+        /** Its own morsels, and its neighbours'. */
+        public List<Morsel> allMorsels() {
+            return neighbours.isEmpty()
+                    ? morsels
+                    : Stream.concat(
+                                    morsels.stream(),
+                                    neighbours.values().stream().flatMap(List::stream))
+                            .toList();
+        }
+
         @Override
         public long weight() {
             long rows = 0;
-            for (Morsel morsel : morsels) {
+            for (Morsel morsel : allMorsels()) {
                 rows += morsel.toRow() - morsel.fromRow();
             }
             for (Batch batch : partners) {

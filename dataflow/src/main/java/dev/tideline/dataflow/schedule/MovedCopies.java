@@ -5,28 +5,37 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Unit;
 import dev.tideline.dataflow.protocol.Work;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Repair may have copied a segment elsewhere since the query took its snapshot. */
 final class MovedCopies {
-    private final Optional<TableSnapshot> table;
+    private final List<TableSnapshot> tables = new ArrayList<>();
 
     MovedCopies(Job job, Snapshot latest) {
-        this.table = job.source() instanceof Job.Source.Table source
-                ? Optional.ofNullable(latest.tables().get(source.scan().table().name()))
-                : Optional.empty();
+        if (job.source() instanceof Job.Source.Table source) {
+            Stream.concat(
+                            Stream.of(source),
+                            source.neighbours().values().stream().map(Job.Neighbour::table))
+                    .map(read -> latest.tables().get(read.scan().table().name()))
+                    .filter(Objects::nonNull)
+                    .forEach(tables::add);
+        }
     }
 
     /** The unit, with every node that has had any of its segments. One that lacks some will say so. */
     Unit widen(Unit unit) {
         Set<Integer> nodes = new LinkedHashSet<>(unit.replicas());
         if (unit.work() instanceof Work.Scan scan) {
-            scan.morsels()
-                    .forEach(morsel -> table.flatMap(now -> now.segment(scan.partition(), morsel.segment()))
-                            .ifPresent(segment -> nodes.addAll(segment.replicas())));
+            for (TableSnapshot table : tables) {
+                scan.allMorsels()
+                        .forEach(morsel -> table.segment(scan.partition(), morsel.segment())
+                                .ifPresent(segment -> nodes.addAll(segment.replicas())));
+            }
         }
         return new Unit(unit.work(), List.copyOf(nodes));
     }

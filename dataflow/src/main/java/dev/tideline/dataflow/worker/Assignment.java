@@ -1,7 +1,9 @@
 package dev.tideline.dataflow.worker;
 
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Errors;
@@ -92,6 +94,18 @@ final class Assignment {
         stopped = true;
         fetches.stop();
         budget.close();
+    }
+
+    /** The same sink, which throws once the job has been stopped. */
+    Sink untilStopped(Sink sink) {
+        return Sink.of(
+                rows -> {
+                    if (stopped) {
+                        throw new SqlException(SqlState.CANCELLED, "The query has ended.");
+                    }
+                    sink.accept(rows);
+                },
+                sink::finish);
     }
 
     /** Built by the first lane to need it, off the control thread. */

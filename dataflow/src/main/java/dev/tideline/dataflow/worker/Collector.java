@@ -25,6 +25,13 @@ sealed interface Collector {
 
     List<Batch> drain();
 
+    static Collector of(Output output, MemoryBudget budget) {
+        return output.form() instanceof Output.Form.Partials(var grouping)
+                        && output.route() instanceof Output.Route.Hold
+                ? new Partials(PartialGrouping.beforeShuffle(grouping, budget), false)
+                : of(output.form(), budget);
+    }
+
     static Collector of(Output.Form form, MemoryBudget budget) {
         return switch (form) {
             case Output.Form.Rows(long limit) -> new Rows(limit, budget);

@@ -18,7 +18,7 @@ final class Draft {
     Draft(Output output, MemoryBudget budget, long now) {
         this.output = output;
         this.memory = budget.child();
-        this.collector = Collector.of(output.form(), memory);
+        this.collector = Collector.of(output, memory);
         this.startedAt = now;
     }
 

@@ -23,12 +23,15 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /** A job's chain of operators, with its broadcast sides built once and shared by all units. */
 final class Fragment {
     private final Job job;
     private final Map<Integer, JoinTable> broadcastTables = new HashMap<>();
     private final List<KeyFilter> keyFilters = new ArrayList<>();
+    private final Map<Integer, Fragment> neighbours = new HashMap<>();
     private boolean hasGrouping;
 
     Fragment(Job job, MemoryBudget budget) {
@@ -49,10 +52,34 @@ final class Fragment {
                 JoinTable table =
                         forManyUnits ? new JoinTable(join, rows, budget) : JoinTable.compact(join, rows, budget);
                 broadcastTables.put(sideOf(join), table);
-                addKeyFilters(join, table);
+                keyFilters.addAll(keyFilters(join, table));
+            } else if (step instanceof Plan.Join join
+                    && job.source() instanceof Job.Source.Table source
+                    && neighbour(join) != null) {
+                Job.Neighbour neighbour = neighbour(join);
+                Job its = new Job(
+                        neighbour.table().with(source.neighbours()),
+                        neighbour.fragment(),
+                        job.broadcasts(),
+                        job.output(),
+                        job.policy());
+                neighbours.put(sideOf(join), new Fragment(its, budget));
             }
         }
         keyFilters.forEach(filter -> budget.reserve((long) Long.BYTES * filter.words().length));
+    }
+
+    boolean hasNeighbours() {
+        return !neighbours.isEmpty();
+    }
+
+    Job.Neighbour neighbour(Plan.Join join) {
+        return ((Job.Source.Table) job.source()).neighbours().get(sideOf(join));
+    }
+
+    /** The chain that makes the right side of a join with a neighbour. */
+    Fragment rightOf(Plan.Join join) {
+        return neighbours.get(sideOf(join));
     }
 
     /** The same chain for a unit that brings the other side of its join with it. */
@@ -73,12 +100,34 @@ final class Fragment {
     }
 
     Scanner newScanner() {
+        return newScanner(List.of());
+    }
+
+    Scanner newScanner(List<KeyFilter> more) {
         Job.Source.Table table = (Job.Source.Table) job.source();
-        return new Scanner(table.scan(), table.condition(), table.columns(), keyFilters);
+        return new Scanner(
+                table.scan(),
+                table.condition(),
+                table.columns(),
+                Stream.concat(keyFilters.stream(), more.stream()).toList());
     }
 
     /** Fresh operators for one unit. Returns where its source's rows go in. */
     Sink open(Map<Integer, List<Batch>> shuffled, MemoryBudget budget, Sink out) {
+        return open(
+                shuffled,
+                budget,
+                out,
+                (join, sink) -> JoinTable.compact(join, shuffled.get(sideOf(join)), budget)
+                        .probe(sink));
+    }
+
+    /** @param joining makes each join whose right side is not broadcast, from where its rows go */
+    Sink open(
+            Map<Integer, List<Batch>> shuffled,
+            MemoryBudget budget,
+            Sink out,
+            BiFunction<Plan.Join, Sink, Sink> joining) {
         Sink sink = out;
         for (Plan step = job.fragment();
                 !step.inputs().isEmpty();
@@ -91,8 +140,7 @@ final class Fragment {
                 when broadcastTables.containsKey(sideOf(join)) ->
                     broadcastTables.get(sideOf(join)).probe(sink);
                 case Plan.Join join when join.kind() == JoinKind.FULL -> fullJoin(join, shuffled, budget, sink);
-                case Plan.Join join ->
-                    JoinTable.compact(join, shuffled.get(sideOf(join)), budget).probe(sink);
+                case Plan.Join join -> joining.apply(join, sink);
                 case Plan.Grouped grouped
                 when job.source() instanceof Job.Source.StatesSoFar(boolean whole) -> {
                     Grouping grouping = new Grouping(grouped, false, budget, sink);
@@ -167,21 +215,27 @@ final class Fragment {
     }
 
     /** Lets the scan drop rows that the join would, before it decodes their other columns. */
-    private void addKeyFilters(Plan.Join join, JoinTable table) {
-        if (!(job.source() instanceof Job.Source.Table source)
-                || join.kind() != JoinKind.INNER && join.kind() != JoinKind.SEMI) {
-            return;
-        }
+    List<KeyFilter> keyFilters(Plan.Join join, JoinTable table) {
+        List<KeyFilter> filters = new ArrayList<>();
         for (int index = 0; index < join.keys().size(); index++) {
             Plan.Join.Key key = join.keys().get(index);
-            OptionalInt column = sourceColumn(join.left(), key.left());
+            OptionalInt column = filterable(join.left(), key.left());
             if (column.isPresent()
                     && !key.nullsMatch()
-                    && join.left().types().get(key.left()).layout() == Type.Layout.LONG) {
+                    && (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI)) {
                 long[] keys = table.keys(index);
-                keyFilters.add(KeyFilter.of(source.columns().get(column.getAsInt()), keys, keys.length));
+                filters.add(KeyFilter.of(column.getAsInt(), keys, keys.length));
             }
         }
+        return filters;
+    }
+
+    /** The scan's column that a step of the chain passes on as this one, if a key filter can test it. */
+    OptionalInt filterable(Plan step, int column) {
+        return job.source() instanceof Job.Source.Table source
+                        && step.types().get(column).layout() == Type.Layout.LONG
+                ? sourceColumn(step, column).stream().map(source.columns()::get).findFirst()
+                : OptionalInt.empty();
     }
 
     private static OptionalInt sourceColumn(Plan step, int column) {
@@ -192,11 +246,14 @@ final class Fragment {
             when project.expressions().get(column) instanceof Expression.Reference reference ->
                 sourceColumn(project.input(), reference.column());
             case Plan.Join join when column < join.left().columns().size() -> sourceColumn(join.left(), column);
+            case Plan.Grouped grouped
+            when column < grouped.keys().size() ->
+                sourceColumn(grouped.input(), grouped.keys().get(column));
             default -> OptionalInt.empty();
         };
     }
 
-    private static int sideOf(Plan.Join join) {
+    static int sideOf(Plan.Join join) {
         return ((Plan.Received) join.right()).id();
     }
 }

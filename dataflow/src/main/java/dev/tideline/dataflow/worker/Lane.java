@@ -2,11 +2,8 @@ package dev.tideline.dataflow.worker;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
-import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.dataflow.host.Host;
@@ -28,6 +25,8 @@ final class Lane {
     private static final int SCANNERS_PER_BUDGET = 48;
     private static final long MOST_SENT_ROWS = 1 << 18;
     private static final long MOST_HELD_ROWS = 1 << 21;
+    private static final long FEW_GROUPS = 256;
+    private static final long CACHED_BYTES = 128 << 10;
     private static final long MOST_EARLY_INTERVAL = 64 * MILLISECOND;
 
     private final Assignment assignment;
@@ -36,6 +35,9 @@ final class Lane {
     private Scanner scanner;
     private Draft first;
     private Draft apart;
+
+    /** Then it costs little for each unit to group its own rows, while they are in the processor's cache. */
+    private boolean hasFewGroups;
 
     /** First rows leave at once. Later pieces wait ever longer, since larger ones merge more before they travel. */
     private long earlyInterval;
@@ -62,6 +64,7 @@ final class Lane {
             } else {
                 first = first == null ? newDraft() : first;
                 first.add(task.unit(), result);
+                hasFewGroups = job.output().form() instanceof Output.Form.Partials && first.rows() <= FEW_GROUPS;
             }
         } catch (Drill.Failure _) {
             assignment.giveBack(task.unit(), Reason.FAILED);
@@ -116,10 +119,13 @@ final class Lane {
         Harvest result = new Harvest(
                 assignment.fragment().job().output().form(),
                 scratch,
-                4 * host.sizes().mostBytesUnasked());
+                hasFewGroups ? CACHED_BYTES : 4 * host.sizes().mostBytesUnasked());
         Sink out = Sink.of(
                 batch -> {
                     result.add(batch);
+                    if (scanner != null && hasFewGroups && result.isCombining()) {
+                        scanner.recycle();
+                    }
                     drill.failAt(Drill.MIDWAY);
                 },
                 () -> {});
@@ -128,20 +134,30 @@ final class Lane {
             fragment = fragment.with(scan.partners(), scratch);
             scanner = fragment.newScanner();
         }
-        Sink in = fragment.open(task.shuffled(), scratch, out);
-        switch (task.work()) {
-            case Work.Scan scan -> scan.morsels().forEach(morsel -> scan(morsel, in));
-            case Work.Buckets _ -> task.shuffled().get(Job.SOURCE).forEach(in::accept);
-        }
+        Runnable finish = feed(fragment, task, scratch, out);
         drill.failAt(Drill.MIDWAY);
         // A roll call that began midway has left the unit's groups incomplete.
         if (assignment.isRollCall()) {
             result.discard();
             return result;
         }
-        in.finish();
+        finish.run();
         drill.failAt(Drill.BEFORE_DELIVERY);
         return result;
+    }
+
+    /** Puts the unit's rows through the chain, and returns what is left to do. */
+    private Runnable feed(Fragment fragment, Task task, MemoryBudget scratch, Sink out) {
+        if (fragment.hasNeighbours()) {
+            new PartitionJoins(assignment, (Work.Scan) task.work(), scratch).run(out);
+            return () -> {};
+        }
+        Sink in = fragment.open(task.shuffled(), scratch, out);
+        switch (task.work()) {
+            case Work.Scan scan -> scan.morsels().forEach(morsel -> scan(morsel, in));
+            case Work.Buckets _ -> task.shuffled().get(Job.SOURCE).forEach(in::accept);
+        }
+        return in::finish;
     }
 
     private void scan(Work.Morsel morsel, Sink in) {
@@ -150,25 +166,9 @@ final class Lane {
             return;
         }
         scanner = scanner == null ? assignment.fragment().newScanner() : scanner;
-        if (assignment.fragment().hasGrouping()) {
-            scanner.recycle();
-        }
-        scanner.scan(
-                morsel.segment(),
-                reader,
-                morsel.fromRow(),
-                morsel.toRow(),
-                Sink.of(rows -> passUnlessStopped(rows, in), in::finish));
-        if (reader.hasReadDisk()) {
-            assignment.readAhead().neededDisk(scanner.fetchedOrdinals());
-        }
-    }
-
-    private void passUnlessStopped(Batch rows, Sink in) {
-        if (assignment.hasFailed()) {
-            throw new SqlException(SqlState.CANCELLED, "The query has ended.");
-        }
-        in.accept(rows);
+Sink next = assignment.fragment().hasGrouping() ? scanner.recycling(in) : in;
+scanner.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), assignment.untilStopped(next));
+if (reader.hasReadDisk()) { assignment.readAhead().neededDisk(scanner.fetchedOrdinals()); }
     }
 
     private Draft newDraft() {

@@ -32,12 +32,7 @@ final class Shelf {
         List<Integer> keys();
     }
 
-    /** Row numbers in bucket order; bucket {@code b} starts at {@code starts[b]}. */
-    private record InMemory(List<Integer> keys, Batch rows, int[] order, int[] starts) implements Piled {
-        Batch buckets(int from, int to) {
-            return rows.gather(Arrays.copyOfRange(order, starts[from], starts[to]), starts[to] - starts[from]);
-        }
-    }
+    private record InMemory(List<Integer> keys, Bucketed rows) implements Piled {}
 
     /** Each block has an equal range of buckets, and is null if they are empty. */
     private record OnDisk(List<Integer> keys, Spill.Block[] blocks) implements Piled {}
@@ -46,7 +41,7 @@ final class Shelf {
     private static final int CROWDED_TIMES_SHARE = 4;
     private static final int LEAST_SHARE_ROWS = 2;
     private static final int BYTES_PER_BLOCK = 32;
-    private static final int MOST_QUICK_ROWS = 100_000;
+    private static final int MOST_QUICK_ROWS = 40_000;
     private static final int LEAST_BLOCK_ROWS = 64;
 
     private final Post post;
@@ -68,19 +63,18 @@ final class Shelf {
         if (batches.isEmpty()) {
             return new Piece.Held(host.self(), id, 0, 0, 0, 0, Room.NO_INTS);
         }
-        InMemory piece = bucket(Batches.concatenate(batches), keys);
-        long bytes = Batches.bytes(piece.rows());
-        pieces.put(id, keep(piece, bytes + (long) Integer.BYTES * piece.rows().size()));
+        Bucketed rows = new Bucketed(batches, keys);
+        pieces.put(id, keep(new InMemory(keys, rows), rows.bytes()));
         int from = 0;
         int to = Buckets.COUNT;
-        while (from < to && piece.starts()[from + 1] == 0) {
+        while (from < to && rows.rowsIn(from, from + 1) == 0) {
             from++;
         }
-        while (from < to && piece.starts()[to - 1] == piece.rows().size()) {
+        while (from < to && rows.rowsIn(to - 1, to) == 0) {
             to--;
         }
         return new Piece.Held(
-                host.self(), id, piece.rows().size(), bytes, from, to, rowsByBucketIfUneven(piece, from, to));
+                host.self(), id, rows.rows(), rows.bytes(), from, to, rowsByBucketIfUneven(rows, from, to));
     }
 
     /** Call on the control thread, which must not wait for a disk or a long copy, or this node would look silent. */
@@ -110,7 +104,8 @@ final class Shelf {
                 case OnDisk _ -> {
                     return false;
                 }
-                case InMemory held -> rows += held.rows().size();
+                case InMemory held ->
+                    rows += held.rows().rowsIn(fetch.from() / Buckets.WIDTH, Math.ceilDiv(fetch.to(), Buckets.WIDTH));
                 case null -> {}
             }
         }
@@ -121,11 +116,12 @@ final class Shelf {
         if (budget.isTight()
                 || budget.usedBytes() + bytes > host.sizes().memory().mostShelvedBytes()) {
             try {
-                int count = Math.clamp(Integer.highestOneBit(piece.rows().size() / LEAST_BLOCK_ROWS), 1, Buckets.COUNT);
+                int count = Math.clamp(Integer.highestOneBit(piece.rows().rows() / LEAST_BLOCK_ROWS), 1, Buckets.COUNT);
                 Spill.Block[] blocks = new Spill.Block[count];
                 for (int block = 0; block < count; block++) {
-                    Batch rows = piece.buckets(block * Buckets.COUNT / count, (block + 1) * Buckets.COUNT / count);
-                    blocks[block] = rows.size() == 0 ? null : spill.write(rows);
+                    List<Batch> rows =
+                            piece.rows().slice(block * Buckets.COUNT / count, (block + 1) * Buckets.COUNT / count);
+                    blocks[block] = rows.isEmpty() ? null : spill.write(Batches.concatenate(rows));
                 }
                 budget.reserve((long) BYTES_PER_BLOCK * count);
                 return new OnDisk(piece.keys(), blocks);
@@ -167,7 +163,7 @@ final class Shelf {
         int end = Math.ceilDiv(to, width);
         List<Batch> slice = new ArrayList<>();
         switch (piece) {
-            case InMemory held -> slice.add(held.buckets(first, end));
+            case InMemory held -> slice.addAll(held.rows().slice(first, end));
             case OnDisk held -> {
                 for (int block = first; block < end; block++) {
                     if (held.blocks()[block] != null) {
@@ -195,31 +191,10 @@ final class Shelf {
         return rows.gather(chosen, count);
     }
 
-    private static InMemory bucket(Batch rows, List<Integer> keys) {
-        long[] hashes = RowHash.of(rows.columns(keys), rows.size());
-        int[] starts = new int[Buckets.COUNT + 1];
-        for (int row = 0; row < rows.size(); row++) {
-            starts[bucketOf(hashes[row]) + 1]++;
-        }
-        for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
-            starts[bucket + 1] += starts[bucket];
-        }
-        int[] next = starts.clone();
-        int[] order = new int[rows.size()];
-        for (int row = 0; row < rows.size(); row++) {
-            order[next[bucketOf(hashes[row])]++] = row;
-        }
-        return new InMemory(keys, rows, order, starts);
-    }
-
-    private static int[] rowsByBucketIfUneven(InMemory piece, int from, int to) {
+    private static int[] rowsByBucketIfUneven(Bucketed piece, int from, int to) {
         int[] rows = new int[to - from];
-        Arrays.setAll(rows, bucket -> piece.starts()[from + bucket + 1] - piece.starts()[from + bucket]);
-        int most = CROWDED_TIMES_SHARE * Math.max(LEAST_SHARE_ROWS, piece.rows().size() / Math.max(1, to - from));
+        Arrays.setAll(rows, bucket -> piece.rowsIn(from + bucket, from + bucket + 1));
+        int most = CROWDED_TIMES_SHARE * Math.max(LEAST_SHARE_ROWS, piece.rows() / Math.max(1, to - from));
         return Arrays.stream(rows).anyMatch(count -> count > most) ? rows : Room.NO_INTS;
-    }
-
-    private static int bucketOf(long hash) {
-        return Buckets.position(hash) / Buckets.WIDTH;
     }
 }

@@ -30,7 +30,8 @@ final class Compiler {
         };
     }
 
-    private Evaluator compileCall(Call call) {
+    private Evaluator compileCall(Call written) {
+        Call call = ExactArithmetic.withLiteralsScaled(written);
         List<Evaluator> arguments = new ArrayList<>(call.arguments().size());
         for (Expression argument : call.arguments()) {
             arguments.add(compile(argument));
@@ -104,8 +105,10 @@ final class Compiler {
                     REPEAT,
                     ASCII,
                     CHR,
-                    TRANSLATE,
-                    MD5 -> new RowByRow(call.type(), arguments, TextFunctions.of(call.function()));
+TRANSLATE,
+                    MD5 ->
+                FixedSlice.of(call, arguments.getFirst())
+                        .orElseGet(() -> new RowByRow(call.type(), arguments, TextFunctions.of(call.function())));
         };
     }
 

@@ -2,10 +2,15 @@ package dev.tideline.operators.expression;
 
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
+import dev.tideline.operators.state.Room;
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Function;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Arithmetic on integers, decimals of any scales, dates and timestamps. {@link #exactly} is the
@@ -19,6 +24,9 @@ final class ExactArithmetic extends Evaluator {
     private final Evaluator left;
     private final Evaluator right;
 
+    /** Null unless its results go only into more arithmetic, so that one array serves every batch. */
+    private long[] spare;
+
     ExactArithmetic(Call call, Evaluator left, Evaluator right) {
         this.function = call.function();
         this.type = call.type();
@@ -26,6 +34,35 @@ final class ExactArithmetic extends Evaluator {
         this.rightType = call.arguments().get(1).type();
         this.left = left;
         this.right = right;
+        for (Evaluator operand : List.of(left, right)) {
+            if (operand instanceof ExactArithmetic inner) {
+                inner.spare = Room.NO_LONGS;
+            }
+        }
+    }
+
+    /** The same sum or difference, with a literal brought to the result's scale now rather than for every batch. */
+    static Call withLiteralsScaled(Call call) {
+        if (call.function() != Function.ADD && call.function() != Function.SUBTRACT) {
+            return call;
+        }
+        List<Expression> arguments = new ArrayList<>(call.arguments());
+        arguments.replaceAll(argument -> {
+            int digits = call.type().scale() - argument.type().scale();
+            long[] scaled = digits > 0 && argument instanceof Literal(Long value, Type _)
+                    ? Exact.scaleUp(new long[] {value}, 1, digits)
+                    : null;
+            return scaled == null || call.type().scale() > Type.MAX_LONG_PRECISION
+                    ? argument
+                    : new Literal(
+                            scaled[0],
+                            Type.decimal(Type.MAX_LONG_PRECISION, call.type().scale()));
+        });
+        return new Call(call.function(), arguments, call.type());
+    }
+
+    private long[] room(int size) {
+        return spare == null ? new long[size] : (spare = Room.ensure(spare, size));
     }
 
     @Override
@@ -80,8 +117,8 @@ final class ExactArithmetic extends Evaluator {
         };
     }
 
-    private static long[] add(long[] first, long[] second, int size) {
-        long[] result = new long[size];
+    private long[] add(long[] first, long[] second, int size) {
+        long[] result = room(size);
         long overflow = 0;
         for (int i = 0; i < size; i++) {
             long sum = first[i] + second[i];
@@ -91,8 +128,8 @@ final class ExactArithmetic extends Evaluator {
         return overflow < 0 ? null : result;
     }
 
-    private static long[] subtract(long[] first, long[] second, int size) {
-        long[] result = new long[size];
+    private long[] subtract(long[] first, long[] second, int size) {
+        long[] result = room(size);
         long overflow = 0;
         for (int i = 0; i < size; i++) {
             long difference = first[i] - second[i];
@@ -102,8 +139,8 @@ final class ExactArithmetic extends Evaluator {
         return overflow < 0 ? null : result;
     }
 
-    private static long[] multiply(long[] first, long[] second, int size) {
-        long[] result = new long[size];
+    private long[] multiply(long[] first, long[] second, int size) {
+        long[] result = room(size);
         long overflow = 0;
         for (int i = 0; i < size; i++) {
             long product = first[i] * second[i];
@@ -114,7 +151,7 @@ final class ExactArithmetic extends Evaluator {
     }
 
     private long[] divide(long[] first, long[] second, boolean[] nulls, int size) {
-        long[] result = new long[size];
+        long[] result = room(size);
         for (int i = 0; i < size; i++) {
             if (Masks.isSet(nulls, i)) {
                 continue;

@@ -5,7 +5,9 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Vector;
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -31,8 +33,10 @@ final class Like extends Evaluator {
         boolean[] nulls = Masks.either(texts.nulls(), Masks.either(patterns.nulls(), escapes.nulls(), size), size);
         long[] result = new long[size];
         int[] offsets = texts.dictionary().offsets();
+        byte[] bytes = texts.dictionary().bytes();
         int[] pattern = null;
         int compiledAt = 0;
+        Fragments fragments = null;
         for (int i = 0; i < size; i++) {
             if (Masks.isSet(nulls, i)) {
                 continue;
@@ -42,9 +46,13 @@ final class Like extends Evaluator {
                     || escapes.codes()[i] != escapes.codes()[compiledAt]) {
                 pattern = compile(patterns.get(i), escapes.get(i));
                 compiledAt = i;
+                fragments = fragments(pattern);
             }
             int code = texts.codes()[i];
-            result[i] = matches(pattern, texts.dictionary().bytes(), offsets[code], offsets[code + 1]) ? 1 : 0;
+            boolean matches = fragments == null
+                    ? matches(pattern, bytes, offsets[code], offsets[code + 1])
+                    : fragments.matches(bytes, offsets[code], offsets[code + 1]);
+            result[i] = matches ? 1 : 0;
         }
         return new LongVector(result, nulls, size);
     }
@@ -71,6 +79,24 @@ final class Like extends Evaluator {
             throw new SqlException(SqlState.INVALID_ESCAPE, "LIKE pattern must not end with escape character");
         }
         return compiled.build().toArray();
+    }
+
+    /** Null unless the pattern has a %, and no _. */
+    private static Fragments fragments(int[] pattern) {
+        List<byte[]> runs = new ArrayList<>();
+        ByteArrayOutputStream run = new ByteArrayOutputStream();
+        for (int unit : pattern) {
+            if (unit == ANY_CHARACTER) {
+                return null;
+            } else if (unit == ANY_RUN) {
+                runs.add(run.toByteArray());
+                run.reset();
+            } else {
+                run.write(unit);
+            }
+        }
+        runs.add(run.toByteArray());
+        return runs.size() < 2 ? null : new Fragments(runs);
     }
 
     /** After a mismatch, only the latest run needs to grow, so the time is at most the product of the lengths. */
@@ -102,7 +128,7 @@ final class Like extends Evaluator {
         return next == pattern.length;
     }
 
-    private static int nextCharacter(byte[] text, int at, int to) {
+    static int nextCharacter(byte[] text, int at, int to) {
         do {
             at++;
         } while (at < to && (text[at] & 0xC0) == 0x80);

@@ -1,6 +1,7 @@
 package dev.tideline.operators.expression;
 
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Vector;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
@@ -49,6 +50,10 @@ final class Membership extends Evaluator {
             for (int i = 0; i < size; i++) {
                 found[i] = ~Arrays.binarySearch(sortedLongs, longs.values()[i]) >>> 31;
             }
+        } else if (values instanceof TextVector text && text.dictionary().size() < size) {
+            long[] ofEntry = new long[text.dictionary().size()];
+            Arrays.setAll(ofEntry, code -> members.contains(text.dictionary().string(code)) ? 1 : 0);
+            Arrays.setAll(found, row -> ofEntry[text.codes()[row]]);
         } else {
             for (int i = 0; i < size; i++) {
                 found[i] = members.contains(canonical(values.get(i))) ? 1 : 0;

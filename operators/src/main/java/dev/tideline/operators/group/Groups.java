@@ -4,6 +4,7 @@ import dev.tideline.algebra.Aggregate;
 import dev.tideline.algebra.Aggregates;
 import dev.tideline.algebra.state.Accumulator;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
@@ -73,6 +74,20 @@ final class Groups {
             column = end;
         }
         return groups;
+    }
+
+    /** A partial state for each row, with none merged. It keeps none of the rows' arrays. For an empty grouping only. */
+    Batch lifted(Batch rows) {
+        int[] each = Room.sequence(0, rows.size());
+        List<Vector> columns = new ArrayList<>();
+        rows.columns(plan.keys()).forEach(key -> columns.add(Batches.slice(key, 0, rows.size())));
+        for (int call = 0; call < accumulators.length; call++) {
+            accumulators[call].ensureGroups(each.length);
+            accumulators[call].add(
+                    each, each.length, rows.columns(plan.calls().get(call).arguments()));
+            columns.addAll(accumulators[call].export(each, each.length));
+        }
+        return new Batch(each.length, columns);
     }
 
     /** Without keys there is one group, even if no row came. */

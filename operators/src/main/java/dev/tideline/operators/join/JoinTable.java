@@ -13,6 +13,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Witness;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The whole right input of a join, indexed by key. Immutable, so any number of threads may probe it. */
 public final class JoinTable implements AutoCloseable {
@@ -21,18 +22,28 @@ public final class JoinTable implements AutoCloseable {
     private final KeptRows rows;
     private final Sightings sightings;
     private final Reservation memory;
+    private int[] groups = Room.NO_INTS;
 
     /** For a table that far more rows will probe than fill, which may spend a few megabytes to be quick. */
     public JoinTable(Plan.Join join, List<Batch> right, MemoryBudget budget) {
-        this(join, right, budget, true);
+        this(join, each(join, right), budget, true);
     }
 
     /** A table whose size follows the number of its rows. */
     public static JoinTable compact(Plan.Join join, List<Batch> right, MemoryBudget budget) {
-        return new JoinTable(join, right, budget, false);
+        return new JoinTable(join, each(join, right), budget, false);
     }
 
-    private JoinTable(Plan.Join join, List<Batch> right, MemoryBudget budget, boolean manyLookups) {
+    /** A compact table of the rows that {@code source} gives. It keeps none of their arrays. */
+    public static JoinTable filled(Plan.Join join, Consumer<Consumer<Batch>> source, MemoryBudget budget) {
+        return new JoinTable(join, source, budget, false);
+    }
+
+    private static Consumer<Consumer<Batch>> each(Plan.Join join, List<Batch> right) {
+        return Witness.best(join).map(sort -> Records.best(sort.keys(), right)).orElse(right)::forEach;
+    }
+
+    private JoinTable(Plan.Join join, Consumer<Consumer<Batch>> source, MemoryBudget budget, boolean manyLookups) {
         if (join.kind() == JoinKind.FULL) {
             throw new IllegalArgumentException("A full join must see all its left rows in one place");
         }
@@ -41,16 +52,16 @@ public final class JoinTable implements AutoCloseable {
         rows = new KeptRows(shape, shape.right());
         sightings = new Sightings(shape.right());
         memory = new Reservation(budget);
-        int[] groups = Room.NO_INTS;
-        for (Batch batch :
-                Witness.best(join).map(sort -> Records.best(sort.keys(), right)).orElse(right)) {
-            groups = Room.ensure(groups, batch.size());
-            table.insert(batch.columns(shape.right().keys()), batch.size(), groups);
-            rows.ensureGroups(table.size());
-            rows.add(batch, groups, null);
-            sightings.note(batch);
-            memory.resizeTable(table.retainedBytes() + rows.retainedBytes());
-        }
+        source.accept(this::add);
+    }
+
+    private void add(Batch batch) {
+        groups = Room.ensure(groups, batch.size());
+        table.insert(batch.columns(shape.right().keys()), batch.size(), groups);
+        rows.ensureGroups(table.size());
+        rows.add(batch, groups, null);
+        sightings.note(batch);
+        memory.resizeTable(table.retainedBytes() + rows.retainedBytes());
     }
 
     /** Where one thread pushes left rows. Each batch's results are emitted before {@code accept} returns. */

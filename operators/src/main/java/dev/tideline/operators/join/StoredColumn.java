@@ -1,5 +1,6 @@
 package dev.tideline.operators.join;
 
+import dev.tideline.columns.DictionaryBuilder;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.TextVector;
@@ -8,6 +9,7 @@ import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
 import dev.tideline.operators.key.TextKeys;
 import dev.tideline.operators.state.Room;
+import java.util.Arrays;
 import java.util.List;
 
 /** One column of the rows that a join keeps. */
@@ -70,36 +72,63 @@ abstract sealed class StoredColumn {
         }
     }
 
-    /** Each distinct string is kept once, so later steps see one small dictionary where they can. */
+    /** Each distinct string is kept once, so later steps see one small dictionary, unless they prove to be many. */
     private static final class Text extends StoredColumn {
         private static final int MAX_SHARED_STRINGS = 1 << 16;
 
-        private final TextKeys strings = new TextKeys();
+        /** Once this many strings have come without a repeat, few more are to be expected. */
+        private static final int SAMPLE_ROWS = 1 << 12;
+
+        /** Exactly one of these holds the strings. */
+        private TextKeys distinct = new TextKeys();
+
+        private DictionaryBuilder copies;
+        private boolean[] nulls;
         private int[] codes = Room.NO_INTS;
 
         @Override
         void append(Vector vector, int count, int at) {
-            int[] added = new int[count];
-            strings.insert(List.of(vector), count, added);
             codes = Room.ensure(codes, (long) at + count);
+            if (distinct != null
+                    && (distinct.size() > MAX_SHARED_STRINGS || at >= SAMPLE_ROWS && distinct.size() > at - at / 64)) {
+                copies = DictionaryBuilder.allowingRepeats();
+                copy(distinct.sharingDictionary(Arrays.copyOf(codes, at), at), 0);
+                distinct = null;
+            }
+            if (distinct == null) {
+                copy((TextVector) vector, at);
+                return;
+            }
+            int[] added = new int[count];
+            distinct.insert(List.of(vector), count, added);
             System.arraycopy(added, 0, codes, at, count);
+        }
+
+        private void copy(TextVector text, int at) {
+            copies.addAll(text, codes, at);
+            if (nulls != null || text.nulls() != null) {
+                nulls = Room.ensure(nulls == null ? Room.NO_BOOLEANS : nulls, codes.length);
+            }
+            if (text.nulls() != null) {
+                System.arraycopy(text.nulls(), 0, nulls, at, text.size());
+            }
         }
 
         @Override
         Vector gather(int[] rows, int count) {
-            int[] gathered = new int[count];
-            for (int i = 0; i < count; i++) {
-                gathered[i] = codes[rows[i]];
-            }
+            TextVector coded = new TextVector(codes, null, nulls, codes.length).gather(rows, count);
             // Whoever gets a dictionary may work through all of it, so a large one is not passed on.
-            return strings.size() <= MAX_SHARED_STRINGS
-                    ? strings.sharingDictionary(gathered, count)
-                    : strings.key(0, gathered, count);
+            return distinct != null
+                    ? distinct.sharingDictionary(coded.codes(), count)
+                    : TextVector.oneForEachRow(copies.build().gather(coded.codes(), count), coded.nulls());
         }
 
         @Override
         long retainedBytes() {
-            return strings.retainedBytes() + 4L * codes.length;
+            return (distinct != null
+                            ? distinct.retainedBytes()
+                            : 2 * copies.build().usedBytes())
+                    + 5L * codes.length;
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.tideline.operators.key;
 
 import dev.tideline.columns.Dictionary;
+import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.state.Room;
@@ -13,6 +14,11 @@ public final class TextKeys implements KeyTable {
     private static final int ENTRIES_PER_ROW = 32;
 
     private static final int CACHED_STRINGS = 4096;
+    private static final int CACHED_BYTES = 3 << 19;
+
+    /** Reading this much in order takes about as long as finding one string that is not in the cache. */
+    private static final long BYTES_PER_MISS = 512;
+
     private static final int UNKNOWN = -2;
 
     private final TagIndex index = new TagIndex(0);
@@ -47,16 +53,7 @@ public final class TextKeys implements KeyTable {
         if (size <= count) {
             return sharingDictionary(Arrays.copyOf(groups, count), count);
         }
-        int[] starts = new int[count + 1];
-        for (int i = 0; i < count; i++) {
-            starts[i + 1] = Math.addExact(starts[i], shared.length(groups[i]));
-        }
-        byte[] copied = new byte[starts[count]];
-        for (int i = 0; i < count; i++) {
-            System.arraycopy(bytes, offsets[groups[i]], copied, starts[i], starts[i + 1] - starts[i]);
-        }
-        return new TextVector(
-                Room.sequence(0, count), new Dictionary(copied, starts, count), nulls(groups, count), count);
+        return TextVector.oneForEachRow(shared.gather(groups, count), nulls(groups, count));
     }
 
     /** The groups' strings, over one dictionary that changes only when a key is added. Keeps {@code groups}. */
@@ -86,9 +83,10 @@ public final class TextKeys implements KeyTable {
     }
 
     private boolean matches(int group, Dictionary dictionary, int code) {
-        int[] starts = dictionary.offsets();
-        return Arrays.equals(
-                bytes, offsets[group], offsets[group + 1], dictionary.bytes(), starts[code], starts[code + 1]);
+        int length = dictionary.length(code);
+        return offsets[group + 1] - offsets[group] == length
+                && ShortStrings.equal(
+                        bytes, offsets[group], dictionary.bytes(), dictionary.offsets()[code], length);
     }
 
     /** Reads both ends of each candidate in a loop so short that the cache misses overlap. */
@@ -120,7 +118,7 @@ public final class TextKeys implements KeyTable {
         int end = offsets[size];
         bytes = Room.ensure(bytes, (long) end + length);
         offsets = Room.ensure(offsets, size + 2);
-        System.arraycopy(source, from, bytes, end, length);
+        ShortStrings.append(source, from, bytes, end, length);
         offsets[size + 1] = end + length;
         return size++;
     }
@@ -136,6 +134,7 @@ public final class TextKeys implements KeyTable {
         private int[] groupOfCode = Room.NO_INTS;
         private int[] unknownRows = Room.NO_INTS;
         private int[] candidates = Room.NO_INTS;
+        private int[] repeatRows = Room.NO_INTS;
 
         /** Never read: storing it stops the compiler from dropping the loads. */
         private int prefetched;
@@ -147,7 +146,7 @@ public final class TextKeys implements KeyTable {
         @Override
         public void find(List<Vector> keys, int count, int[] groups) {
             TextVector text = (TextVector) keys.getFirst();
-            follow(text.dictionary(), count);
+            follow(text, count);
             if (!remembering) {
                 Arrays.fill(groups, 0, count, UNKNOWN);
             } else if (translate(text.codes(), count, groups) && text.nulls() == null) {
@@ -156,7 +155,8 @@ public final class TextKeys implements KeyTable {
             resolve(text, listUnknown(text, count, groups), groups);
         }
 
-        private void follow(Dictionary latest, int count) {
+        private void follow(TextVector text, int count) {
+            Dictionary latest = text.dictionary();
             boolean absencesAreStale = !inserting && sizeWhenStarted != size;
             if (latest != dictionary || absencesAreStale) {
                 dictionary = latest;
@@ -165,11 +165,21 @@ public final class TextKeys implements KeyTable {
                 remembering = false;
             }
             rowsOfDictionary += count;
-            if (!remembering && rowsOfDictionary * ENTRIES_PER_ROW >= latest.size()) {
+            if (!remembering && rowsOfDictionary * ENTRIES_PER_ROW >= latest.size() && !rise(text.codes(), count)) {
                 groupOfCode = Room.ensure(groupOfCode, latest.size());
                 Arrays.fill(groupOfCode, 0, latest.size(), UNKNOWN);
                 remembering = true;
+                prefetched = latest.usedBytes() <= Math.min(CACHED_BYTES, BYTES_PER_MISS * count) ? latest.warmUp() : 0;
             }
+        }
+
+        /** Codes that only rise are those of strings laid out row after row, which no later row will ask for again. */
+        private static boolean rise(int[] codes, int count) {
+            int row = 1;
+            while (row < count && codes[row] > codes[row - 1]) {
+                row++;
+            }
+            return row == count;
         }
 
         /** Returns whether every code was known. */
@@ -202,40 +212,54 @@ public final class TextKeys implements KeyTable {
             return listed;
         }
 
+        /** Each unknown string is looked up once, and all of them together, so that their cache misses overlap. */
         private void resolve(TextVector text, int unknown, int[] groups) {
-            // A dictionary as large as the batch has few repeats, and means a table that may not be in cache.
-            boolean probed = dictionary.size() >= unknown && size > CACHED_STRINGS;
-            if (probed) {
-                probe(text.codes(), unknown);
+            int[] codes = text.codes();
+            int firsts = remembering ? moveRepeatsAside(text, unknown) : unknown;
+            scratch.ensure(firsts);
+            for (int i = 0; i < firsts; i++) {
+                scratch.tags[i] = tag(codes[unknownRows[i]]);
             }
-            for (int i = 0; i < unknown; i++) {
+            candidates = Room.ensure(candidates, firsts);
+            index.firstCandidates(firsts, candidates, scratch);
+            prefetched = size > CACHED_STRINGS ? prefetch(candidates, firsts) : 0;
+            for (int i = 0; i < firsts; i++) {
                 int row = unknownRows[i];
-                int code = text.codes()[row];
                 if (text.isNull(row)) {
                     groups[row] = groupOfNull();
                     continue;
                 }
-                int group = remembering ? groupOfCode[code] : UNKNOWN;
-                if (group == UNKNOWN) {
-                    group = probed && candidates[i] != ABSENT && matches(candidates[i], dictionary, code)
-                            ? candidates[i]
-                            : search(dictionary, code, probed ? scratch.tags[i] : tag(code), inserting);
-                    if (remembering) {
-                        groupOfCode[code] = group;
-                    }
+                int group = candidates[i];
+                if (group == ABSENT ? inserting : !matches(group, dictionary, codes[row])) {
+                    group = search(dictionary, codes[row], scratch.tags[i], inserting);
                 }
                 groups[row] = group;
+                if (remembering) {
+                    groupOfCode[codes[row]] = group;
+                }
+            }
+            for (int i = 0; i < unknown - firsts; i++) {
+                groups[repeatRows[i]] = groupOfCode[codes[repeatRows[i]]];
             }
         }
 
-        private void probe(int[] codes, int unknown) {
-            scratch.ensure(unknown);
-            candidates = Room.ensure(candidates, unknown);
+        /** Leaves among the unknown rows only the first of each code, and NULLs. Returns how many those are. */
+        private int moveRepeatsAside(TextVector text, int unknown) {
+            int[] repeats = repeatRows = Room.ensure(repeatRows, unknown);
+            int firsts = 0;
             for (int i = 0; i < unknown; i++) {
-                scratch.tags[i] = tag(codes[unknownRows[i]]);
+                int row = unknownRows[i];
+                int code = text.codes()[row];
+                repeats[i - firsts] = row;
+                unknownRows[firsts] = row;
+                if (text.isNull(row)) {
+                    firsts++;
+                } else {
+                    firsts += groupOfCode[code] == UNKNOWN ? 1 : 0;
+                    groupOfCode[code] = ABSENT;
+                }
             }
-            index.firstCandidates(unknown, candidates, scratch);
-            prefetched = prefetch(candidates, unknown);
+            return firsts;
         }
 
         private int tag(int code) {

@@ -63,7 +63,7 @@ public final class Scanner {
                 sieves.get(i).apply(stripe);
             }
             for (stripe.slice.rewind(); stripe.slice.next(); ) {
-                sink.accept(stripe.read(outputColumns));
+                sink.accept(stripe.read(outputColumns, stripe.slice));
             }
             promoteSelectiveSieves();
         }
@@ -86,6 +86,16 @@ public final class Scanner {
     /** The table's columns that the last stripe needed. */
     public List<Integer> fetchedOrdinals() {
         return stripe.fetchedOrdinals();
+}
+
+    /** For a sink that is done with each batch once it has accepted it. */
+    public Sink recycling(Sink sink) {
+        return Sink.of(
+                batch -> {
+                    sink.accept(batch);
+                    recycle();
+                },
+                sink::finish);
     }
 
     private void promoteSelectiveSieves() {

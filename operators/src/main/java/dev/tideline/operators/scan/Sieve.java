@@ -99,9 +99,10 @@ abstract sealed class Sieve {
 
         @Override
         void narrow(Stripe stripe) {
-            Slice slice = stripe.slice;
+            Slice slice = stripe.trial();
             for (slice.rewind(); slice.next(); ) {
-                int count = evaluator.select(stripe.read(columns), rows);
+                slice.recycle();
+                int count = evaluator.select(stripe.read(columns, slice), rows);
                 Arrays.fill(stripe.passed, 0);
                 for (int i = 0; i < count; i++) {
                     stripe.passed[rows[i] >>> 6] |= 1L << rows[i];

@@ -29,6 +29,7 @@ final class Stripe {
     private SegmentReader segment;
     private int number;
     private long firstPlace;
+    private Slice trial;
 
     Stripe(Plan.Scan scan) {
         ordinals = scan.ordinals();
@@ -50,6 +51,12 @@ final class Stripe {
         Arrays.fill(chunks, null);
     }
 
+    /** For values that are only tested, whose arrays can be used again at once. */
+    Slice trial() {
+        trial = trial == null ? new Slice(selection) : trial;
+        return trial;
+    }
+
     Chunk chunk(int column) {
         if (chunks[column] == null) {
             Heap.check();
@@ -63,15 +70,15 @@ final class Stripe {
     }
 
     /** Decodes the slice's rows. */
-    Batch read(int[] columns) {
+    Batch read(int[] columns, Slice slice) {
         List<Vector> vectors = new ArrayList<>(columns.length);
         for (int column : columns) {
-            vectors.add(column == placeColumn ? places() : chunk(column).read(slice));
+            vectors.add(column == placeColumn ? places(slice) : chunk(column).read(slice));
         }
         return new Batch(slice.size(), vectors);
     }
 
-    private Vector places() {
+    private Vector places(Slice slice) {
         int[] rows = slice.rows();
         long[] places = new long[slice.size()];
         Arrays.setAll(places, index -> firstPlace + rows[index]);

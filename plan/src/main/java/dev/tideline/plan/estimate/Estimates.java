@@ -13,16 +13,21 @@ import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Guesses at sizes. Only speed may depend on them. */
 public final class Estimates {
     private static final double UNKNOWN_ROWS = 1000;
     private static final double UNKNOWN_SHARE = 0.3;
+    private static final double PATTERN_SHARE = 0.1;
     private static final double MOST_SHARED_VALUES = 1024;
 
     private final Snapshot snapshot;
     private final Bounds bounds;
+    private final Map<Plan, Double> knownRows = new IdentityHashMap<>();
 
     public Estimates(Snapshot snapshot) {
         this.snapshot = snapshot;
@@ -30,6 +35,15 @@ public final class Estimates {
     }
 
     public double rows(Plan plan) {
+        Double rows = knownRows.get(plan);
+        if (rows == null) {
+            rows = guessRows(plan);
+            knownRows.put(plan, rows);
+        }
+        return rows;
+    }
+
+    private double guessRows(Plan plan) {
         double rows = switch (plan) {
             case Plan.Scan scan ->
                 Bounds.table(snapshot, scan).map(table -> (double) table.rows()).orElse(UNKNOWN_ROWS);
@@ -125,11 +139,9 @@ public final class Estimates {
     private double joined(Plan.Join join) {
         double left = rows(join.left());
         double right = rows(join.right());
-        double keys = 1;
-        for (Plan.Join.Key key : join.keys()) {
-            keys = Math.max(keys, Math.max(domain(join.left(), key.left()), domain(join.right(), key.right())));
-        }
-        double matchesPerRow = right / keys * (Expressions.isTrue(join.residual()) ? 1 : UNKNOWN_SHARE);
+        double matchesPerRow = right
+                / new KeyCounts(this, snapshot).of(join)
+                * (Expressions.isTrue(join.residual()) ? 1 : UNKNOWN_SHARE);
         return switch (join.kind()) {
             case INNER -> left * matchesPerRow;
             case LEFT -> left * Math.max(1, matchesPerRow);
@@ -145,8 +157,8 @@ public final class Estimates {
             return Expressions.isTrue(condition) ? 1 : 0.5;
         }
         return switch (function) {
-            case AND ->
-                arguments.stream().mapToDouble(part -> share(input, part)).reduce(1, (all, part) -> all * part);
+            case AND -> shareOfAll(input, arguments);
+            case LIKE -> PATTERN_SHARE;
             case OR ->
                 Math.min(
                         1,
@@ -162,6 +174,27 @@ public final class Estimates {
                         .map(comparison -> share(input, comparison))
                         .orElse(UNKNOWN_SHARE);
         };
+    }
+
+    /** Conjuncts are taken to be independent, except for the two ends of one range. */
+    private double shareOfAll(Plan input, List<Expression> conjuncts) {
+        Map<Expression, Double> lowerEnds = new HashMap<>();
+        Map<Expression, Double> upperEnds = new HashMap<>();
+        double all = 1;
+        for (Expression conjunct : conjuncts) {
+            double share = share(input, conjunct);
+            Comparison end = Comparison.of(conjunct)
+                    .filter(test -> test.boundsBelow() != test.boundsAbove())
+                    .orElse(null);
+            if (end == null) {
+                all *= share;
+            } else {
+                (end.boundsBelow() ? lowerEnds : upperEnds).merge(end.subject(), share, Math::min);
+            }
+        }
+        upperEnds.forEach((subject, upper) ->
+                lowerEnds.merge(subject, upper, (lower, _) -> lower + upper > 1 ? lower + upper - 1 : lower * upper));
+        return lowerEnds.values().stream().sorted().reduce(all, (product, share) -> product * share);
     }
 
     private double share(Plan input, Comparison comparison) {

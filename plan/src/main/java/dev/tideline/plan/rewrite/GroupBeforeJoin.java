@@ -9,6 +9,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.estimate.Estimates;
+import dev.tideline.plan.estimate.Partitioning;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -24,6 +25,9 @@ final class GroupBeforeJoin {
     private static final double MOST_GROUPS = 4096;
 
     private static final double LEAST_ROWS_PER_GROUP = 100;
+    /** Groups that lie within one partition are made only once, so they may be many. */
+    private static final double LEAST_ROWS_PER_LOCAL_GROUP = 10;
+
     /** A join that drops most rows is better done first, where its keys can filter the scan. */
     private static final double LEAST_SHARE_MATCHED = 0.25;
 
@@ -89,8 +93,12 @@ final class GroupBeforeJoin {
     private static boolean pays(Plan.Join join, List<Integer> keys, Estimates estimates) {
         double rows = estimates.rows(join.left());
         double groups = estimates.distinct(join.left(), keys);
-        return groups <= MOST_GROUPS
-                && rows >= groups * LEAST_ROWS_PER_GROUP
-                && estimates.rows(join) >= rows * LEAST_SHARE_MATCHED;
+        boolean staysInPartitions = Partitioning.of(join.left())
+                .filter(lying -> lying.keepsTogether(keys))
+                .isPresent();
+        boolean shrinks = staysInPartitions
+                ? rows >= groups * LEAST_ROWS_PER_LOCAL_GROUP
+                : groups <= MOST_GROUPS && rows >= groups * LEAST_ROWS_PER_GROUP;
+        return shrinks && estimates.rows(join) >= rows * LEAST_SHARE_MATCHED;
     }
 }

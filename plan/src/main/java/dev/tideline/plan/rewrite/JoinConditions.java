@@ -13,6 +13,7 @@ import dev.tideline.plan.estimate.Bounds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 
 /**
  * Finds the place for each condition in or above a join: on one input, as a key, or where it was. A
@@ -93,7 +94,23 @@ final class JoinConditions {
             call.arguments().forEach(branch -> common.retainAll(Expressions.conjuncts(branch)));
             common.removeIf(part -> bounds.mayFail(pairs, part));
             common.forEach(this::placeMatchCondition);
+            placeImplied(call, common, this::onLeft);
+            placeImplied(call, common, this::onRight);
         }
+    }
+
+    /** If every branch demands something more of one input, that input's rows must meet one of those demands. */
+    private void placeImplied(Call either, List<Expression> common, Predicate<Expression> onOneSide) {
+        List<Expression> demands = new ArrayList<>();
+        for (Expression branch : either.arguments()) {
+            List<Expression> parts = Expressions.conjuncts(branch);
+            parts.removeIf(part -> !onOneSide.test(part) || common.contains(part) || bounds.mayFail(pairs, part));
+            if (parts.isEmpty()) {
+                return;
+            }
+            demands.add(Expressions.and(parts));
+        }
+        placeMatchCondition(new Call(Function.OR, demands, either.type()));
     }
 
     private boolean addEquality(Expression conjunct) {

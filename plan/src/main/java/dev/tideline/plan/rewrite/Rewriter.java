@@ -27,6 +27,7 @@ public final class Rewriter {
         plan = new PushFilters(bounds).apply(plan);
         plan = Plans.transformUp(plan, step -> FuseGroupings.apply(MergeProjections.apply(step), bounds));
         plan = Plans.transformUp(plan, step -> FilterBeforeExtreme.apply(step, bounds));
+        plan = Plans.transformUp(plan, new SpareGroups(snapshot, estimates)::apply);
         Plan ordered = new OrderJoins(estimates).apply(plan);
         plan = Plans.transformUp(ordered, new PushSemiJoins(bounds, estimates)::apply);
         if (!plan.equals(ordered)) {
@@ -40,6 +41,7 @@ public final class Rewriter {
             step = InnerAsSemiJoin.apply(step);
             step = ExtremeAsSemiJoin.apply(step);
             step = DistinctRightSide.apply(step, estimates);
+            step = NarrowSums.apply(step, bounds);
             return TopRows.apply(step);
         });
         return named(plan, original.columns());

@@ -1,0 +1,48 @@
+package dev.tideline.columns;
+
+import static dev.tideline.columns.LittleEndian.getLong;
+import static dev.tideline.columns.LittleEndian.putLong;
+
+import java.util.Arrays;
+
+/** Most keys are a few words long, and for those a call of the library's general routines costs more than the work. */
+public final class ShortStrings {
+    private static final int WORD = Long.BYTES;
+    private static final int MOST_BYTES = 4 * WORD;
+
+    private ShortStrings() {}
+
+    /** Copies to the end of what the target holds. It may spoil the bytes that follow. */
+    public static void append(byte[] source, int from, byte[] target, int at, int length) {
+        append(source, from, target, at, length, target.length);
+    }
+
+    /** The same, but it spoils nothing from {@code limit} on. */
+    static void append(byte[] source, int from, byte[] target, int at, int length, int limit) {
+        if (length > MOST_BYTES || from > source.length - MOST_BYTES || at > limit - MOST_BYTES) {
+            System.arraycopy(source, from, target, at, length);
+            return;
+        }
+        putLong(target, at, getLong(source, from));
+        putLong(target, at + WORD, getLong(source, from + WORD));
+        if (length > 2 * WORD) {
+            putLong(target, at + 2 * WORD, getLong(source, from + 2 * WORD));
+            putLong(target, at + 3 * WORD, getLong(source, from + 3 * WORD));
+        }
+    }
+
+    public static boolean equal(byte[] one, int from, byte[] other, int otherFrom, int length) {
+        if (length < WORD || length > MOST_BYTES) {
+            return Arrays.equals(one, from, from + length, other, otherFrom, otherFrom + length);
+        }
+        // The last word overlaps the one before it.
+        int last = length - WORD;
+        long differences = getLong(one, from) ^ getLong(other, otherFrom)
+                | getLong(one, from + last) ^ getLong(other, otherFrom + last);
+        if (length > 2 * WORD) {
+            differences |= getLong(one, from + WORD) ^ getLong(other, otherFrom + WORD)
+                    | getLong(one, from + last - WORD) ^ getLong(other, otherFrom + last - WORD);
+        }
+        return differences == 0;
+    }
+}

@@ -1,0 +1,142 @@
+package dev.tideline.dataflow.layout;
+
+import dev.tideline.dataflow.gateway.Pipeline;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.Unit;
+import dev.tideline.dataflow.protocol.Work;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Partitioning;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Keeps a join or a grouping off the network, where each partition has all the rows that it needs. The
+ * pipeline's units become whole partitions, so none may be too large for a unit, or be stored in several places.
+ */
+record WholePartitions(Layout layout) {
+    /** A table with more units than this for each partition is too large, and they are not worth listing. */
+    private static final int MOST_PARTS = 128;
+
+    /** Groups leave as their partitions end, so this is only for those that no client is waiting for. */
+    Optional<Pipeline> group(Plan.Grouped grouped, Placed input) {
+        return only(input, false)
+                .filter(pipeline -> partitioning(pipeline)
+                        .filter(rows -> rows.keepsTogether(grouped.keys()))
+                        .isPresent())
+                .flatMap(pipeline -> byPartition(pipeline.scanUnits())
+                        .map(units -> new Pipeline(
+                                pipeline.source(),
+                                units,
+                                Plans.withInputs(grouped, List.of(pipeline.fragment())),
+                                pipeline.inputs())));
+    }
+
+    Optional<Pipeline> join(Plan.Join join, Placed left, Placed right) {
+        if (join.kind() == JoinKind.FULL || join.kind() == JoinKind.NOT_IN) {
+            return Optional.empty();
+        }
+        return only(left, true)
+                .flatMap(probe -> only(right, false)
+                        .filter(build -> linesUp(join, probe, build))
+                        .flatMap(build -> join(join, probe, build)));
+    }
+
+    /** The right pipeline becomes a neighbour of the left, and its own inputs get the next free numbers. */
+    private Optional<Pipeline> join(Plan.Join join, Pipeline left, Pipeline right) {
+        int id = left.lastId() + 1;
+        Map<Integer, Job.Neighbour> neighbours = new TreeMap<>(table(left).neighbours());
+        boolean larger = layout.estimates.rows(join.right()) > layout.estimates.rows(join.left());
+        neighbours.put(id, new Job.Neighbour(table(right).with(Map.of()), shifted(right.fragment(), id), larger));
+        table(right)
+                .neighbours()
+                .forEach((number, far) -> neighbours.put(
+                        id + number, new Job.Neighbour(far.table(), shifted(far.fragment(), id), far.larger())));
+
+        List<Pipeline.Input> inputs = new ArrayList<>(left.inputs());
+        right.inputs().forEach(input -> inputs.add(new Pipeline.Input(id + input.id(), input.side(), false)));
+
+        List<Unit> parts = new ArrayList<>(left.scanUnits());
+        for (Unit unit : right.scanUnits()) {
+            Work.Scan scan = (Work.Scan) unit.work();
+            Map<Integer, List<Work.Morsel>> morsels = new TreeMap<>(Map.of(id, scan.morsels()));
+            scan.neighbours().forEach((number, far) -> morsels.put(id + number, far));
+            parts.add(new Unit(new Work.Scan(scan.partition(), List.of(), List.of(), morsels), unit.replicas()));
+        }
+        Plan fragment = Plans.withInputs(
+                join,
+                List.of(left.fragment(), new Plan.Received(id, join.right().columns())));
+        return byPartition(parts).map(units -> new Pipeline(table(left).with(neighbours), units, fragment, inputs));
+    }
+
+    /** One unit for each partition, largest first. */
+    private Optional<List<Unit>> byPartition(List<Unit> parts) {
+        Map<Integer, Unit> whole = new TreeMap<>();
+        for (Unit part : parts) {
+            Work.Scan more = (Work.Scan) part.work();
+            Unit unit = whole.computeIfAbsent(
+                    more.partition(),
+                    partition -> new Unit(
+                            new Work.Scan(partition, new ArrayList<>(), List.of(), new TreeMap<>()), part.replicas()));
+            if (unit.replicas().size() != part.replicas().size()
+                    || !unit.replicas().containsAll(part.replicas())) {
+                return Optional.empty();
+            }
+            Work.Scan scan = (Work.Scan) unit.work();
+            scan.morsels().addAll(more.morsels());
+            more.neighbours()
+                    .forEach((id, morsels) -> scan.neighbours()
+                            .computeIfAbsent(id, _ -> new ArrayList<>())
+                            .addAll(morsels));
+        }
+        List<Unit> units = whole.values().stream()
+                .sorted(Comparator.comparingLong(unit -> -unit.work().weight()))
+                .toList();
+        return Optional.of(units)
+                .filter(_ -> units.isEmpty()
+                        || units.getFirst().work().weight()
+                                <= layout.query.sizes().mostUnitRows());
+    }
+
+    /** The one pipeline that makes all these rows, if it reads a table. */
+    private static Optional<Pipeline> only(Placed placed, boolean mayTakePasses) {
+        return placed.pipelines().stream()
+                .findFirst()
+                .filter(pipeline -> placed.isAllSpread()
+                        && placed.pipelines().size() == 1
+                        && pipeline.source() instanceof Job.Source.Table)
+                .filter(pipeline -> pipeline.scanUnits().size()
+                        <= (long) MOST_PARTS * table(pipeline).scan().table().partitions())
+                .filter(pipeline -> mayTakePasses || pipeline.inputs().stream().noneMatch(Pipeline.Input::piecemeal));
+    }
+
+    private static boolean linesUp(Plan.Join join, Pipeline left, Pipeline right) {
+        return partitioning(left)
+                .flatMap(rows -> partitioning(right).filter(others -> rows.linesUp(others, join.keys())))
+                .isPresent();
+    }
+
+    private static Optional<Partitioning> partitioning(Pipeline pipeline) {
+        Plan source = Plans.select(table(pipeline).scan(), table(pipeline).columns());
+        return Partitioning.of(Plans.transformUp(
+                pipeline.fragment(),
+                step -> step instanceof Plan.Received input && input.id() == Job.SOURCE ? source : step));
+    }
+
+    private static Plan shifted(Plan fragment, int by) {
+        return Plans.transformUp(
+                fragment,
+                step -> step instanceof Plan.Received input && input.id() != Job.SOURCE
+                        ? new Plan.Received(input.id() + by, input.columns())
+                        : step);
+    }
+
+    private static Job.Source.Table table(Pipeline pipeline) {
+        return (Job.Source.Table) pipeline.source();
+    }
+}

@@ -1,0 +1,100 @@
+package dev.tideline.dataflow.worker;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.dataflow.protocol.Work;
+import dev.tideline.operators.join.JoinTable;
+import dev.tideline.operators.scan.KeyFilter;
+import dev.tideline.operators.scan.Scanner;
+import dev.tideline.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+
+/**
+ * One attempt at a unit that reads the same partition of several tables. Of each join's two sides the smaller is
+ * read first, and its keys filter the scan of the other.
+ */
+record PartitionJoins(Assignment assignment, Work.Scan work, MemoryBudget budget) {
+    /** A roll call ends the reading wherever it is, and then nothing is finished. */
+    void run(Sink out) {
+        work.allMorsels().forEach(this::open);
+        run(assignment.fragment(), work.morsels(), List.of(), true, out);
+    }
+
+    /** @param keepsRows whether {@code out} holds on to the batches that it gets */
+    private void run(Fragment chain, List<Work.Morsel> morsels, List<KeyFilter> wanted, boolean keepsRows, Sink out) {
+        List<KeyFilter> filters = new ArrayList<>(wanted);
+        List<Plan.Join> waiting = new ArrayList<>();
+        Sink in = chain.open(Map.of(), budget, out, (join, sink) -> {
+            if (chain.neighbour(join).larger()) {
+                waiting.add(join);
+                return leftFirst(chain, join, sink);
+            }
+            JoinTable right = build(chain, join, List.of());
+            filters.addAll(chain.keyFilters(join, right));
+            return right.probe(sink);
+        });
+        Scanner scanner = chain.newScanner(filters);
+        boolean recycles = waiting.isEmpty() && (chain.hasGrouping() || !keepsRows);
+        Sink next = assignment.untilStopped(recycles ? scanner.recycling(in) : in);
+        for (Work.Morsel morsel : morsels) {
+            if (!assignment.isRollCall()) {
+                scanner.scan(morsel.segment(), open(morsel), morsel.fromRow(), morsel.toRow(), next);
+            }
+        }
+        if (!assignment.isRollCall()) {
+            in.finish();
+        }
+    }
+
+    private Sink leftFirst(Fragment chain, Plan.Join join, Sink out) {
+        List<Batch> left = new ArrayList<>();
+        return Sink.of(
+                batch -> {
+                    budget.reserve(Batches.bytes(batch));
+                    left.add(batch);
+                },
+                () -> {
+                    Sink probe = left.isEmpty()
+                            ? out
+                            : build(chain, join, filters(chain.rightOf(join), join, left))
+                                    .probe(out);
+                    if (!assignment.isRollCall()) {
+                        left.forEach(probe::accept);
+                        probe.finish();
+                    }
+                });
+    }
+
+    private JoinTable build(Fragment chain, Plan.Join join, List<KeyFilter> wanted) {
+        List<Work.Morsel> morsels = work.neighbours().getOrDefault(Fragment.sideOf(join), List.of());
+        return JoinTable.filled(
+                join, rows -> run(chain.rightOf(join), morsels, wanted, false, Sink.of(rows, () -> {})), budget);
+    }
+
+    /** Right rows that match no left row are in the result of no kind of join that comes here. */
+    private static List<KeyFilter> filters(Fragment right, Plan.Join join, List<Batch> left) {
+        List<KeyFilter> filters = new ArrayList<>();
+        for (Plan.Join.Key key : join.keys()) {
+            OptionalInt column = right.filterable(right.job().fragment(), key.right());
+            if (column.isPresent() && !key.nullsMatch()) {
+                // The arbitrary value under a NULL only lets a few more rows through.
+                Batch keys = Batches.concatenate(left.stream()
+                        .map(rows -> new Batch(rows.size(), List.of(rows.column(key.left()))))
+                        .toList());
+                filters.add(KeyFilter.of(column.getAsInt(), ((LongVector) keys.column(0)).values(), keys.size()));
+            }
+        }
+        return filters;
+    }
+
+    private SegmentReader open(Work.Morsel morsel) {
+        return assignment.segments().open(morsel.segment(), morsel.checksum());
+    }
+}

@@ -1,0 +1,140 @@
+package dev.tideline.plan.rewrite;
+
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.estimate.Partitioning;
+import dev.tideline.plan.rewrite.JoinGraph.Part;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Tries every tree of joins that has no cross product, from the smallest sets of inputs up. A set keeps its
+ * cheapest tree for each way in which its rows can lie, since a dearer one may spare a later join its shuffle.
+ */
+final class JoinSearch {
+    private static final int MOST_INPUTS = 10;
+
+    /** Roughly nanoseconds for each row, over all the nodes. */
+    private static final double TEST = 3;
+
+    private static final double BUILD = 15;
+    private static final double EMIT = 10;
+    private static final double SHUFFLE = 60;
+    private static final double BROADCAST = 200;
+
+    /** How rows lie: by which of the graph's sets of equal columns, in how many partitions. */
+    private record Lie(int partitions, List<Integer> equalities) {
+        static final Lie ANYHOW = new Lie(0, List.of());
+    }
+
+    /** Without a left and a right, it is one input. */
+    private record Tree(int inputs, double cost, Tree left, Tree right) {}
+
+    private final JoinGraph graph;
+
+    /** Each input is a bit, the smallest first. */
+    private final List<Part> inputs;
+
+    /** For each set of inputs, some join of them, from which its size is known. Null if keys do not connect it. */
+    private final Part[] joined;
+
+    private final List<Map<Lie, Tree>> cheapest = new ArrayList<>();
+
+    private JoinSearch(JoinGraph graph) {
+        this.graph = graph;
+        this.inputs = graph.inputs.stream()
+                .sorted(Comparator.comparingDouble(Part::rows))
+                .toList();
+        this.joined = new Part[1 << inputs.size()];
+    }
+
+    /** Empty if there is nothing to choose, or too much, or nothing to go by, or no way round a cross product. */
+    static Optional<Part> cheapest(JoinGraph graph) {
+        if (graph.inputs.size() < 3
+                || graph.inputs.size() > MOST_INPUTS
+                || graph.inputs.stream().anyMatch(input -> input.recursive() || hasGrouping(input.plan()))) {
+            return Optional.empty();
+        }
+        return new JoinSearch(graph).search();
+    }
+
+    /** The guess at a grouping's size errs high, often a hundredfold, and a search would build its whole tree on that. */
+    private static boolean hasGrouping(Plan plan) {
+        return plan instanceof Plan.Grouped || plan.inputs().stream().anyMatch(JoinSearch::hasGrouping);
+    }
+
+    private Optional<Part> search() {
+        for (int set = 0; set < joined.length; set++) {
+            cheapest.add(new LinkedHashMap<>());
+            if (Integer.bitCount(set) == 1) {
+                joined[set] = inputs.get(Integer.numberOfTrailingZeros(set));
+                cheapest.get(set).put(lie(joined[set]), new Tree(set, 0, null, null));
+                continue;
+            }
+            joined[set] = anyJoin(set);
+            for (int left = set - 1 & set; joined[set] != null && left > 0; left = left - 1 & set) {
+                if (joined[left] != null && joined[set - left] != null) {
+                    trySplit(left, set - left);
+                }
+            }
+        }
+        return cheapest.getLast().values().stream()
+                .min(Comparator.comparingDouble(Tree::cost))
+                .map(this::build);
+    }
+
+    /** Sizes are best guessed by adding small inputs to large ones, as foreign keys are followed. */
+    private Part anyJoin(int set) {
+        for (int last = 1; last < set; last *= 2) {
+            if ((set & last) != 0
+                    && joined[set - last] != null
+                    && !graph.keys(joined[set - last], joined[last]).isEmpty()) {
+                return graph.join(joined[set - last], joined[last]);
+            }
+        }
+        return null;
+    }
+
+    private void trySplit(int leftSet, int rightSet) {
+        int set = leftSet + rightSet;
+        double leftRows = joined[leftSet].rows();
+        double rightRows = joined[rightSet].rows();
+        // Beside each other, whichever side is smaller filters the other's scan.
+        double local = TEST * Math.max(leftRows, rightRows) + BUILD * Math.min(leftRows, rightRows) + rightRows;
+        double broadcast = TEST * leftRows + BROADCAST * rightRows;
+        double shuffle = SHUFFLE * (leftRows + rightRows) + BUILD * rightRows;
+        cheapest.get(leftSet)
+                .forEach((leftLie, left) -> cheapest.get(rightSet).forEach((rightLie, right) -> {
+                    boolean linedUp = leftLie != Lie.ANYHOW && leftLie.equals(rightLie);
+                    double staying = linedUp ? local : broadcast;
+                    double cost = left.cost() + right.cost() + Math.min(staying, shuffle) + EMIT * joined[set].rows();
+                    cheapest.get(set)
+                            .merge(
+                                    staying <= shuffle ? leftLie : Lie.ANYHOW,
+                                    new Tree(set, cost, left, right),
+                                    (old, tried) -> tried.cost() < old.cost() ? tried : old);
+                }));
+    }
+
+    private Lie lie(Part input) {
+        return Partitioning.of(input.plan())
+                .map(rows -> new Lie(
+                        rows.partitions(),
+                        Lists.map(
+                                rows.key(),
+                                part -> part.stream()
+                                        .map(column ->
+                                                graph.equalityOf(input.layout().get(column)))
+                                        .max()
+                                        .orElseThrow())))
+                .filter(lie -> !lie.equalities().contains(-1))
+                .orElse(Lie.ANYHOW);
+    }
+
+    private Part build(Tree tree) {
+        return tree.left() == null ? joined[tree.inputs()] : graph.join(build(tree.left()), build(tree.right()));
+    }
+}
