@@ -39,6 +39,8 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Evaluating expressions](evaluating-expressions.md): a fast loop that hopes, and a slow definition that it may fall back on.
 - [One key table](one-key-table.md): groupings, joins and recursion number their keys in the same way.
 - [Joins and sorts](joins-and-sorts.md): a symmetric join that emits whatever is certain, and a sort without comparisons.
+- [Joins within partitions](joins-within-partitions.md): TPC-H from 3.8 times DuckDB's time to about level, by changing plans.
+- [Shuffling text](shuffling-text.md): where a string's time goes between two nodes, and the query that is still slow.
 - [Exact sums](exact-sums.md): the same total in any order, doubles included, in a few words.
 - [Brief sums](brief-sums.md): a cheaper state, proved for a bounded number of rows; bitmaps and runs for keys.
 - [Windows from merges](windows-from-merges.md): windows, percentiles and best-per-key recursion, with one new step.

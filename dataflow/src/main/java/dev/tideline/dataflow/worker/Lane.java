@@ -166,9 +166,11 @@ final class Lane {
             return;
         }
         scanner = scanner == null ? assignment.fragment().newScanner() : scanner;
-Sink next = assignment.fragment().hasGrouping() ? scanner.recycling(in) : in;
-scanner.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), assignment.untilStopped(next));
-if (reader.hasReadDisk()) { assignment.readAhead().neededDisk(scanner.fetchedOrdinals()); }
+        Sink next = assignment.fragment().hasGrouping() ? scanner.recycling(in) : in;
+        scanner.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), assignment.untilStopped(next));
+        if (reader.hasReadDisk()) {
+            assignment.readAhead().neededDisk(scanner.fetchedOrdinals());
+        }
     }
 
     private Draft newDraft() {

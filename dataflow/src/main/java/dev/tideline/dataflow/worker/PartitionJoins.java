@@ -95,6 +95,6 @@ record PartitionJoins(Assignment assignment, Work.Scan work, MemoryBudget budget
     }
 
     private SegmentReader open(Work.Morsel morsel) {
-        return assignment.segments().open(morsel.segment(), morsel.checksum());
+        return assignment.readAhead().open(morsel);
     }
 }
