@@ -67,6 +67,6 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 
 ## Checks by others
 - [The drill](the-drill.md): finding the snapshot that a query read, and testing for a third copy from outside.
-- [The soak](the-soak.md): telling a leak from noise, and the two that it found.
+- [The soak](the-soak.md): telling a leak from noise, and what it found.
 - [The first independent review](first-independent-review.md): what a fresh reader broke, what held, and what is still open.
 - [The second independent review](second-independent-review.md): random SQL under faults, one hang, and what is still open.

@@ -43,7 +43,7 @@ sealed interface Collector {
 
     final class Rows implements Collector, Sink {
         /** On their way out, rows are put together and then encoded. */
-        private static final int COPIES = 3;
+        static final int COPIES = 3;
 
         private final List<Batch> batches = new ArrayList<>();
         private final long limit;

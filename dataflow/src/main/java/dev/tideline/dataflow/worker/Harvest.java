@@ -35,6 +35,11 @@ final class Harvest {
         budget.reserve(bytes);
         loose.add(rows);
         looseBytes += bytes;
+        long copyBytes = Collector.Rows.COPIES * looseBytes;
+        if (looseBytes + copyBytes > budget.limitBytes() && form.equals(Output.Form.Rows.ALL)) {
+            // These rows can never leave. Failing now spares the queries that would meanwhile find the budget empty.
+            budget.reserve(copyBytes);
+        }
         if (looseBytes > mostLooseBytes) {
             combined = Collector.of(form, budget);
             loose.forEach(combined::add);

@@ -31,7 +31,14 @@ import org.postgresql.copy.CopyIn;
 
 /** Clients that are often rude. The rows that they keep are few, so that any growth is a leak. */
 final class Traffic {
-    private static final String ENDLESS = "SELECT x.b, y.b FROM events x JOIN events y ON x.n % 50 = y.n % 50";
+    /** 14 million rows, which take far longer to send than its client waits. */
+    private static final String ENDLESS =
+            "SELECT x.b, y.b FROM events x JOIN events y ON x.n % 1000 = y.n % 1000 WHERE x.w = 0 AND y.w = 0";
+
+    /** One unit's matches are more than a node can hold. It may fail for that, but no other statement may. */
+    private static final String OVERSIZED = "SELECT x.b, y.b FROM events x JOIN events y ON x.n % 50 = y.n % 50";
+
+    private static final String OUT_OF_MEMORY = "53200";
     private static final String CANCELLED = "57014";
     private static final String OVERFLOW = "22003";
     private static final Duration PATIENCE = Duration.ofMinutes(1);
@@ -72,6 +79,7 @@ final class Traffic {
         repeat("scratch tables", 1000, this::useScratchTable);
         repeat("cancels", 1000, this::cancel);
         repeat("dropped queries", 1000, this::dropQuery);
+        repeat("oversized queries", 5000, this::askTooMuch);
         repeat("dropped loads", 1000, this::dropLoad);
         repeat("dropped handshakes", 500, this::dropHandshake);
     }
@@ -161,6 +169,14 @@ final class Traffic {
         try (StreamingClient client = new StreamingClient(anyUrl(random))) {
             startEndless(client, "08006");
             Thread.sleep(random.nextInt(100));
+        }
+    }
+
+    private void askTooMuch(SplittableRandom random) throws SQLException {
+        try {
+            run(random, OVERSIZED);
+        } catch (SQLException e) {
+            allow(e, OUT_OF_MEMORY);
         }
     }
 

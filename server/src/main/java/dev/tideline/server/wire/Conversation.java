@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import java.net.SocketException;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -117,7 +118,7 @@ final class Conversation implements AutoCloseable {
         } catch (StackOverflowError e) {
             error = new SqlException(SqlState.RESOURCE_LIMIT, "The statement is nested too deeply.");
         } catch (RuntimeException | AssertionError e) {
-            if (e instanceof UncheckedIOException && in.isDisconnected()) {
+            if (e instanceof UncheckedIOException io && (io.getCause() instanceof SocketException || in.isDisconnected())) {
                 throw e;
             }
             error = new SqlException(SqlState.INTERNAL, "Internal error: " + e, e);
