@@ -53,6 +53,7 @@ class EarlyRowsTest {
             SELECT e.shipment_id, s.sensor_id FROM shipment_events e JOIN sensor_events s ON s.shipment_id = e.shipment_id
             WHERE e.pieces + s.battery_pct = 250""";
 
+    private static final Pattern SHOCK = Pattern.compile("shock_g > \\d+");
     private static final String HOT = "HAVING MAX(temperature_c) > ";
 
     private static final Map<String, Set<Integer>> HELD_BACK = new HashMap<>();
@@ -107,6 +108,16 @@ class EarlyRowsTest {
                 tests.add(expectFinal("a shipment in another partition", sql));
                 tests.add(expect(template.name(), "needed", sql.replaceAll("\\d+$", "" + heldBackShipment), List.of()));
                 continue;
+            }
+            Matcher shock = SHOCK.matcher(sql);
+            if (template.name().equals("filter_shocks") && shock.find()) {
+                // If no held-back reading is such a shock, statistics clear those partitions. Small shocks are
+                // everywhere.
+                String count = "SELECT count(*) FROM sensor_events WHERE " + shock.group();
+                if (rows(others, count).equals(rows(freight.reference(), count))) {
+                    tests.add(expectFinal(template.name() + ", pruned", sql));
+                    sql = shock.replaceFirst("shock_g > 0.2");
+                }
             }
             if (sql.contains(HOT)) {
                 // So few readings are this hot that statistics clear the held-back partitions. Milder ones are
