@@ -48,6 +48,8 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 ## Keeping data
 - [The fence](the-fence.md): Raft with voters whose disks may be old or empty.
 - [Quorum reads](quorum-reads.md): a snapshot without the leader, which may be the slow node.
+- [A million segments](a-million-segments.md): packed pages with summaries, shared between snapshots.
+- [A thousand members](a-thousand-members.md): one tree for commits, reads and pins, and why busy is not dead.
 - [Placement](placement.md): where partitions live, so that load is even and a node has many partners.
 - [Drains and racks](draining-and-racks.md): replaying a cluster's life, and why partitions stay whole on 1,000 nodes.
 - [Loading](loading.md): 800 partitions from one write, in little memory.

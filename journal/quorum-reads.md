@@ -67,4 +67,4 @@ No test failed; the logs of the first run with real processes showed it.
 ## A limit
 
 Every node holds the whole catalog in its heap. With 100,000 segments of ten columns a voter's heap was 198 MB,
-so a million segments need a large node. A commit of 50,000 segments took 2.4 to 2.8 s.
+so a million segments need a large node. A commit of 50,000 segments took 2.4 to 2.8 s. [Packed pages](a-million-segments.md) later removed this limit.

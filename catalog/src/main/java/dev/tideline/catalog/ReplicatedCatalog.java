@@ -48,7 +48,10 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private static final List<Integer> FOUNDERS =
             IntStream.range(0, CatalogSettings.VOTERS).boxed().toList();
     private static final Duration READ_PATIENCE = Duration.ofSeconds(10);
-    private static final Duration TREE_PATIENCE = Duration.ofSeconds(8);
+
+    /** Long, since a tree that is slow because all nodes are busy would send them all to the voters at once. */
+    private static final Duration TREE_PATIENCE = Duration.ofSeconds(30);
+
     private static final Duration WRITE_PATIENCE = Duration.ofSeconds(15);
     private static final Duration WRITE_PATIENCE_AMONG_MANY = Duration.ofSeconds(45);
     private static final long POLL_MILLIS = 100;

@@ -1,5 +1,6 @@
 package dev.tideline.bench.control;
 
+import java.lang.management.ManagementFactory;
 import dev.tideline.bench.workload.Freight;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
@@ -77,14 +78,16 @@ final class HugeTable {
         return (content().arrivals() - before) / segments * 1_000_000_000L / (System.nanoTime() - startNanos);
     }
 
-    /** From text to certificate and pruned segments, each time on a new snapshot: the median, and the segments left. */
+    /** From text to certificate and pruned segments, each time on a new snapshot: median wall and processor time, and the segments left. */
     String planningMicros(int query) {
         long[] micros = new long[101];
-        int left = 0;
+        long[] processorMicros = new long[micros.length];
+int left = 0;
         for (int run = 0; run < micros.length; run++) {
             commit(1);
             long startNanos = System.nanoTime();
-            Snapshot snapshot = catalog.snapshot();
+            long startProcessorNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+Snapshot snapshot = catalog.snapshot();
             var context = new Planner.Context(
                     name -> Optional.of(snapshot.tables().get(name).table()), List.of(), Instant.now());
             Plan plan = Rewriter.rewrite(
@@ -92,10 +95,12 @@ final class HugeTable {
                     snapshot);
             Certifier.certify(plan, snapshot, false);
             left = prune(plan, Expression.TRUE, snapshot.tables().get(NAME));
-            micros[run] = (System.nanoTime() - startNanos) / 1000;
+            processorMicros[run] = (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startProcessorNanos) / 1000;
+micros[run] = (System.nanoTime() - startNanos) / 1000;
         }
         Arrays.sort(micros);
-        return micros[micros.length / 2] + " " + micros[micros.length - 1] + " " + left;
+Arrays.sort(processorMicros);
+        return micros[micros.length / 2] + " " + processorMicros[micros.length / 2] + " " + left;
     }
 
     private static int prune(Plan plan, Expression condition, TableSnapshot table) {

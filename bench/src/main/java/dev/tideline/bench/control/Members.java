@@ -40,6 +40,9 @@ public final class Members {
     static final int PARTITIONS = 800;
     static final int ROWS_PER_LOAD = 20;
 
+    /** Not the usual loopback address, on which one of a thousand ports is likely to be taken. */
+    private static final String HOST = "127.0.0.2";
+
     private record Member(ReplicatedCatalog catalog, Storage storage) {}
 
     private interface Step {
@@ -55,7 +58,7 @@ public final class Members {
     private Members(Path directory, int port, int nodes, int process, int processes) {
         this.directory = directory;
         this.seeds = IntStream.range(0, nodes)
-                .mapToObj(node -> new Address("127.0.0.1", port + node))
+                .mapToObj(node -> new Address(HOST, port + node))
                 .toList();
         this.numbers = IntStream.range(0, nodes)
                 .filter(node -> process == processOf(node, nodes, processes))

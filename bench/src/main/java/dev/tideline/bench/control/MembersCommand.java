@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
                 "Runs the catalog and storage of many nodes on this machine, and counts the busiest node's traffic"
                         + " while they start, idle, all load at once, and repair two power failures.")
 public final class MembersCommand implements Callable<Integer> {
-    private static final int MEMBERS_PER_PROCESS = 200;
+    private static final int MEMBERS_PER_PROCESS = 100;
     private static final Duration PATIENCE = Duration.ofMinutes(4);
 
     private interface Phase {
@@ -41,7 +41,7 @@ public final class MembersCommand implements Callable<Integer> {
                 nodes,
                 1 + Math.ceilDiv(nodes, MEMBERS_PER_PROCESS),
                 port,
-                "-Xmx1500m",
+                "-Xmx900m",
                 "-Xss256k",
                 "-XX:+UseParallelGC",
                 "-XX:ParallelGCThreads=4")) {

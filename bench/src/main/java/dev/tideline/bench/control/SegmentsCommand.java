@@ -34,7 +34,7 @@ public final class SegmentsCommand implements Callable<Integer> {
             System.out.printf("Committed %,d segments, 800 at a time, in %.1f s.%n", filled, secondsSince(startNanos));
             printHeaps("Full", fleet);
 
-            Table plans = new Table("query", "planning ms: median", "most", "segments left");
+            Table plans = new Table("query", "median planning ms", "of the processor", "segments left");
             for (int query = 0; query < HugeTable.QUERIES.size(); query++) {
                 long[] answer = fleet.ask(GATEWAY, "plan", query);
                 plans.add(HugeTable.QUERIES.get(query), answer[0] / 1000.0, answer[1] / 1000.0, answer[2]);
