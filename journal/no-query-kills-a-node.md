@@ -26,9 +26,12 @@ with the guilty: 132 of 234 got that error. At first they went on failing for ha
 
 ## A sort five times the cluster's memory
 The sort merged all its runs at once, holding a block of each and a fence for every block. By arithmetic that ends near 40 times the node's budget, a
-third of what was asked. Now a run's fence is just the last row read from it, and 64 runs of one length become one of the next.
+quarter of what was asked. Now a run's fence is just the last row read from it, and 64 runs of one length become one of the next.
 
 ## A union that swamped its gateway
 The test of cancelling met 53200 instead, on a plain `UNION ALL` of 40 scans. Each node may send 4 MB unasked *for each job*, so 40 jobs had no flow control
 to speak of. A limit for the whole query on each worker would not cover drafts that are already begun. So the branches take turns, two at a time, and more are
 let in whenever the query stands still, so that an unreachable partition holds back no other rows.
+
+On a gateway of 512 MB even two branches' pieces would by arithmetic fill the budget, so flow control has a last step: a gateway that is both congested and short of memory
+turns pieces away before the ledger sees them, and they are made again later. That wastes work only where the query was about to fail. With both, the large sort finishes.
