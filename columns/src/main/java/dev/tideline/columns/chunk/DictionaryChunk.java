@@ -1,9 +1,9 @@
 package dev.tideline.columns.chunk;
 
-import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.DictionaryBuilder;
 import dev.tideline.columns.TextVector;
+import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.columns.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -15,8 +15,8 @@ final class DictionaryChunk extends OrderedChunk {
     DictionaryChunk(NullMask nulls, Dictionary dictionary, PackedLongs codes) {
         super(nulls, codes);
         if (!codes.areBelow(dictionary.size())) {
-throw new MalformedException("A code is not in the dictionary");
-}
+            throw new MalformedException("A code is not in the dictionary");
+        }
         this.dictionary = dictionary;
     }
 

@@ -1,11 +1,11 @@
 package dev.tideline.columns.chunk;
 
-import dev.tideline.columns.wire.WireReader;
-import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.DictionaryBuilder;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.VectorBuilder;
+import dev.tideline.columns.wire.MalformedException;
+import dev.tideline.columns.wire.WireReader;
 import dev.tideline.columns.wire.WireWriter;
 import java.util.Arrays;
 

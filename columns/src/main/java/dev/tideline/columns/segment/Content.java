@@ -69,9 +69,9 @@ sealed interface Content {
         @Override
         public byte[] read(long offset, long length) throws IOException {
             return DISK.call(file, () -> {
-ExactReads.announce(file.path(), offset, length);
-return file.read(offset, length);
-});
+                ExactReads.announce(file.path(), offset, length);
+                return file.read(offset, length);
+            });
         }
 
         @Override

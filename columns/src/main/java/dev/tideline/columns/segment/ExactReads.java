@@ -48,6 +48,9 @@ final class ExactReads {
 
     private static MethodHandle function(String name, MemoryLayout... arguments) {
         Linker linker = Linker.nativeLinker();
-        return LINUX ? linker.downcallHandle(linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, arguments)) : null;
+        return LINUX
+                ? linker.downcallHandle(
+                        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, arguments))
+                : null;
     }
 }

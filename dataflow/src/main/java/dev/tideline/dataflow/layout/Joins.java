@@ -28,7 +28,7 @@ record Joins(Layout layout) {
     private static final int BROADCAST_STRETCH = 3;
 
     /** A shuffled row costs about as much as building this many, while their table stays in the processor's cache. */
-    private static final int SHUFFLE_COST = 3;
+    private static final int SHUFFLE_COST = 2;
 
     /** A text value costs about as much to send as this many numbers. */
     private static final int TEXT_COST = 4;

@@ -48,11 +48,6 @@ final class Harvest {
         }
     }
 
-    /** If so, it holds on to none of the batches that it was given. */
-    boolean isCombining() {
-        return combined != null;
-    }
-
     void discard() {
         loose.clear();
         combined = null;

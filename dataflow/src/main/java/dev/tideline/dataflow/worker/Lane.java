@@ -25,8 +25,7 @@ final class Lane {
     private static final int SCANNERS_PER_BUDGET = 48;
     private static final long MOST_SENT_ROWS = 1 << 18;
     private static final long MOST_HELD_ROWS = 1 << 21;
-    private static final long FEW_GROUPS = 256;
-    private static final long CACHED_BYTES = 128 << 10;
+
     private static final long MOST_EARLY_INTERVAL = 64 * MILLISECOND;
 
     private final Assignment assignment;
@@ -35,9 +34,6 @@ final class Lane {
     private Scanner scanner;
     private Draft first;
     private Draft apart;
-
-    /** Then it costs little for each unit to group its own rows, while they are in the processor's cache. */
-    private boolean hasFewGroups;
 
     /** First rows leave at once. Later pieces wait ever longer, since larger ones merge more before they travel. */
     private long earlyInterval;
@@ -64,7 +60,6 @@ final class Lane {
             } else {
                 first = first == null ? newDraft() : first;
                 first.add(task.unit(), result);
-                hasFewGroups = job.output().form() instanceof Output.Form.Partials && first.rows() <= FEW_GROUPS;
             }
         } catch (Drill.Failure _) {
             assignment.giveBack(task.unit(), Reason.FAILED);
@@ -119,13 +114,11 @@ final class Lane {
         Harvest result = new Harvest(
                 assignment.fragment().job().output().form(),
                 scratch,
-                hasFewGroups ? CACHED_BYTES : 4 * host.sizes().mostBytesUnasked());
+                4 * host.sizes().mostBytesUnasked());
         Sink out = Sink.of(
                 batch -> {
                     result.add(batch);
-                    if (scanner != null && hasFewGroups && result.isCombining()) {
-                        scanner.recycle();
-                    }
+
                     drill.failAt(Drill.MIDWAY);
                 },
                 () -> {});

@@ -105,7 +105,7 @@ final class Compiler {
                     REPEAT,
                     ASCII,
                     CHR,
-TRANSLATE,
+                    TRANSLATE,
                     MD5 ->
                 FixedSlice.of(call, arguments.getFirst())
                         .orElseGet(() -> new RowByRow(call.type(), arguments, TextFunctions.of(call.function())));

@@ -13,6 +13,11 @@ final class Runs {
     private int[] starts = Room.NO_INTS;
     private int size;
 
+    /** For each row its run, if they are short. Otherwise {@link #starts} tells. */
+    private int[] runOfRow = Room.NO_INTS;
+
+    private boolean areShort;
+
     /** Returns false, and almost at once, if the runs are too short to be worth it. */
     boolean find(LongVector column, int count) {
         long[] values = column.values();
@@ -20,6 +25,7 @@ final class Runs {
             return false;
         }
         size = 0;
+        areShort = false;
         for (int row = 0; row < count; size++) {
             if (size > 2 + row / LEAST_AVERAGE_LENGTH) {
                 return false;
@@ -34,6 +40,35 @@ final class Runs {
         return true;
     }
 
+    /** For runs of a few rows, which save only lookups that are dear. Returns false unless the first rows mostly repeat. */
+    boolean findShort(LongVector column, int count) {
+        long[] values = column.values();
+        if (column.nulls() != null || count < LEAST_AVERAGE_LENGTH) {
+            return false;
+        }
+        int repeats = 0;
+        for (int row = 1; row < LEAST_AVERAGE_LENGTH; row++) {
+            repeats += values[row] == values[row - 1] ? 1 : 0;
+        }
+        if (repeats < LEAST_AVERAGE_LENGTH / 2) {
+            return false;
+        }
+        long[] keys = this.keys = Room.ensure(this.keys, count);
+        int[] runOfRow = this.runOfRow = Room.ensure(this.runOfRow, count);
+        int run = 0;
+        keys[0] = values[0];
+        runOfRow[0] = 0;
+        for (int row = 1; row < count; row++) {
+            long difference = values[row] ^ values[row - 1];
+            run += (int) ((difference | -difference) >>> 63);
+            keys[run] = values[row];
+            runOfRow[row] = run;
+        }
+        size = run + 1;
+        areShort = true;
+        return true;
+    }
+
     /** One for each run. */
     LongVector keys() {
         return new LongVector(keys, null, size);
@@ -41,6 +76,12 @@ final class Runs {
 
     /** Turns a group for each run into a group for each row. Going backwards, it overwrites none that it still needs. */
     void spread(int[] groups, int count) {
+        if (areShort) {
+            for (int row = count - 1; row >= 0; row--) {
+                groups[row] = groups[runOfRow[row]];
+            }
+            return;
+        }
         for (int run = size - 1, end = count; run >= 0; end = starts[run--]) {
             Arrays.fill(groups, starts[run], end, groups[run]);
         }

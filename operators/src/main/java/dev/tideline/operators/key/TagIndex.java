@@ -19,6 +19,7 @@ final class TagIndex {
     private long[] slots;
     private int sizeLimit;
     private int shift;
+    private TagSieve sieve;
     private int size;
 
     TagIndex(int expectedSize) {
@@ -107,6 +108,19 @@ final class TagIndex {
     /** Adds a group whose key is known to be new. */
     void add(int tag, int group) {
         put(emptySlot(tag), tag, group);
+    }
+
+    /** Made when first asked for, by any of the threads that look keys up. */
+    synchronized TagSieve sieve() {
+        if (sieve == null || sieve.tags() != size) {
+            sieve = TagSieve.forTags(size);
+            for (long entry : slots) {
+                if (entry != 0) {
+                    sieve.add((int) (entry >>> 32));
+                }
+            }
+        }
+        return sieve;
     }
 
     long retainedBytes() {

@@ -14,6 +14,7 @@ public final class TextKeys implements KeyTable {
     private static final int ENTRIES_PER_ROW = 32;
 
     private static final int CACHED_STRINGS = 4096;
+    private static final int SIFTED_STRINGS = 1 << 15;
     private static final int CACHED_BYTES = 3 << 19;
 
     /** Reading this much in order takes about as long as finding one string that is not in the cache. */
@@ -130,6 +131,8 @@ public final class TextKeys implements KeyTable {
         private Dictionary dictionary;
         private long rowsOfDictionary;
         private int sizeWhenStarted;
+        private long sought;
+        private long found;
         private boolean remembering;
         private int[] groupOfCode = Room.NO_INTS;
         private int[] unknownRows = Room.NO_INTS;
@@ -221,6 +224,10 @@ public final class TextKeys implements KeyTable {
                 scratch.tags[i] = tag(codes[unknownRows[i]]);
             }
             candidates = Room.ensure(candidates, firsts);
+            int repeats = unknown - firsts;
+            boolean mostlyAbsent = !inserting && size > SIFTED_STRINGS && found < sought / 2 && text.nulls() == null;
+            sought += firsts;
+            firsts = mostlyAbsent ? dropAbsent(firsts, groups) : firsts;
             index.firstCandidates(firsts, candidates, scratch);
             prefetched = size > CACHED_STRINGS ? prefetch(candidates, firsts) : 0;
             for (int i = 0; i < firsts; i++) {
@@ -234,13 +241,26 @@ public final class TextKeys implements KeyTable {
                     group = search(dictionary, codes[row], scratch.tags[i], inserting);
                 }
                 groups[row] = group;
+                found += ~group >>> 31;
                 if (remembering) {
                     groupOfCode[codes[row]] = group;
                 }
             }
-            for (int i = 0; i < unknown - firsts; i++) {
+            for (int i = 0; i < repeats; i++) {
                 groups[repeatRows[i]] = groupOfCode[codes[repeatRows[i]]];
             }
+        }
+
+        /** Settles the rows that the sieve rejects, whose codes are already marked absent. Returns how many are left. */
+        private int dropAbsent(int count, int[] groups) {
+            for (int i = 0; i < count; i++) {
+                groups[unknownRows[i]] = ABSENT;
+            }
+            int kept = index.sieve().sift(scratch.tags, count, scratch.rows);
+            for (int i = 0; i < kept; i++) {
+                unknownRows[i] = unknownRows[scratch.rows[i]];
+            }
+            return kept;
         }
 
         /** Leaves among the unknown rows only the first of each code, and NULLs. Returns how many those are. */

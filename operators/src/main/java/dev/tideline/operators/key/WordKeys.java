@@ -52,7 +52,7 @@ final class WordKeys implements KeyTable {
     @Override
     public void insert(List<Vector> keys, int count, int[] groups) {
         LongVector[] words = inserter.encode(keys, count, groups);
-        if (wordCount == 1 && runs.find(words[0], count)) {
+        if (wordCount == 1 && (runs.find(words[0], count) || table.hashes() && runs.findShort(words[0], count))) {
             LongVector firsts = runs.keys();
             table.insert(new LongVector[] {firsts}, firsts.size(), groups);
             runs.spread(groups, count);

@@ -55,6 +55,10 @@ final class WordTable {
         return size;
     }
 
+    boolean hashes() {
+        return index != null;
+    }
+
     LongVector word(int word) {
         return words[word].view(size);
     }

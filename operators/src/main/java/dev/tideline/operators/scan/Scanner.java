@@ -86,7 +86,7 @@ public final class Scanner {
     /** The table's columns that the last stripe needed. */
     public List<Integer> fetchedOrdinals() {
         return stripe.fetchedOrdinals();
-}
+    }
 
     /** For a sink that is done with each batch once it has accepted it. */
     public Sink recycling(Sink sink) {

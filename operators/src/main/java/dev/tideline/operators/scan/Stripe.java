@@ -66,7 +66,11 @@ final class Stripe {
     }
 
     List<Integer> fetchedOrdinals() {
-        return IntStream.range(0, chunks.length).filter(column -> chunks[column] != null).mapToObj(ordinals::get).sorted().toList();
+        return IntStream.range(0, chunks.length)
+                .filter(column -> chunks[column] != null)
+                .mapToObj(ordinals::get)
+                .sorted()
+                .toList();
     }
 
     /** Decodes the slice's rows. */

@@ -57,7 +57,7 @@ class KeyTableTest {
         Map<Long, Integer> expected = new LinkedHashMap<>();
         for (int batch = 0, range = 1 << random.nextInt(20); batch < 10; batch++, range *= random.nextInt(1, 3)) {
             long[] keys = new long[random.nextInt(1, 2000)];
-            int runLength = random.nextBoolean() ? 1 : 200;
+            int runLength = List.of(1, 4, 200).get(random.nextInt(3));
             for (int row = 0; row < keys.length; row++) {
                 keys[row] = row > 0 && random.nextInt(runLength) > 0 ? keys[row - 1] : random.nextInt(-range, range);
                 expected.putIfAbsent(keys[row], expected.size());
@@ -88,6 +88,34 @@ class KeyTableTest {
             table.finder().find(List.of(keys), keys.size(), groups);
             assertThat(groups).isEqualTo(Room.sequence(0, keys.size()));
         });
+    }
+
+    /** Few of the strings sought are there, so after the first batch a sieve goes ahead of the index. */
+    @Example
+    void findsTheFewStringsThatALargeTableHas() {
+        KeyTable table = KeyTable.of(List.of(Type.TEXT));
+        Vector stored = Vector.of(
+                Type.TEXT,
+                IntStream.range(0, 50_000)
+                        .mapToObj(number -> "key-" + 10 * number)
+                        .toList());
+        table.insert(List.of(stored), stored.size(), new int[stored.size()]);
+        KeyTable.Finder finder = table.finder();
+        Vector strings = Vector.of(
+                Type.TEXT,
+                IntStream.range(0, 20_000).mapToObj(number -> "key-" + number).toList());
+        SplittableRandom random = new SplittableRandom(1);
+        for (int batch = 0; batch < 6; batch++) {
+            int[] sought = batch % 3 == 1
+                    ? Room.sequence(batch * 1000, 4000)
+                    : random.ints(4000, 0, 20_000).toArray();
+            int[] groups = new int[sought.length];
+            finder.find(List.of(strings.gather(sought, sought.length)), sought.length, groups);
+            assertThat(groups)
+                    .isEqualTo(IntStream.of(sought)
+                            .map(number -> number % 10 == 0 ? number / 10 : KeyTable.ABSENT)
+                            .toArray());
+        }
     }
 
     @Example

@@ -1,0 +1,73 @@
+package dev.tideline.operators.expression;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Function;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+/** The routines that work on bytes, against the library's on strings. */
+class TextShortcutsTest {
+    private static final Expression TEXT = new Reference(0, Type.TEXT);
+
+    @Property(tries = 300)
+    void likeAgreesWithARegularExpression(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<String> texts =
+                Stream.generate(() -> word(random, "abé", 40)).limit(60).toList();
+        String pattern = word(random, "aabbé%%", 8);
+        Vector found = evaluate(
+                texts,
+                new Call(
+                        Function.LIKE,
+                        List.of(TEXT, new Literal(pattern, Type.TEXT), new Literal("", Type.TEXT)),
+                        Type.BOOLEAN));
+        for (int row = 0; row < texts.size(); row++) {
+            assertThat(found.get(row))
+                    .as("%s LIKE %s", texts.get(row), pattern)
+                    .isEqualTo(texts.get(row).matches(pattern.replace("%", ".*")) ? 1L : 0L);
+        }
+    }
+
+    @Property(tries = 100)
+    void substringsCountCharacters(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<String> texts =
+                Stream.generate(() -> word(random, "abé語", 12)).limit(2000).toList();
+        int skipped = random.nextInt(6);
+        int kept = random.nextInt(9);
+        Vector found = evaluate(
+                texts,
+                new Call(
+                        Function.SUBSTRING,
+                        List.of(TEXT, new Literal(skipped + 1L, Type.BIGINT), new Literal((long) kept, Type.BIGINT)),
+                        Type.TEXT));
+        assertThat(IntStream.range(0, texts.size()).mapToObj(found::get).toList())
+                .isEqualTo(texts.stream()
+                        .map(text -> text.substring(
+                                Math.min(skipped, text.length()), Math.min(skipped + kept, text.length())))
+                        .toList());
+    }
+
+    private static Vector evaluate(List<String> texts, Expression expression) {
+        return Evaluator.of(expression).evaluate(new Batch(texts.size(), List.of(Vector.of(Type.TEXT, texts))));
+    }
+
+    private static String word(Random random, String letters, int longest) {
+        return random.ints(random.nextInt(longest + 1), 0, letters.length())
+                .mapToObj(at -> letters.substring(at, at + 1))
+                .collect(Collectors.joining());
+    }
+}
