@@ -18,6 +18,7 @@ import dev.tideline.server.gateway.Doorkeeper;
 import dev.tideline.server.gateway.Gateway;
 import dev.tideline.server.gateway.WarmUp;
 import dev.tideline.server.http.HttpPort;
+import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.system.Activity;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.SystemTables;
@@ -103,6 +104,7 @@ public final class Node {
                 activity,
                 budget,
                 options.directory().resolve("spill"));
+        QueryQueue queue = new QueryQueue(catalog, transport);
         QueryLog log = new QueryLog(catalog, transport);
         Thread.ofPlatform().name("warm-up").daemon().start(() -> WarmUp.run(engine));
 
@@ -116,7 +118,8 @@ public final class Node {
             LOG.warn("The catalog will hear later what this disk holds: {}", e.getMessage());
         }
         logins.findUsersIn(catalog);
-        Gateway gateway = new Gateway(catalog, storage, engine, new SystemTables(catalog, storage, log, activity), log);
+        Gateway gateway =
+                new Gateway(catalog, storage, engine, new SystemTables(catalog, storage, log, activity), log, queue);
         listener.serve(new Doorkeeper(gateway, catalog, log));
         shutdownHooks.accept(new Thread(() -> stop(listener, catalog), "stop"));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());

@@ -116,5 +116,8 @@ public sealed interface Statement {
 
         /** By the two numbers that {@code system.queries} shows. */
         record CancelQuery(int query, int node) implements AboutUsers {}
+
+        /** Without a user it is for all, and without a value it goes back to the default. */
+        record SetLimit(String limit, Optional<String> user, Optional<Integer> value) implements AboutUsers {}
     }
 }

@@ -1,9 +1,9 @@
 package dev.tideline.sql;
 
-import dev.tideline.columns.table.Table;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Table;
 import dev.tideline.sql.syntax.Respelling;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Tokens;
@@ -36,7 +36,8 @@ final class TableStatements {
             tokens.expect("partitions");
             partitions = tokens.integer();
             if (partitions < 1 || partitions > Table.MOST_PARTITIONS) {
-                throw new SqlException(SqlState.INVALID_PARAMETER, "PARTITIONS must be from 1 to " + Table.MOST_PARTITIONS);
+                throw new SqlException(
+                        SqlState.INVALID_PARAMETER, "PARTITIONS must be from 1 to " + Table.MOST_PARTITIONS);
             }
         }
         if (columns.isEmpty()) {

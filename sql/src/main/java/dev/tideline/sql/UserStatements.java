@@ -28,8 +28,12 @@ final class UserStatements {
         if (accept("create")) {
             return discreetly("CREATE USER name [PASSWORD 'text'] [IN ROLE reader | writer | admin]", this::create);
         }
+        if (tokens.accept("alter", "system", "set", "seats")) {
+            return limit("seats", Optional.empty());
+        }
         if (accept("alter")) {
-            return discreetly("ALTER USER name PASSWORD 'text' | NULL", this::alter);
+            return discreetly(
+                    "ALTER USER name PASSWORD 'text' | NULL, or SET running_queries | queued_queries = N", this::alter);
         }
         if (accept("drop")) {
             boolean ifExists = tokens.accept("if", "exists");
@@ -95,9 +99,23 @@ final class UserStatements {
 
     private AboutUsers alter() {
         boolean isSelf = tokens.accept("current_user") || tokens.accept("session_user");
+        boolean isAll = tokens.sees("all");
         Optional<String> name = isSelf ? Optional.empty() : Optional.of(tokens.name());
+        for (String limit : List.of("running_queries", "queued_queries")) {
+            if (!isSelf && tokens.accept("set", limit)) {
+                return limit(limit, isAll ? Optional.empty() : name);
+            }
+        }
         tokens.accept("with");
         return new AboutUsers.SetPassword(name, password());
+    }
+
+    private AboutUsers limit(String limit, Optional<String> user) {
+        if (!tokens.accept("to")) {
+            tokens.expect("=");
+        }
+        return new AboutUsers.SetLimit(
+                limit, user, tokens.accept("default") ? Optional.empty() : Optional.of(tokens.integer()));
     }
 
     private Optional<Password> password() {

@@ -3,7 +3,9 @@ package dev.tideline.catalog.state;
 import dev.tideline.catalog.state.User.Role;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,9 +13,9 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** All users, by name, and the rules for changing them. */
-public record Users(Map<String, User> byName) {
-    static final Users NONE = new Users(Map.of());
+/** All users, by name, the limits on their queries, and the rules for changing them. */
+public record Users(Map<String, User> byName, List<Limit> limits) {
+    static final Users NONE = new Users(Map.of(), List.of());
 
     public sealed interface Change {}
 
@@ -26,13 +28,34 @@ public record Users(Map<String, User> byName) {
     /** A revocation, unless {@code granted}. */
     public record Grant(List<String> names, List<Role> roles, boolean granted) implements Change {}
 
+    /** Without a name it is for everyone, and without a value it goes back to the default. */
+    public record SetLimit(Limit.Kind kind, Optional<String> name, Optional<Integer> value) implements Change {}
+
+    public int seats() {
+        return limit(Limit.Kind.SEATS, Limit.EVERYONE);
+    }
+
+    public int limit(Limit.Kind kind, long user) {
+        return limits.stream()
+                .filter(limit -> limit.kind() == kind && (limit.user() == user || limit.user() == Limit.EVERYONE))
+                .max(Comparator.comparingLong(Limit::user))
+                .map(Limit::value)
+                .orElse(kind.initial);
+    }
+
     public Optional<User> find(String name) {
         return Optional.ofNullable(byName.get(name));
     }
 
     Users apply(Change change, long version) {
         Map<String, User> next = new TreeMap<>(byName);
+        List<Limit> nextLimits = new ArrayList<>(limits);
         switch (change) {
+            case SetLimit(Limit.Kind kind, Optional<String> name, Optional<Integer> value) -> {
+                long user = name.map(given -> existing(given).id()).orElse(Limit.EVERYONE);
+                nextLimits.removeIf(limit -> limit.kind() == kind && limit.user() == user);
+                value.ifPresent(most -> nextLimits.add(new Limit(kind, user, Math.max(most, 0))));
+            }
             case Create(String name, Optional<String> verifier, List<Role> roles) -> {
                 if (next.put(name, new User(version, name, verifier, rolesWhere(roles::contains))) != null) {
                     throw new SqlException(SqlState.DUPLICATE_OBJECT, "user \"" + name + "\" already exists");
@@ -58,7 +81,9 @@ public record Users(Map<String, User> byName) {
                 }
             }
         }
-        return new Users(Collections.unmodifiableMap(next));
+        nextLimits.removeIf(limit ->
+                limit.user() != Limit.EVERYONE && next.values().stream().noneMatch(user -> user.id() == limit.user()));
+        return new Users(Collections.unmodifiableMap(next), List.copyOf(nextLimits));
     }
 
     private User existing(String name) {

@@ -51,6 +51,11 @@ public final class Pruning {
                 .toList());
     }
 
+    /** The partitions that may hold a row meeting the condition. It looks at no segment. */
+    public static BitSet partitions(Plan.Scan scan, Expression condition) {
+        return partitions(scan.table(), Expressions.conjuncts(Expressions.remap(condition, scan.ordinals()::get)));
+    }
+
     /** If the conditions list the partition key's possible values, only their partitions. */
     private static BitSet partitions(Table table, List<Expression> conjuncts) {
         BitSet partitions = new BitSet();

@@ -2,6 +2,7 @@ package dev.tideline.server.access;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Limit;
 import dev.tideline.catalog.state.User.Role;
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.SqlException;
@@ -54,6 +55,15 @@ public final class UserChanges {
         by.require(Role.ADMIN);
         grant.names().forEach(UserChanges::changeable);
         submit(new Users.Grant(grant.names(), roles(grant.roles()), grant.granted()));
+    }
+
+    public void setLimit(AboutUsers.SetLimit change, Account by) {
+        by.require(Role.ADMIN);
+        Limit.Kind kind = Limit.Kind.valueOf(change.limit().toUpperCase(Locale.ROOT));
+        if (kind != Limit.Kind.QUEUED_QUERIES && change.value().orElse(1) < 1) {
+            throw new SqlException(SqlState.INVALID_PARAMETER, change.limit() + " must be at least 1.");
+        }
+        submit(new Users.SetLimit(kind, change.user().map(UserChanges::changeable), change.value()));
     }
 
     private void submit(Users.Change change) {

@@ -93,6 +93,10 @@ public final class Doorkeeper implements Database {
                 users.grant(grant, by);
                 yield grant.granted() ? "GRANT ROLE" : "REVOKE ROLE";
             }
+            case AboutUsers.SetLimit change -> {
+                users.setLimit(change, by);
+                yield change.limit().equals("seats") ? "ALTER SYSTEM" : "ALTER ROLE";
+            }
             case AboutUsers.CancelQuery(int query, int node) -> {
                 by.require(Role.READER);
                 log.cancel(node, query, by);

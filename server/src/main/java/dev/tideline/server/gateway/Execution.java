@@ -7,10 +7,13 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.queue.QueryQueue;
+import dev.tideline.server.queue.Ticket;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.QuerySummary;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -24,6 +27,7 @@ final class Execution {
     private final View view;
     private final Interruption interruption;
     private final QueryLog log;
+    private final QueryQueue queue;
     private final long id;
     private final long startedMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     private final long startedNanos = System.nanoTime();
@@ -31,25 +35,42 @@ final class Execution {
     private Rows rows;
     private QuerySummary outcome;
     private volatile RunningQuery running;
+    private volatile Ticket ticket;
+    private volatile double queuedMillis;
     private volatile boolean cancelled;
     private volatile long snapshot;
     private volatile Double planningMillis;
     private volatile Double firstRowMillis;
     private volatile long rowCount;
 
-    Execution(String text, Account account, View view, Interruption interruption, QueryLog log) {
+    Execution(String text, Account account, View view, Interruption interruption, QueryLog log, QueryQueue queue) {
         this.text = shortened(text.strip());
         this.account = account;
         this.view = view;
         this.interruption = interruption;
         this.log = log;
+        this.queue = queue;
         this.id = log.nextId();
-        log.started(id, () -> summarize("running", null), () -> cancelled = true);
+        log.started(
+                id,
+                () -> summarize(ticket != null && ticket.isWaiting() ? "queued" : "running", null),
+                () -> cancelled = true);
+    }
+
+    /** Returns once the queue lets it start. */
+    void awaitTurn(boolean small) {
+        snapshot = view.taken().version();
+        planningMillis = elapsedMillis();
+        ticket = new Ticket(id, account.id(), small, () -> running != null && running.isReady());
+        queue.join(ticket);
+        for (Duration patience = Duration.ZERO; !ticket.await(patience); patience = interruption.beforeWaiting()) {
+            queuedMillis = elapsedMillis() - planningMillis;
+            checkCancelled();
+        }
+        queuedMillis = elapsedMillis() - planningMillis;
     }
 
     void follow(List<Column> columns, RunningQuery query) {
-        snapshot = view.taken().version();
-        planningMillis = elapsedMillis();
         running = query;
         rows = new Rows(columns, this::next, () -> end("cancelled", null));
     }
@@ -80,9 +101,7 @@ final class Execution {
             while (!cancelled && !running.isReady()) {
                 running.awaitReady(interruption.beforeWaiting());
             }
-            if (cancelled) {
-                throw new SqlException(SqlState.CANCELLED, "canceling statement due to CANCEL QUERY");
-            }
+            checkCancelled();
             Batch batch = running.next().orElse(null);
             if (batch == null) {
                 end("final", null);
@@ -97,10 +116,19 @@ final class Execution {
         }
     }
 
+    private void checkCancelled() {
+        if (cancelled) {
+            throw new SqlException(SqlState.CANCELLED, "canceling statement due to CANCEL QUERY");
+        }
+    }
+
     private void end(String state, String error) {
         if (outcome == null) {
             if (running != null) {
                 running.close();
+            }
+            if (ticket != null) {
+                queue.leave(ticket);
             }
             view.close();
             outcome = summarize(state, error);
@@ -120,6 +148,7 @@ final class Execution {
                 snapshot,
                 startedMicros,
                 planningMillis,
+                queuedMillis,
                 firstRowMillis,
                 elapsedMillis(),
                 rowCount,

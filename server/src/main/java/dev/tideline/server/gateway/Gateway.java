@@ -9,6 +9,7 @@ import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.explain.Explain;
+import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
@@ -33,10 +34,11 @@ public final class Gateway implements Database {
     private final Queries queries;
     private final Writes writes;
 
-    public Gateway(Catalog catalog, Storage storage, Engine engine, SystemTables system, QueryLog log) {
+    public Gateway(
+            Catalog catalog, Storage storage, Engine engine, SystemTables system, QueryLog log, QueryQueue queue) {
         this.catalog = catalog;
         this.storage = storage;
-        this.queries = new Queries(engine, system, log);
+        this.queries = new Queries(engine, system, log, queue);
         this.writes = new Writes(catalog, storage, planner, queries);
     }
 

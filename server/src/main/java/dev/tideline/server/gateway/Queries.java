@@ -6,6 +6,8 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.rewrite.Rewriter;
+import dev.tideline.server.queue.QueryQueue;
+import dev.tideline.server.queue.QuerySize;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Settings;
 import dev.tideline.server.system.QueryLog;
@@ -17,11 +19,13 @@ final class Queries {
     private final Engine engine;
     private final SystemTables system;
     private final QueryLog log;
+    private final QueryQueue queue;
 
-    Queries(Engine engine, SystemTables system, QueryLog log) {
+    Queries(Engine engine, SystemTables system, QueryLog log, QueryQueue queue) {
         this.engine = engine;
         this.system = system;
         this.log = log;
+        this.queue = queue;
     }
 
     Certificate certify(Plan plan, View view, Caller caller) {
@@ -35,7 +39,7 @@ final class Queries {
     /** The execution takes over the view, and closes it however the query ends. */
     Execution start(String text, Supplier<Plan> planning, View view, Caller caller) {
         Settings settings = caller.settings();
-        Execution execution = new Execution(text, caller.account(), view, caller.interruption(), log);
+        Execution execution = new Execution(text, caller.account(), view, caller.interruption(), log, queue);
         try {
             Plan plan = planning.get();
             Certificate certificate = certify(plan, view, caller);
@@ -44,6 +48,7 @@ final class Queries {
                     settings.hedging(),
                     settings.taskFailureRate(),
                     settings.partitionDeadline());
+            execution.awaitTurn(QuerySize.isSmall(certificate.plan(), view.taken()));
             execution.follow(plan.columns(), engine.start(certificate, view.taken(), options));
             return execution;
         } catch (RuntimeException | Error e) {

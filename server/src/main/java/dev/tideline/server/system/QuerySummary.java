@@ -6,7 +6,7 @@ import java.util.Locale;
 /**
  * A row of {@code system.queries}. Times are in milliseconds from the start, and null until they are known.
  *
- * @param state "running", "final", "failed" or "cancelled"
+ * @param state "queued", "running", "final", "failed" or "cancelled"
  * @param error the SQLSTATE and message, if it did not end well
  */
 public record QuerySummary(
@@ -19,6 +19,7 @@ public record QuerySummary(
         long snapshot,
         long startedMicros,
         Double planningMillis,
+        double queuedMillis,
         Double firstRowMillis,
         double elapsedMillis,
         long rows,

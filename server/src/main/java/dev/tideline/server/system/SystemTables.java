@@ -8,9 +8,11 @@ import static dev.tideline.columns.Type.TEXT;
 import static dev.tideline.columns.Type.TIMESTAMP;
 
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.Limit;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.catalog.state.User;
+import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
@@ -36,6 +38,12 @@ import java.util.stream.Stream;
 /** The cluster, described in tables. A scan of one becomes literal rows, and the engine does the rest. */
 public final class SystemTables {
     private record Node(Member member, boolean up, boolean leader) {}
+
+    private record Allowance(User user, Users all) {
+        int of(Limit.Kind kind) {
+            return all.limit(kind, user.id());
+        }
+    }
 
     private record Replica(Table table, Segment segment, int node) {}
 
@@ -74,6 +82,7 @@ public final class SystemTables {
                                     query -> query.counts().duplicatesDropped())
                             .column("error", TEXT, QuerySummary::error)
                             .column("user_name", TEXT, QuerySummary::user)
+                            .column("queued_ms", DOUBLE, QuerySummary::queuedMillis)
                             .ownedBy(QuerySummary::userId),
                     new SystemTable<User>("system.users", (system, _) -> system.users())
                             .column("user_name", TEXT, User::name)
@@ -83,6 +92,22 @@ public final class SystemTables {
                                     BOOLEAN,
                                     user -> user.verifier().isPresent())
                             .ownedBy(User::id),
+                    new SystemTable<Allowance>("system.limits", (system, _) -> system.allowances())
+                            .column(
+                                    "user_name",
+                                    TEXT,
+                                    allowance -> allowance.user().name())
+                            .column(
+                                    "seats",
+                                    INTEGER,
+                                    allowance -> allowance.all().seats())
+                            .column(
+                                    "running_queries",
+                                    INTEGER,
+                                    allowance ->
+                                            Math.min(allowance.all().seats(), allowance.of(Limit.Kind.RUNNING_QUERIES)))
+                            .column("queued_queries", INTEGER, allowance -> allowance.of(Limit.Kind.QUEUED_QUERIES))
+                            .ownedBy(allowance -> allowance.user().id()),
                     new SystemTable<Activity.Usage>("system.activity", (system, _) -> system.activity.everywhere())
                             .column("node", INTEGER, Activity.Usage::node)
                             .column("messages", BIGINT, Activity.Usage::messages)
@@ -208,6 +233,12 @@ public final class SystemTables {
 
     private Stream<User> users() {
         return catalog.read().users().byName().values().stream();
+    }
+
+    private Stream<Allowance> allowances() {
+        Users all = catalog.read().users();
+        User builtIn = new User(Account.BUILT_IN.id(), Account.BUILT_IN.name(), Optional.empty(), List.of());
+        return Stream.concat(Stream.of(builtIn), all.byName().values().stream()).map(user -> new Allowance(user, all));
     }
 
     private static String roleText(User user) {

@@ -1,6 +1,5 @@
 package dev.tideline.server.wire;
 
-import java.net.SocketException;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -16,6 +15,7 @@ import dev.tideline.sql.Statements;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ProtocolException;
+import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -118,7 +118,8 @@ final class Conversation implements AutoCloseable {
         } catch (StackOverflowError e) {
             error = new SqlException(SqlState.RESOURCE_LIMIT, "The statement is nested too deeply.");
         } catch (RuntimeException | AssertionError e) {
-            if (e instanceof UncheckedIOException io && (io.getCause() instanceof SocketException || in.isDisconnected())) {
+            if (e instanceof UncheckedIOException io
+                    && (io.getCause() instanceof SocketException || in.isDisconnected())) {
                 throw e;
             }
             error = new SqlException(SqlState.INTERNAL, "Internal error: " + e, e);
