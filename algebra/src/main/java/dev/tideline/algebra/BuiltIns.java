@@ -58,7 +58,10 @@ final class BuiltIns {
             case ARG_MIN, ARG_MAX -> types.size() == 2;
             case BOOL_AND, BOOL_OR -> types.equals(List.of(Type.BOOLEAN));
             case BIT_AND, BIT_OR -> types.size() == 1 && types.getFirst().isInteger();
-            case SUM, AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP ->
+            case SUM ->
+                types.size() == 1
+                        && (types.getFirst().isNumber() || types.getFirst().equals(Type.REAL));
+            case AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP ->
                 types.size() == 1 && types.getFirst().isNumber();
         };
     }
@@ -69,7 +72,7 @@ final class BuiltIns {
 
     private static ProvedAggregate sum(Type type) {
         if (type.layout() == Type.Layout.DOUBLE) {
-            return withBands(Sums.DOUBLES, false);
+            return withBands(Sums.DOUBLES, false, type);
         }
         Fold fold = type.layout() == Type.Layout.WIDE ? Sums.WIDES : Sums.LONGS;
         Type result = type.isInteger() ? Type.BIGINT : Type.decimal(Type.MAX_PRECISION, type.scale());
@@ -78,19 +81,19 @@ final class BuiltIns {
 
     private static ProvedAggregate average(Type type) {
         if (type.layout() == Type.Layout.DOUBLE) {
-            return withBands(Sums.COUNTED_DOUBLES, true);
+            return withBands(Sums.COUNTED_DOUBLES, true, Type.DOUBLE);
         }
         Fold fold = type.layout() == Type.Layout.WIDE ? Sums.COUNTED_WIDES : Sums.COUNTED_LONGS;
         return new ProvedAggregate(
                 Type.DOUBLE, words(fold), ProvedLaws.of(fold), () -> new IntegerSum(fold, type, Type.DOUBLE));
     }
 
-    private static ProvedAggregate withBands(Fold window, boolean average) {
+    private static ProvedAggregate withBands(Fold window, boolean average, Type result) {
         return new ProvedAggregate(
-                Type.DOUBLE,
+                result,
                 concatenate(words(window), List.of(Type.TEXT)),
                 both(ProvedLaws.of(window), ProvedLaws.of(Sums.SHIFTED)),
-                () -> new DoubleSum(window, average));
+                () -> new DoubleSum(window, average, result.equals(Type.REAL)));
     }
 
     private static ProvedAggregate variance(Type type, boolean sample, boolean root) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import javax.net.ssl.HttpsURLConnection;
 
@@ -60,6 +61,7 @@ public final class LocalCluster {
     private final NodeResources resources;
     private LocalSecrets secrets;
     private final LocalRoster roster;
+    private IntFunction<List<String>> javaOptions = _ -> List.of();
 
     private LocalCluster(Path directory, ClusterFile file) {
         try {
@@ -104,6 +106,12 @@ public final class LocalCluster {
     /** Nodes take these names in turn, from their next start. */
     public LocalCluster inRacks(List<String> names) {
         roster.nameRacks(names);
+        return this;
+    }
+
+    /** Each node's JVM gets these too, from its next start. */
+    public LocalCluster withJavaOptions(IntFunction<List<String>> ofNode) {
+        javaOptions = ofNode;
         return this;
     }
 
@@ -299,6 +307,7 @@ public final class LocalCluster {
             int first = settings.firstCpu() + node * settings.cores();
             command.addAll(List.of("taskset", "-c", first + "-" + (first + settings.cores() - 1)));
         }
+        int afterJava = command.size() + 1;
         command.addAll(resources.command(new NodeOptions(
                 dataDirectory(node),
                 HOST,
@@ -308,6 +317,7 @@ public final class LocalCluster {
                 secrets.protection(),
                 trustDisk,
                 roster.rack(node))));
+        command.addAll(afterJava, javaOptions.apply(node));
         try {
             ProcessBuilder builder = new ProcessBuilder(command);
             builder.environment().remove(Protection.SECRET_VARIABLE);

@@ -14,7 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /** A throwaway PostgreSQL server: the reference for what SQL means. It sorts text by bytes, as Tideline does. */
-final class Postgres implements AutoCloseable {
+public final class Postgres implements AutoCloseable {
     private static final Path INSTALLATIONS = Path.of("/usr/lib/postgresql");
 
     private final String data = Path.of(System.getProperty("java.io.tmpdir"), "tideline-postgres-" + System.nanoTime())
@@ -25,10 +25,14 @@ final class Postgres implements AutoCloseable {
             .findFirst()
             .orElseThrow();
 
-    Postgres() {
+    public Postgres() {
         run("initdb", "-D", data, "-U", "postgres", "-A", "trust", "-E", "UTF8", "--locale=C.UTF-8", "--no-sync");
         String options = "-p %d -k %s -c fsync=off -c jit=off".formatted(port, data);
         run("pg_ctl", "start", "-D", data, "-l", data + "/log", "-o", options);
+    }
+
+    public String url() {
+        return "postgresql://postgres@127.0.0.1:" + port + "/postgres";
     }
 
     Connection connect() throws SQLException {

@@ -16,9 +16,12 @@ public final class DoubleSum extends Total {
 
     private final Bands escaped = new Bands();
     private final boolean average;
+    private final boolean real;
 
-    public DoubleSum(Fold fold, boolean average) {
+    /** @param real whether the result is a REAL */
+    public DoubleSum(Fold fold, boolean average, boolean real) {
         super(fold, 2);
+        this.real = real;
         this.average = average;
     }
 
@@ -58,9 +61,13 @@ public final class DoubleSum extends Total {
     public Vector finish(int[] groups, int count) {
         double[] results = new double[count];
         for (int i = 0; i < count; i++) {
-            results[i] = tally(groups[i]) == 0 ? 0 : result(groups[i]);
+            results[i] = tally(groups[i]) == 0 ? 0 : real ? realResult(groups[i]) : result(groups[i]);
         }
         return new DoubleVector(results, emptyGroups(groups, count), count);
+    }
+
+    private double realResult(int group) {
+        return nonFinite(group) != 0 ? nonFinite(group) : Rounding.toReal(result(group), () -> exact(group));
     }
 
     private double result(int group) {

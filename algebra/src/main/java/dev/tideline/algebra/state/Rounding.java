@@ -3,6 +3,7 @@ package dev.tideline.algebra.state;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.math.BigInteger;
+import java.util.function.Supplier;
 
 /**
  * Rounds an exact result to the nearest double, once. Each method works out more bits than a double
@@ -52,6 +53,21 @@ public final class Rounding {
         BigInteger[] division = magnitude.shiftLeft(shift).divideAndRemainder(divisor);
         double rounded = round(division[0], division[1].signum() == 0, dividend.exponent() - shift);
         return dividend.integer().signum() < 0 ? -rounded : rounded;
+    }
+
+    /** From the nearest double. If that lies halfway between two REALs, only the exact number knows which is nearer. */
+    static float toReal(double nearest, Supplier<Dyadic> exact) {
+        int spareBits = SIGNIFICAND_BITS - Float.PRECISION;
+        double decided = nearest;
+        if (Long.numberOfTrailingZeros(Double.doubleToRawLongBits(nearest)) == spareBits - 1) {
+            int exponent = Math.getExponent(nearest) - SIGNIFICAND_BITS;
+            Dyadic negated = new Dyadic(BigInteger.valueOf((long) Math.scalb(-nearest, -exponent)), exponent);
+            decided += Math.ulp(nearest) * exact.get().plus(negated).integer().signum();
+        }
+        if (Float.isInfinite((float) decided)) {
+            throw new SqlException(SqlState.OVERFLOW, "The aggregate is out of range for REAL.");
+        }
+        return (float) decided;
     }
 
     static double rootOfQuotient(Dyadic dividend, BigInteger divisor) {

@@ -61,7 +61,8 @@ final class CsvFiles {
     private static InputStream open(Path file) throws IOException {
         InputStream raw = Files.newInputStream(file);
         try {
-            InputStream in = new BufferedInputStream(file.toString().endsWith(".gz") ? new GZIPInputStream(raw, 1 << 16) : raw);
+            InputStream in =
+                    new BufferedInputStream(file.toString().endsWith(".gz") ? new GZIPInputStream(raw, 1 << 16) : raw);
             in.mark(BYTE_ORDER_MARK.length);
             if (!Arrays.equals(in.readNBytes(BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)) {
                 in.reset();

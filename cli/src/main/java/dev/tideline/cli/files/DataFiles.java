@@ -1,12 +1,11 @@
 package dev.tideline.cli.files;
 
-import dev.tideline.columns.SqlState;
-import java.io.EOFException;
-import java.util.zip.ZipException;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.server.copy.ColumnMapping;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.zip.ZipException;
 
 /** Reads a Parquet or CSV file into batches of a table's columns. */
 public final class DataFiles {

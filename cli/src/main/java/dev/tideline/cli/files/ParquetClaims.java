@@ -25,7 +25,9 @@ final class ParquetClaims {
         for (RowGroup group : footer.rowGroups()) {
             for (ColumnChunk chunk : group.columns()) {
                 ColumnMetaData column = chunk.metaData();
-                require(column != null && column.numValues() == group.numRows(), "a column has the wrong number of rows");
+                require(
+                        column != null && column.numValues() == group.numRows(),
+                        "a column has the wrong number of rows");
                 long start = chunk.chunkStartOffset();
                 long length = column.totalCompressedSize();
                 require(start >= 0 && length >= 0 && length <= file.length() - start, "a column lies outside the file");
@@ -56,7 +58,9 @@ final class ParquetClaims {
             }
             int values = Math.max(
                     page.dataPageHeader() == null ? 0 : page.dataPageHeader().numValues(),
-                    page.dataPageHeaderV2() == null ? 0 : page.dataPageHeaderV2().numValues());
+                    page.dataPageHeaderV2() == null
+                            ? 0
+                            : page.dataPageHeaderV2().numValues());
             require(values <= Math.min(valuesLeft, MOST_VALUES_IN_A_PAGE), "a page claims too many values");
             valuesLeft -= values;
         }

@@ -5,7 +5,6 @@ import dev.hardwood.Validity;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.reader.ParquetReadException;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
@@ -46,7 +45,9 @@ final class ParquetFiles {
                     schema.getColumns().stream().map(ColumnSchema::name).toList());
             try (ColumnReaders readers = reading(file, () -> {
                 ParquetClaims.check(input, parquet.getFileMetaData());
-                return parquet.buildColumnReaders(ColumnProjection.all()).batchSize(BATCH_ROWS).build();
+                return parquet.buildColumnReaders(ColumnProjection.all())
+                        .batchSize(BATCH_ROWS)
+                        .build();
             })) {
                 for (long before = 0; reading(file, readers::nextBatch); before += readers.getRecordCount()) {
                     long rowsBefore = before;

@@ -80,6 +80,7 @@ public final class Query {
     /** On the strand: if the client has had no row, ends this query in favour of another, and does not return. */
     public void startOverIfUnseen(Runnable startOther) {
         if (!results.hasGivenRows()) {
+            note(Tactic.START_OVER);
             superseded = true;
             end();
             startOther.run();
@@ -89,6 +90,7 @@ public final class Query {
 
     /** A file that is deleted with the query, if not before. */
     public Spill newSpill() {
+        note(Tactic.SPILL);
         Spill spill = new Spill(host());
         spills.add(spill);
         if (budget.isClosed()) {
@@ -104,6 +106,10 @@ public final class Query {
         } else {
             later(event);
         }
+    }
+
+    public void note(Tactic tactic) {
+        results.note(tactic);
     }
 
     public RunningQuery results() {

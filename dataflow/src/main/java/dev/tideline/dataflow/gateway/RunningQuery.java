@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
@@ -21,6 +23,7 @@ public final class RunningQuery implements AutoCloseable {
     private volatile long waitingBytes;
     private volatile Counts counts = Counts.NONE;
     private final List<Tally> passes = new CopyOnWriteArrayList<>();
+    private final Set<Tactic> tactics = new ConcurrentSkipListSet<>();
     private Runnable stopWork;
     private boolean anyRow;
     private boolean complete;
@@ -65,6 +68,14 @@ public final class RunningQuery implements AutoCloseable {
 
     public Counts counts() {
         return counts;
+    }
+
+    public List<Tactic> tactics() {
+        return List.copyOf(tactics);
+    }
+
+    void note(Tactic tactic) {
+        tactics.add(tactic);
     }
 
     /** Worked out when asked, so a query that nobody watches pays nothing for it. */

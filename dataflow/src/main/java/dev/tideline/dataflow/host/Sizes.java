@@ -1,5 +1,8 @@
 package dev.tideline.dataflow.host;
 
+import java.util.Arrays;
+import java.util.Optional;
+
 /**
  * The sizes at which dataflow changes its ways. None can change an answer, which the simulation
  * shows by shrinking them until small tables take every path.
@@ -54,6 +57,16 @@ public record Sizes(
                 leastReducerRows,
                 mostBytesUnasked,
                 Memory.USUAL);
+    }
+
+    /** For tests of real nodes, through the property {@code tideline.sizes}: all twelve numbers in order, with commas. */
+    static Optional<Sizes> parse(String text) {
+        if (text.isEmpty()) {
+            return Optional.empty();
+        }
+        long[] all = Arrays.stream(text.split(",")).mapToLong(Long::parseLong).toArray();
+        Memory memory = new Memory(all[8], all[9], all[10], all[11]);
+        return Optional.of(new Sizes(all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7], memory));
     }
 
     public Sizes with(Memory other) {

@@ -43,7 +43,8 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
     public ThreadedHost(
             Cluster cluster, ScheduledExecutorService controlLoop, int cores, long budgetBytes, Path spillFolder) {
-        this.sizes = Sizes.USUAL.with(Memory.of(budgetBytes, cores));
+        this.sizes = Sizes.parse(System.getProperty("tideline.sizes", ""))
+                .orElse(Sizes.USUAL.with(Memory.of(budgetBytes, cores)));
         this.spillFolder = spillFolder;
         this.cluster = cluster;
         this.controlLoop = controlLoop;

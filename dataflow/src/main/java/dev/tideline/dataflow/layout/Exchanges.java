@@ -7,6 +7,7 @@ import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.dataflow.gateway.Seal;
 import dev.tideline.dataflow.gateway.Shuffle;
 import dev.tideline.dataflow.gateway.Stage;
+import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.gateway.Turns;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Output;
@@ -49,6 +50,7 @@ record Exchanges(Query query) {
     }
 
     Shuffle shuffle(List<Pipeline> pipelines, Output.Form form, List<Integer> keys, Optional<Seal> seal) {
+        query.note(Tactic.SHUFFLE);
         Output output = new Output(form, new Output.Route.Hold(keys));
         Shuffle shuffle = new Shuffle(pipelines.size(), output, seal);
         pipelines.forEach(pipeline -> new Stage(query, pipeline, output, shuffle));

@@ -7,6 +7,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.dataflow.gateway.Broadcast;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Shuffle;
+import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.operators.join.StreamingJoin;
@@ -44,6 +45,7 @@ record Joins(Layout layout) {
                 witness.map(best -> records(best, wholeRight, bothStream)).orElse(wholeRight);
         Optional<Pipeline> local = new WholePartitions(layout).join(join, left, right);
         if (local.isPresent()) {
+            layout.query.note(Tactic.CO_PARTITIONED_JOIN);
             return Placed.spread(local.get());
         }
         boolean provedLarge = layout.surprises.isLarge(join.right());
@@ -119,6 +121,7 @@ record Joins(Layout layout) {
     }
 
     private Placed broadcast(Plan.Join join, Placed left, Feed right, boolean piecemeal) {
+        layout.query.note(Tactic.BROADCAST);
         Broadcast side = new Broadcast(layout.query);
         Placed spread = new Placed(
                 left.pipelines().stream()

@@ -5,6 +5,7 @@ import dev.tideline.columns.Sink;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.dataflow.gateway.Stage;
+import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.operators.Filter;
 import dev.tideline.operators.Limiter;
@@ -55,6 +56,9 @@ public final class Layout {
     Placed place(Certificate step, boolean early) {
         if (recursions.isFixedInput(step.plan())) {
             return recursions.placeFixedInput(step, early);
+        }
+        if (early && step.release().isSealed()) {
+            query.note(Tactic.SEAL);
         }
         boolean waitsByNature = step.plan() instanceof Plan.Grouped
                 || step.plan() instanceof Plan.Sort

@@ -5,6 +5,7 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.gateway.Lookup;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Shortcut;
+import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Unit;
 import dev.tideline.dataflow.protocol.Work;
@@ -89,6 +90,7 @@ record LookupJoin(Layout layout, Certificate step, List<Plan> above, List<Plan> 
                 fragment,
                 partitionKey(branch),
                 read.source().scan().table().partitions());
+        layout.query.note(Tactic.LOOKUP);
         return new Lookup(layout.query, route, new Shortcut(layout.query, edges, join(), joined), sink, onNews);
     }
 

@@ -5,6 +5,14 @@ import java.util.List;
 
 /** When a step lets a row go. Execution obeys this, and EXPLAIN reports it. */
 public sealed interface Release {
+    /** Whether a row waits only for the part of the input that could affect it. */
+    default boolean isSealed() {
+        return this instanceof ByPartition
+                || this instanceof ByRange
+                || this instanceof ByBounds
+                || this instanceof ByMargin;
+    }
+
     /** As soon as the rows received so far prove it. */
     record AtOnce() implements Release {}
 

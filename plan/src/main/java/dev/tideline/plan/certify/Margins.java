@@ -2,6 +2,7 @@ package dev.tideline.plan.certify;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.Motion;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Plan;
@@ -33,7 +34,9 @@ final class Margins {
         Map<Integer, Integer> ordinalOfSum = new TreeMap<>();
         for (int call = 0; call < having.calls().size() && ordinalOfSum.size() < MOST_SUMS; call++) {
             AggregateCall sum = having.calls().get(call);
+            // A margin allows for the rounding of doubles, not of REALs.
             if (sum.function() == BuiltIn.SUM
+                    && !sum.result().type().equals(Type.REAL)
                     && motions.get(keys + call) == Motion.UNKNOWN
                     && StoredColumns.copiedBy(having.input(), sum.arguments().getFirst())
                                     .orElse(null)

@@ -68,8 +68,9 @@ public record Bounds(Snapshot snapshot) {
         }
         int summed = call.arguments().getFirst();
         Range range = column(input, summed);
+        double largest = call.result().type().equals(Type.REAL) ? Float.MAX_VALUE : Double.MAX_VALUE;
         return range.low() instanceof Double low && range.high() instanceof Double high
-                ? Math.max(Math.abs(low), Math.abs(high)) * mostRows(input) < Double.MAX_VALUE / 4
+                ? Math.max(Math.abs(low), Math.abs(high)) * mostRows(input) < largest / 4
                 : totalFits(input, summed, call.result().type());
     }
 

@@ -53,7 +53,7 @@ final class Regrouping {
         };
         return call.arguments().stream()
                 .anyMatch(argument -> argument instanceof Expression.Reference
-                        ? !compares && argument.type().equals(Type.DOUBLE)
+                        ? !compares && argument.type().layout() == Type.Layout.DOUBLE
                         : splitsGroups(argument));
     }
 

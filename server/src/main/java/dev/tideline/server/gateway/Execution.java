@@ -5,6 +5,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.gateway.RunningQuery;
+import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.queue.QueryQueue;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** One query from its planning to its end. The session's thread drives it; the query log reads it from others. */
 final class Execution {
@@ -153,6 +155,9 @@ final class Execution {
                 elapsedMillis(),
                 rowCount,
                 counts,
+                running == null
+                        ? ""
+                        : running.tactics().stream().map(Tactic::toString).collect(Collectors.joining(", ")),
                 error);
     }
 

@@ -24,6 +24,7 @@ public record QuerySummary(
         double elapsedMillis,
         long rows,
         Counts counts,
+        String tactics,
         String error) {
 
     public String sentence() {

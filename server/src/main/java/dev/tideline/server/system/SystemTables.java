@@ -83,6 +83,7 @@ public final class SystemTables {
                             .column("error", TEXT, QuerySummary::error)
                             .column("user_name", TEXT, QuerySummary::user)
                             .column("queued_ms", DOUBLE, QuerySummary::queuedMillis)
+                            .column("tactics", TEXT, QuerySummary::tactics)
                             .ownedBy(QuerySummary::userId),
                     new SystemTable<User>("system.users", (system, _) -> system.users())
                             .column("user_name", TEXT, User::name)

@@ -19,14 +19,15 @@ record Compound(List<Measure> parts, java.util.function.Function<List<Expression
         if (type.equals(Type.INTERVAL) && (sums || measure.function() == BuiltIn.AVG)) {
             return ofIntervals(measure);
         }
-        if (measure.arguments().stream().anyMatch(argument -> argument.type().equals(Type.REAL))
+        if (!sums
+                && measure.arguments().stream()
+                        .anyMatch(argument -> argument.type().equals(Type.REAL))
                 && AggregateCalls.isChangedByRepeats(measure.function())) {
             List<Expression> doubles = measure.arguments().stream()
                     .map(argument -> Coercions.realAsDouble(Term.of(argument)).value())
                     .toList();
             return new Compound(
-                    List.of(new Measure(measure.function(), doubles, measure.distinct(), null)),
-                    results -> sums ? Coercions.cast(results.getFirst(), Type.REAL) : results.getFirst());
+                    List.of(new Measure(measure.function(), doubles, measure.distinct(), null)), List::getFirst);
         }
         return new Compound(List.of(measure), List::getFirst);
     }

@@ -76,7 +76,7 @@ final class FrameBinder {
             throw invalid("RANGE with an offset needs exactly one ORDER BY column");
         }
         WindowStep.Key key = order.getFirst();
-        Term widened = Term.of(key.value().type().isInteger() ? Coercions.cast(key.value(), Type.BIGINT) : key.value());
+        Term widened = Term.of(widened(key.value()));
         List<Term> terms = new ArrayList<>(List.of(widened));
         for (SqlNode edge : offsets) {
             boolean down = (form(edge) == Form.PRECEDING) != key.descending();
@@ -90,6 +90,13 @@ final class FrameBinder {
         for (int index = 0; index < offsets.size(); index++) {
             movedKeys.put(offsets.get(index), values.get(index + 1));
         }
+    }
+
+    /** An edge may lie beyond the key's own type. */
+    private static Expression widened(Expression key) {
+        return !key.type().isInteger()
+                ? key
+                : Coercions.cast(key, key.type().equals(Type.BIGINT) ? Type.decimal(20, 0) : Type.BIGINT);
     }
 
     private Term rangeOffset(SqlNode edge, Type keyType) {

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  *   <li>Calls with keywords inside, such as {@code extract(day FROM x)}, become plain calls.
  *   <li>{@code DISTINCT ON (...)} and {@code USING KEY (...)} become calls at the head of a select list.
  *   <li>{@code a ^ b} becomes {@code a['^'][b]}. PostgreSQL applies a sign before the power, so {@code -a ^ b} is refused.
+ *   <li>Calcite reads {@code ((query) ORDER BY ...)} only after a WITH, so it gets one that nothing uses.
  *   <li>A number after a unary plus is wrapped in a call, or Calcite would make {@code ORDER BY +1} a position.
  * </ul>
  */
@@ -27,6 +28,7 @@ public final class Respelling {
     public static final String USING_KEY = "using key";
 
     public static final String POWER = keyword("^");
+    private static final String UNUSED_TABLE = keyword("unused");
     private static final int MOST_PARAMETERS = 65535;
 
     private final Tokens tokens;
@@ -80,6 +82,9 @@ public final class Respelling {
         inWindow = tokens.peek(-1).is("over") || tokens.peek(-1).is("as") && !startsQuery(tokens.peek(1));
         tokens.expect("(");
         write("(");
+        if (function.isEmpty() && tokens.sees("(") && endsInOrderOrLimit()) {
+            write("with " + quote('"', UNUSED_TABLE) + " as (values (1))");
+        }
         if (function.equals("extract") && tokens.peek(1).is("from")) {
             write(quote('\'', tokens.next().text()));
         }
@@ -89,6 +94,21 @@ public final class Respelling {
         inWindow = wasInWindow;
         lacksFrom = lackedFrom;
         operandHasSign = hadSign;
+    }
+
+    /** Whether the rest of this group has such a clause of its own. */
+    private boolean endsInOrderOrLimit() {
+        int depth = 0;
+        for (int ahead = 0; depth >= 0 && tokens.peek(ahead).kind() != Kind.END; ahead++) {
+            Token token = tokens.peek(ahead);
+            depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+            if (depth == 0
+                    && !tokens.peek(ahead - 1).is(".")
+                    && Stream.of("order", "limit", "offset", "fetch").anyMatch(token::is)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public static boolean startsQuery(Token token) {

@@ -1,0 +1,89 @@
+package dev.tideline.acceptance.queries;
+
+import dev.tideline.cli.StreamingClient;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One thread's connections. It puts each question to PostgreSQL, and to the cluster under both barrier settings. */
+final class Examiner implements AutoCloseable {
+    private final StreamingClient postgres;
+    private final List<StreamingClient> gateways = new ArrayList<>();
+    private final Tally tally;
+
+    Examiner(String postgresUrl, List<String> nodeUrls, Tally tally) throws SQLException {
+        this.tally = tally;
+        postgres = new StreamingClient(postgresUrl);
+        postgres.run(
+                "SET search_path = public, pg_catalog; SET statement_timeout = '5s'; SET max_parallel_workers_per_gather = 0");
+        for (String url : nodeUrls) {
+            gateways.add(new StreamingClient(url));
+            // A hang must show as a mismatch.
+            gateways.getLast().run("SET statement_timeout = '120s'");
+        }
+    }
+
+    void build(World world) throws SQLException {
+        for (Spelling statement : world.statements) {
+            postgres.run(statement.postgres());
+            gateways.getFirst().run(statement.tideline());
+        }
+        for (Relation table : world.tables) {
+            postgres.run("ANALYZE " + table.sql());
+        }
+    }
+
+    void drop(World world) throws SQLException {
+        postgres.run(world.dropStatement());
+        gateways.getFirst().run(world.dropStatement());
+    }
+
+    void examine(long seed, Question question) throws SQLException {
+        tally.add("queries", 1);
+        Reply reference = Reply.of(postgres, question.sql().postgres(), question.kinds());
+        if (reference.error() != null) {
+            if (question.trueRows().isEmpty()) {
+                // It was too slow, or it refuses a FULL JOIN whose equality it has simplified away.
+                tally.add("skipped", 1);
+                tally.add("skipped: PostgreSQL said " + reference.error(), 1);
+                if (Boolean.getBoolean("fuzz.showSkipped")) {
+                    System.out.println("SKIPPED " + seed + " " + reference.summary() + "\n  "
+                            + question.sql().postgres());
+                }
+                return;
+            }
+            Reply trueRows = Reply.of(postgres, question.trueRows().get(), question.kinds());
+            reference = new Reply(trueRows.rows(), reference.error(), reference.message());
+        }
+        tally.add("compared", 1);
+        tally.add(
+                "compared: "
+                        + (reference.error() != null
+                                ? "an error"
+                                : reference.rows().isEmpty() ? "no rows" : "rows"),
+                1);
+        Dice dice = new Dice(seed * 31 + 7);
+        for (String barriers : List.of("needed", "all")) {
+            int node = dice.below(gateways.size());
+            String settings = "SET tideline.barriers = '%s'; SET tideline.task_failure_rate = %s"
+                    .formatted(barriers, dice.pick("0.01", "0.05", "0.2"));
+            gateways.get(node).run(settings);
+            Reply reply = Reply.of(gateways.get(node), question.forTideline(), question.kinds());
+            tally.add(
+                    reply.error() == null ? "rows checked" : "rows checked that came before an error",
+                    reply.rows().size());
+            String fault = question.fault(reference, reply).orElse(null);
+            if (fault != null) {
+                tally.mismatch("seed %d on node %d, barriers %s: %s%n  %s"
+                        .formatted(seed, node, barriers, fault, question.forTideline()));
+                return;
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        postgres.close();
+        gateways.forEach(StreamingClient::close);
+    }
+}

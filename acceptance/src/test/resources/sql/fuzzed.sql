@@ -1,0 +1,11 @@
+-- One query to a line, for each bug that the query fuzzer found.
+-- A query in parentheses could not be sorted or limited in FROM or WITH.
+SELECT * FROM ((SELECT id FROM a) UNION (SELECT id FROM b) ORDER BY 1 DESC LIMIT 3) t
+WITH q AS ((SELECT id FROM a ORDER BY id) LIMIT 2) SELECT * FROM q
+SELECT c.id, t.id FROM c JOIN LATERAL ((SELECT id FROM a WHERE a.k = c.k) ORDER BY 1 OFFSET 1) t ON TRUE
+-- The edge of a RANGE frame overflowed beside the largest BIGINTs.
+SELECT id, count(*) OVER (ORDER BY l RANGE BETWEEN 20 PRECEDING AND 20 FOLLOWING) FROM x
+-- A sum of REALs was rounded twice: to a double that lay halfway between two REALs, and then to the wrong one.
+SELECT sum(r::real) FROM (VALUES (16777218), (0.5), (0.5), (-1e-20)) v (r)
+SELECT sum(r::real) FROM (VALUES (-16777218), (-0.5), (-0.5), (1e-20)) v (r)
+SELECT sum(r::real) FROM (VALUES ('3e38'), ('3e38')) v (r)
