@@ -9,3 +9,5 @@ SELECT id, count(*) OVER (ORDER BY l RANGE BETWEEN 20 PRECEDING AND 20 FOLLOWING
 SELECT sum(r::real) FROM (VALUES (16777218), (0.5), (0.5), (-1e-20)) v (r)
 SELECT sum(r::real) FROM (VALUES (-16777218), (-0.5), (-0.5), (1e-20)) v (r)
 SELECT sum(r::real) FROM (VALUES ('3e38'), ('3e38')) v (r)
+-- A GROUP BY key with a constant in it was not recognised as a member of an IN list.
+SELECT 3 IN (1, k + '2'::int) FROM a GROUP BY k + '2'::int

@@ -73,6 +73,9 @@ final class Reference {
         if (type.kind() == Type.Kind.DECIMAL) {
             return total.precision() <= Type.MAX_PRECISION ? total.unscaledValue() : SqlState.OVERFLOW;
         }
+        if (type.equals(Type.REAL)) {
+            return Float.isInfinite(total.floatValue()) ? SqlState.OVERFLOW : (Object) (double) total.floatValue();
+        }
         return rounded(total);
     }
 

@@ -40,7 +40,7 @@ final class Sources {
         }
         int joins = dice.oneIn(2) ? 0 : 1 + dice.skewedBelow(outer.isEmpty() ? 5 : 2);
         Relation from = item(depth, joins == 0 ? budget : Math.min(budget, 300));
-        for (; joins > 0; joins--) {
+        for (; joins > 0 && from.rows() <= budget; joins--) {
             from = join(from, outer, depth, budget);
         }
         return from;
@@ -120,8 +120,7 @@ final class Sources {
         String operator =
                 full || !dice.oneIn(8) ? " = " : dice.pick(" IS NOT DISTINCT FROM ", " IS NOT DISTINCT FROM ", " < ");
         String on = " ON " + match(left.columns(), right.columns(), operator);
-        double share =
-                operator.equals(" < ") ? 0.4 : on.endsWith(".id") && !full ? 1 / Math.max(1, right.rows()) : 0.125;
+        double share = share(on, left, right);
         if (dice.oneIn(10) || right.rows() * share > 2 * room) {
             on += " AND " + match(left.columns(), right.columns(), dice.pick(" = ", " IS NOT DISTINCT FROM ", " >= "));
             share /= 3;
@@ -136,6 +135,14 @@ final class Sources {
                             : scalars.condition(dice.pick(List.of(all, left.columns(), right.columns()))));
         }
         return joined(left, kind + " JOIN ", right, on, share);
+    }
+
+    /** The share of all pairs of rows that might match. Skew compounds, so later joins match more than the first. */
+    private static double share(String on, Relation left, Relation right) {
+        if (on.contains(" < ") || on.contains(" DISTINCT ") || on.endsWith(".p")) {
+            return 0.5;
+        }
+        return on.endsWith(".id") ? 1 / Math.max(1, right.rows()) : left.sql().contains(" JOIN ") ? 0.25 : 0.125;
     }
 
     private static Relation joined(Relation left, String join, Relation right, String on, double share) {

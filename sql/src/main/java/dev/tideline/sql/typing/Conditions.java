@@ -41,7 +41,8 @@ public final class Conditions {
         }
         List<Expression> operands = comparable(terms);
         List<Expression> members = operands.subList(1, operands.size());
-        members.replaceAll(folder);
+        // One that is folded only in part would no longer match the GROUP BY key that it repeats.
+        members.replaceAll(member -> Expressions.columnsUsed(member).isEmpty() ? folder.apply(member) : member);
         if (members.size() > 1 && members.stream().allMatch(Literal.class::isInstance)) {
             return new Call(Function.IN, operands, Type.BOOLEAN);
         }
