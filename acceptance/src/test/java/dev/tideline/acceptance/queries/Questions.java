@@ -13,12 +13,14 @@ final class Questions {
     private final Selects selects;
     private final Scalars scalars;
     private final Sources sources;
+    private final Reports reports;
 
     Questions(long seed, World world) {
         dice = new Dice(seed);
         selects = new Selects(dice, world);
         scalars = selects.scalars;
         sources = selects.sources;
+        reports = new Reports(dice, selects, scalars, sources, world);
     }
 
     Question next() {
@@ -26,12 +28,11 @@ final class Questions {
             return failing();
         }
         String with = dice.oneIn(14) ? recursion() : dice.oneIn(12) ? with() : "";
-        // The rules that let rows go early look for simple queries of one table.
-        boolean simple = with.isEmpty() && dice.oneIn(4);
-        List<Kind> kinds = dice.some(dice.oneIn(2) ? 2 : 4, () -> Kind.any(dice));
-        Relation query = simple
-                ? selects.ofOneTable(kinds, BUDGET)
-                : selects.unsorted(kinds, List.of(), dice.pick(List.of(0, 0, 1, 1, 1, 2)), BUDGET);
+        Relation query = with.isEmpty() && dice.oneIn(3)
+                ? reports.any()
+                : selects.unsorted(
+                        dice.some(4, () -> Kind.any(dice)), List.of(), dice.pick(List.of(0, 0, 1, 1, 1, 2)), BUDGET);
+        List<Kind> kinds = query.kinds();
         List<Integer> order = dice.oneIn(4)
                 ? dice.shuffled(Selects.positions(kinds)).subList(0, 1 + dice.below(kinds.size()))
                 : List.of();

@@ -227,7 +227,7 @@ final class Selects {
         return IntStream.rangeClosed(1, kinds.size()).boxed().toList();
     }
 
-    private static <T> String list(List<T> items, Function<T, String> spelling) {
+    static <T> String list(List<T> items, Function<T, String> spelling) {
         return IntStream.range(0, items.size())
                 .mapToObj(index -> spelling.apply(items.get(index)) + " AS c" + (index + 1))
                 .collect(Collectors.joining(", "));

@@ -187,7 +187,7 @@ final class Sources {
                 .toList();
     }
 
-    private Relation aliased(Relation relation) {
+    Relation aliased(Relation relation) {
         return relation.as("t" + ++aliases);
     }
 }

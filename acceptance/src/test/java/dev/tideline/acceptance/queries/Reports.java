@@ -1,0 +1,124 @@
+package dev.tideline.acceptance.queries;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The shapes that rewrites and streaming rules wait for, which chance alone would seldom put together. */
+record Reports(Dice dice, Selects selects, Scalars scalars, Sources sources, World world) {
+    Relation any() {
+        return switch (dice.below(6)) {
+            case 0 -> star();
+            case 1 -> regrouped();
+            case 2 -> atExtreme();
+            case 3 -> extremes();
+            case 4 -> totalsPastThreshold();
+            default -> selects.ofOneTable(dice.some(3, () -> Kind.any(dice)), 3000);
+        };
+    }
+
+    /** Totals of a large table by the columns of a small one. */
+    private Relation star() {
+        Relation facts = sources.aliased(world.tables.get(dice.oneIn(3) ? 1 : 0));
+        Relation labels = sources.table(facts.rows() > 1000 ? 9 : 60);
+        List<Term> keys = dice.some(2, () -> scalars.key(dice.oneIn(4) ? facts.columns() : labels.columns()));
+        String on = sources.match(facts.columns(), labels.columns(), dice.oneIn(8) ? " IS NOT DISTINCT FROM " : " = ");
+        String from = facts.sql() + dice.pick(" JOIN ", " JOIN ", " JOIN ", " LEFT JOIN ") + labels.sql() + " ON " + on;
+        return grouped(keys, totals(facts), from + where(facts), "");
+    }
+
+    private Relation regrouped() {
+        Relation table = sources.table(3000);
+        List<Term> keys = List.of(scalars.key(table.columns()), scalars.key(table.columns()));
+        Relation parts = grouped(keys, totals(table), table.sql() + where(table), "");
+        Relation inner = sources.aliased(parts.spelled("(" + parts.sql() + ")"));
+        List<Term> values = inner.columns().subList(keys.size(), inner.columns().size());
+        List<Term> again = values.stream()
+                .map(value -> new Term(
+                        new Aggregates(dice, scalars, List.of(value))
+                                .plain(value.kind())
+                                .formatted(""),
+                        value.kind()))
+                .toList();
+        String having = dice.oneIn(3) ? " HAVING " + beyondSomeValue(again.getFirst()) : "";
+        Term key = scalars.from(inner.columns().get(dice.below(keys.size())));
+        return grouped(
+                dice.oneIn(5) ? List.of() : List.of(key), having.isEmpty() ? again : List.of(), inner.sql(), having);
+    }
+
+    /** Rows that reach, or fall short of, the least or greatest value of some others. */
+    private Relation atExtreme() {
+        Relation table = sources.table(300);
+        Relation others = sources.table(90);
+        int column = dice.below(table.columns().size());
+        Term value = table.columns().get(column);
+        String link =
+                dice.oneIn(2) ? where(others) : " WHERE " + sources.match(table.columns(), others.columns(), " = ");
+        Term bound = new Term(
+                "(SELECT %s FROM %s%s)"
+                        .formatted(extreme(others.columns().get(column)).sql(), others.sql(), link),
+                value.kind());
+        String condition = value.sql() + " " + scalars.comparison() + " "
+                + scalars.from(bound).sql();
+        List<Term> outputs = List.of(table.columns().getFirst(), value);
+        return query(
+                outputs,
+                table.sql() + " WHERE " + condition
+                        + (dice.oneIn(2)
+                                ? ""
+                                : dice.pick(" AND ", " AND ", " OR ") + scalars.condition(table.columns())));
+    }
+
+    private Relation extremes() {
+        Relation table = sources.table(3000);
+        List<Term> keys = dice.oneIn(4) ? List.of() : List.of(scalars.key(table.columns()));
+        return grouped(keys, dice.some(2, () -> extreme(dice.pick(table.columns()))), table.sql() + where(table), "");
+    }
+
+    private Relation totalsPastThreshold() {
+        Relation table = sources.table(3000);
+        List<Term> summable = table.columns().stream()
+                .filter(column -> column.name().matches("id|k|g|n|d|w|f|x|r"))
+                .toList();
+        List<String> tests = dice.some(2, () -> dice.pick(summable)).stream()
+                .map(column -> beyondSomeValue(new Term("sum(" + column.sql() + ")", column.kind())))
+                .toList();
+        String having = " HAVING " + String.join(dice.pick(" AND ", " OR "), tests);
+        return grouped(List.of(scalars.key(table.columns())), List.of(), table.sql() + where(table), having);
+    }
+
+    private String beyondSomeValue(Term value) {
+        return value.sql()
+                + dice.pick(" > ", " >= ", " < ", " <= ")
+                + value.kind().literal(dice);
+    }
+
+    private Term extreme(Term column) {
+        String function = column.kind() == Kind.TRUTH ? dice.pick("bool_and", "bool_or") : dice.pick("min", "max");
+        return new Term(function + "(" + column.sql() + ")", column.kind());
+    }
+
+    private List<Term> totals(Relation table) {
+        Aggregates aggregates = new Aggregates(dice, scalars, table.columns());
+        return dice.some(2, () -> Kind.any(dice)).stream()
+                .map(kind -> new Term(aggregates.of(kind), kind))
+                .toList();
+    }
+
+    private String where(Relation table) {
+        return dice.oneIn(4) ? " WHERE " + scalars.condition(table.columns()) : "";
+    }
+
+    private static Relation grouped(List<Term> keys, List<Term> values, String source, String having) {
+        List<Term> outputs = Stream.concat(keys.stream(), values.stream()).toList();
+        return query(
+                outputs.isEmpty() ? List.of(new Term("1", Kind.SMALL)) : outputs,
+                source + (keys.isEmpty() ? "" : " GROUP BY " + Term.list(keys)) + having);
+    }
+
+    private static Relation query(List<Term> outputs, String source) {
+        return Relation.query(
+                "SELECT " + Selects.list(outputs, Term::sql) + " FROM " + source,
+                outputs.stream().map(Term::kind).toList(),
+                300);
+    }
+}
