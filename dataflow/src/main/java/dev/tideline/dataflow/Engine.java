@@ -10,6 +10,7 @@ import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.layout.Layout;
 import dev.tideline.dataflow.layout.Surprises;
+import dev.tideline.dataflow.measure.Analysis;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Post;
 import dev.tideline.dataflow.protocol.QueryId;
@@ -64,7 +65,8 @@ public final class Engine {
             switchboard.open(id);
             vouchLater(id);
         });
-        Query query = new Query(id, switchboard, options, budget, results, () -> {
+        Analysis analysis = options.measured() ? new Analysis(certificate.plan(), host::nanos) : Analysis.OFF;
+        Query query = new Query(id, switchboard, options, budget, results, analysis, () -> {
             running.remove(id);
             forget(id);
         });

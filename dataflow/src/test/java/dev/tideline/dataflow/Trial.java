@@ -17,6 +17,7 @@ import dev.tideline.dataflow.simulation.SimulatedCluster;
 import dev.tideline.dataflow.simulation.SimulatedCluster.Network;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.rewrite.Rewriter;
 import dev.tideline.sql.Planner;
@@ -60,12 +61,15 @@ final class Trial {
     }
 
     Client start(String sql, QueryOptions options) {
+        return new Client(cluster, 0, certify(sql), options, MILLISECOND);
+    }
+
+    Certificate certify(String sql) {
         Plan plan = new Planner(Evaluator::fold)
                 .plan(
                         (Statement.Query) Statements.parse(sql),
                         new Planner.Context(dataset::table, List.of(), Instant.EPOCH));
-        return new Client(
-                cluster, 0, Certifier.certify(Rewriter.rewrite(plan, snapshot), snapshot, false), options, MILLISECOND);
+        return Certifier.certify(Rewriter.rewrite(plan, snapshot), snapshot, false);
     }
 
     Client run(String sql) {

@@ -52,6 +52,16 @@ public final class Plans {
         return change.apply(mapInputs(plan, input -> transformUp(input, change)));
     }
 
+    /** An equal plan in which no object is at two places, so that its steps can be told apart by identity. */
+    public static Plan unshared(Plan plan) {
+        return transformUp(plan, step -> switch (step) {
+            case Plan.Scan scan -> new Plan.Scan(scan.table(), scan.ordinals());
+            case Plan.Rows rows -> new Plan.Rows(rows.columns(), rows.rows());
+            case Plan.Found found -> new Plan.Found(found.id(), found.columns());
+            default -> step;
+        });
+    }
+
     /** Whether the plan reads rows found by a recursion that encloses it. */
     public static boolean readsFound(Plan plan) {
         return readsFound(plan, Set.of());

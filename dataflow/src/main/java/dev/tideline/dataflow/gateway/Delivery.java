@@ -8,9 +8,6 @@ import java.util.function.Consumer;
 /** Carries a stage's pieces to the gateway's operators, and then tells them which units those covered. */
 public record Delivery(Query query, Sink sink, Consumer<int[]> whenMerged, Consumer<Expression> whenSettled)
         implements Outlet {
-    public Delivery(Query query, Sink sink, Consumer<int[]> whenMerged) {
-        this(query, sink, whenMerged, _ -> {});
-    }
 
     @Override
     public void settled(Expression condition) {

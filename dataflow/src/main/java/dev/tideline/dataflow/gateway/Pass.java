@@ -3,6 +3,7 @@ package dev.tideline.dataflow.gateway;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.SqlException;
+import dev.tideline.dataflow.measure.JobMeter;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Job;
@@ -30,6 +31,7 @@ import java.util.stream.Stream;
 public final class Pass {
     private final Query query;
     private final Job job;
+    private final JobMeter meter;
     private final Map<Integer, Output> madeAs = new TreeMap<>();
     private final Map<Integer, List<Holding>> shuffled = new TreeMap<>();
     private final ArrayDeque<Runnable> waitingRedos = new ArrayDeque<>();
@@ -55,6 +57,7 @@ public final class Pass {
         }
         this.query = query;
         this.job = new Job(pipeline.sourceOfParts(from, to), fragment, broadcasts, output, query.policy());
+        this.meter = query.analysis().meter(pipeline.source(), pipeline.fragment(), output.form());
         // Each redo is a job, with a copy of the broadcasts on every node that it uses.
         long broadcastBytes = broadcasts.values().stream()
                 .flatMap(List::stream)
@@ -68,9 +71,10 @@ public final class Pass {
     }
 
     /** A pass that only combines another's input. */
-    private Pass(Query query, List<Holding> holdings, Output madeAs, Combiners combiners) {
+    private Pass(Query query, List<Holding> holdings, Output madeAs, Combiners combiners, JobMeter meter) {
         this.query = query;
-        this.job = Combiners.job(madeAs, query.policy());
+        this.job = Combiners.job(madeAs, query.policy().unmeasured());
+        this.meter = meter;
         this.shuffled.put(Job.SOURCE, holdings);
         this.freeRedos = Integer.MAX_VALUE;
         this.lotOf = index -> combiners.districtOf(holdings.get(index), query);
@@ -79,6 +83,7 @@ public final class Pass {
 
     void start(Outlet outlet, boolean asRollCall, Runnable whenDone) {
         rollCall |= asRollCall;
+        meter.started();
         Runnable oneLess = () -> {
             if (--beingCombined == 0) {
                 run(outlet, whenDone);
@@ -98,7 +103,7 @@ public final class Pass {
 
     /** Does some units again, away from the node that holds their first result. */
     void redo(int[] numbers, int holder, boolean lost, Consumer<Piece> onPiece, Runnable whenDone) {
-        query.results().count(new Counts(0, lost ? numbers.length : 0, lost ? 0 : numbers.length, 0));
+        count(new Counts(0, lost ? numbers.length : 0, lost ? 0 : numbers.length, 0));
         List<Unit> again = Arrays.stream(numbers).mapToObj(units::get).toList();
         Runnable thenNext = () -> {
             freeRedos++;
@@ -121,7 +126,7 @@ public final class Pass {
         }
         stripes = Math.max(stripes, combiners.get().stripes());
         Shuffle combined = new Shuffle(1, madeAs.get(input), Optional.empty());
-        new Pass(query, holdings, madeAs.get(input), combiners.get()).run(combined, () -> {
+        new Pass(query, holdings, madeAs.get(input), combiners.get(), meter).run(combined, () -> {
             shuffled.put(input, combined.holdings(0, combined.entries()));
             whenDone.run();
         });
@@ -129,12 +134,21 @@ public final class Pass {
 
     private void run(Outlet outlet, Runnable whenDone) {
         units = chooseUnits.get();
-        main = new Attempt(units, Set.of(), (piece, counted) -> outlet.accept(this, piece, counted), whenDone);
+        BiConsumer<Piece, int[]> onPiece = (piece, counted) -> {
+            meter.accepted(piece.readings());
+            outlet.accept(this, piece, counted);
+        };
+        main = new Attempt(units, Set.of(), onPiece, whenDone);
         query.results().follow(main.tally);
         if (rollCall) {
             main.coordinator.rollCall();
         }
         main.coordinator.start();
+    }
+
+    private void count(Counts counts) {
+        query.results().count(counts);
+        meter.attempted(counts);
     }
 
     private void startRedos() {
@@ -186,10 +200,12 @@ public final class Pass {
         @Override
         public void delayed(List<Delay> delays) {
             tally.delayed(delays);
+            meter.isLate(!delays.isEmpty());
         }
 
         @Override
         public void completed() {
+            meter.isLate(false);
             whenDone.run();
         }
 
@@ -200,7 +216,7 @@ public final class Pass {
 
         @Override
         public void attempted(Counts counts) {
-            query.results().count(counts);
+            count(counts);
         }
 
         @Override

@@ -6,6 +6,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.measure.Analysis;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Post;
@@ -40,6 +41,7 @@ public final class Query {
     private final List<Stage> newStages = new ArrayList<>();
     private final List<Coordinator> coordinators = new ArrayList<>();
     private final AtomicLong unmergedBytes = new AtomicLong();
+    private final Analysis analysis;
     private final long startedAt;
     private long progressedAt;
     private boolean over;
@@ -51,6 +53,7 @@ public final class Query {
             QueryOptions options,
             MemoryBudget nodeBudget,
             RunningQuery results,
+            Analysis analysis,
             Runnable whenOver) {
         this.id = id;
         this.switchboard = switchboard;
@@ -61,6 +64,8 @@ public final class Query {
         this.results = results;
         this.startedAt = host().nanos();
         this.progressedAt = startedAt;
+        this.analysis = analysis;
+        results.follow(analysis);
         results.onCancel(this::end);
     }
 
@@ -124,6 +129,10 @@ public final class Query {
         });
     }
 
+    public Analysis analysis() {
+        return analysis;
+    }
+
     public QueryOptions options() {
         return options;
     }
@@ -175,7 +184,8 @@ public final class Query {
                 options.hedging(),
                 options.taskFailureRate(),
                 options.partitionDeadline().toNanos(),
-                false);
+                false,
+                options.measured());
     }
 
     Coordinator coordinate(Job job, List<Unit> units, Coordinator.Client client) {

@@ -5,6 +5,7 @@ import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.dataflow.measure.Analysis;
 import dev.tideline.dataflow.protocol.Counts;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -24,6 +25,7 @@ public final class RunningQuery implements AutoCloseable {
     private volatile Counts counts = Counts.NONE;
     private final List<Tally> passes = new CopyOnWriteArrayList<>();
     private final Set<Tactic> tactics = new ConcurrentSkipListSet<>();
+    private volatile Analysis analysis = Analysis.OFF;
     private Runnable stopWork;
     private boolean anyRow;
     private boolean complete;
@@ -83,6 +85,11 @@ public final class RunningQuery implements AutoCloseable {
         return new Progress(passes.stream().map(Tally::read).toList());
     }
 
+    /** Knows nothing unless the query is measured. */
+    public Analysis analysis() {
+        return analysis;
+    }
+
     /** Drops the rows not yet taken, frees the work on all nodes, and has {@link #next} throw the reason. */
     public synchronized void cancel(SqlException reason) {
         if (complete && waiting.isEmpty()) {
@@ -109,6 +116,10 @@ public final class RunningQuery implements AutoCloseable {
         if (error != null) {
             stop.run();
         }
+    }
+
+    void follow(Analysis latest) {
+        analysis = latest;
     }
 
     void follow(Tally pass) {

@@ -2,6 +2,7 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
+import dev.tideline.dataflow.measure.JobMeter;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Output;
@@ -19,6 +20,7 @@ final class Wave implements Coordinator.Client {
 
     private final Query query;
     private final Job job;
+    private final JobMeter meter;
     private final List<Unit> units;
     private final BiConsumer<List<Batch>, int[]> onPiece;
     private final Consumer<SqlException> onFailure;
@@ -33,6 +35,8 @@ final class Wave implements Coordinator.Client {
             Consumer<SqlException> onFailure) {
         this.query = query;
         this.job = job;
+        this.meter = query.analysis()
+                .meter(job.source(), job.fragment(), job.output().form());
         this.units = units;
         this.onPiece = onPiece;
         this.onFailure = onFailure;
@@ -65,6 +69,8 @@ final class Wave implements Coordinator.Client {
             coordinator = query.coordinate(job, units, this);
             if (rollCall) {
                 coordinator.rollCall();
+            } else {
+                meter.started();
             }
             coordinator.start();
         });
@@ -82,6 +88,7 @@ final class Wave implements Coordinator.Client {
     public void accepted(Piece piece, int[] counted) {
         Piece.Sent sent = (Piece.Sent) piece.content();
         query.progressed();
+        meter.accepted(piece.readings());
         query.merge(sent.bytes(), () -> onPiece.accept(sent.batches(), counted));
     }
 
@@ -98,6 +105,7 @@ final class Wave implements Coordinator.Client {
     @Override
     public void attempted(Counts counts) {
         query.results().count(counts);
+        meter.attempted(counts);
     }
 
     @Override

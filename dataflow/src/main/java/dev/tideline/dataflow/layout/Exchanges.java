@@ -9,8 +9,10 @@ import dev.tideline.dataflow.gateway.Shuffle;
 import dev.tideline.dataflow.gateway.Stage;
 import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.gateway.Turns;
+import dev.tideline.dataflow.measure.Analysis;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Output;
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,8 +43,23 @@ record Exchanges(Query query) {
     }
 
     Stage send(Pipeline pipeline, Output.Form form, boolean early, Sink sink, Consumer<int[]> whenMerged) {
-        return new Stage(
-                query, pipeline, new Output(form, new Output.Route.Send(early)), new Delivery(query, sink, whenMerged));
+        return send(pipeline, form, early, sink, whenMerged, _ -> {});
+    }
+
+    Stage send(
+            Pipeline pipeline,
+            Output.Form form,
+            boolean early,
+            Sink sink,
+            Consumer<int[]> whenMerged,
+            Consumer<Expression> whenSettled) {
+        Analysis analysis = query.analysis();
+        Delivery delivery = new Delivery(
+                query,
+                analysis.receiving(pipeline.source(), pipeline.fragment(), sink),
+                analysis.receiving(pipeline.source(), pipeline.fragment(), whenMerged),
+                analysis.receiving(pipeline.source(), pipeline.fragment(), whenSettled));
+        return new Stage(query, pipeline, new Output(form, new Output.Route.Send(early)), delivery);
     }
 
     Shuffle shuffle(List<Pipeline> pipelines, Output.Form form, List<Integer> keys) {

@@ -4,7 +4,6 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
-import dev.tideline.dataflow.gateway.Delivery;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Seal;
 import dev.tideline.dataflow.gateway.Stage;
@@ -74,9 +73,7 @@ final class GatewayFirst {
     }
 
     private void receive(Pipeline input, Consumer<int[]> whenMerged, Consumer<Expression> whenSettled) {
-        Output output = new Output(Groupings.partials(step), new Output.Route.Send(true));
-        stages.add(
-                new Stage(layout.query, input, output, new Delivery(layout.query, inlet(), whenMerged, whenSettled)));
+        stages.add(layout.exchanges.send(input, Groupings.partials(step), true, inlet(), whenMerged, whenSettled));
     }
 
     private void release(Expression settled) {

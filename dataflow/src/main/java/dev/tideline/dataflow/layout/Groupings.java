@@ -79,8 +79,9 @@ record Groupings(Layout layout) {
     private Feed overDistinct(Plan.Grouped grouped, Release.ByRange range, OverDistinct nested) {
         Release.ByRange inner = new Release.ByRange(nested.key(), range.ordinal(), range.mapping());
         Pipeline rows = SealedGrouping.byRange(layout, nested.distinct(), inner).byReducers();
+        layout.analysis.giving(nested.distinct(), rows.fragment());
         for (Plan step : nested.between()) {
-            rows = rows.then(fragment -> Plans.withInputs(step, List.of(fragment)));
+            rows = rows.then(fragment -> layout.atop(fragment, step));
         }
         List<Pipeline> input = List.of(rows);
         return GatewayFirst.settledBelow(layout, grouped, rows, range.key(), () -> byReducers(grouped, input, false));

@@ -6,6 +6,7 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.dataflow.gateway.Stage;
 import dev.tideline.dataflow.gateway.Tactic;
+import dev.tideline.dataflow.measure.Analysis;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.operators.Filter;
 import dev.tideline.operators.Limiter;
@@ -30,6 +31,7 @@ public final class Layout {
 
     final Query query;
     final Snapshot snapshot;
+    final Analysis analysis;
     final Estimates estimates;
     final Exchanges exchanges;
     final Surprises surprises;
@@ -39,6 +41,7 @@ public final class Layout {
         this.surprises = surprises;
         this.query = query;
         this.snapshot = snapshot;
+        this.analysis = query.analysis();
         this.estimates = new Estimates(snapshot);
         this.exchanges = new Exchanges(query);
     }
@@ -67,9 +70,16 @@ public final class Layout {
             return Placed.onGateway(gather(step, false).behindBarrier(query.budget()));
         }
         Optional<Feed> lookedUp = recursions.placeLookup(step, early);
-        if (lookedUp.isPresent()) {
-            return Placed.onGateway(lookedUp.get());
-        }
+        Placed placed = lookedUp.map(Placed::onGateway).orElseGet(() -> byKind(step, early));
+        return placed.then(top -> analysis.giving(step.plan(), top), sink -> analysis.leaving(step.plan(), sink));
+    }
+
+    /** A fragment with one more step on top. */
+    Plan atop(Plan fragment, Plan step) {
+        return analysis.giving(step, Plans.withInputs(step, List.of(fragment)));
+    }
+
+    private Placed byKind(Certificate step, boolean early) {
         Optional<TableRead> read = TableRead.match(step.plan(), this);
         if (read.isPresent()) {
             return Placed.spread(read.get().byMorsel());

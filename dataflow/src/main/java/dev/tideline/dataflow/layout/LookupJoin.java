@@ -77,13 +77,15 @@ record LookupJoin(Layout layout, Certificate step, List<Plan> above, List<Plan> 
 
     private Lookup lookup(Plan branch, TableRead read, Sink sink, Runnable onNews) {
         Pipeline edges = sites(read);
+        // The layout counts the rows of the top step, so each step here is counted as it enters the next.
         Plan fragment = turnedRound(read.fragment());
         for (Plan next : above) {
-            fragment = Plans.withInputs(next, List.of(fragment));
+            fragment = Plans.withInputs(
+                    next, List.of(layout.analysis.giving(next.inputs().getFirst(), fragment)));
         }
         Sink joined = sink;
         for (Plan next : above.reversed()) {
-            joined = Layout.rowByRow(next, joined);
+            joined = layout.analysis.leaving(next.inputs().getFirst(), Layout.rowByRow(next, joined));
         }
         Lookup.Route route = new Lookup.Route(
                 edges,
@@ -146,7 +148,7 @@ record LookupJoin(Layout layout, Certificate step, List<Plan> above, List<Plan> 
             return plan.inputs().stream().flatMap(LookupJoin::branches);
         }
         return isRowByRow(plan)
-                ? branches(plan.inputs().getFirst()).map(branch -> Plans.withInputs(plan, List.of(branch)))
+                ? branches(plan.inputs().getFirst()).map(branch -> Plans.mapInputs(plan, _ -> branch))
                 : Stream.of(plan);
     }
 

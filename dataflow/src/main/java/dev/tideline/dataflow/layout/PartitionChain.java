@@ -7,7 +7,6 @@ import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.operators.group.Grouping;
 import dev.tideline.operators.window.Windowing;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certify.PartitionKeys;
@@ -48,7 +47,7 @@ final class PartitionChain {
     Placed place() {
         Pipeline pipeline = read.whole();
         for (Certificate step : steps.reversed()) {
-            pipeline = pipeline.then(fragment -> Plans.withInputs(step.plan(), List.of(fragment)));
+            pipeline = pipeline.then(fragment -> layout.atop(fragment, step.plan()));
         }
         Placed local = Placed.spread(pipeline);
         return needsGateway() ? local.plus(Placed.onGateway(sealed(read.scattered()))) : local;
@@ -70,6 +69,8 @@ final class PartitionChain {
     private Sink operators(Consumer<Batch> out) {
         Sink sink = Sink.of(out, () -> {});
         for (Certificate step : steps) {
+            // The layout counts the rows of the top step.
+            sink = step == steps.getFirst() ? sink : layout.analysis.leaving(step.plan(), sink);
             sink = switch (step.plan()) {
                 case Plan.Grouped grouped -> {
                     Grouping grouping = new Grouping(

@@ -11,7 +11,6 @@ import dev.tideline.dataflow.roster.ScanUnits;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Pruning;
 import java.util.List;
 import java.util.Optional;
@@ -35,11 +34,12 @@ record TableRead(Job.Source.Table source, Plan fragment, SegmentList segments, i
                 : IntStream.range(0, scan.ordinals().size()).boxed().toList();
         Plan fragment = new Plan.Received(
                 Job.SOURCE, columns.stream().map(scan.columns()::get).toList());
+        layout.analysis.giving(filtered, fragment);
         if (plan instanceof Plan.Project project) {
             List<Expression> expressions = project.expressions().stream()
                     .map(expression -> Expressions.remap(expression, columns::indexOf))
                     .toList();
-            fragment = new Plan.Project(fragment, expressions, project.columns());
+            fragment = layout.analysis.giving(plan, new Plan.Project(fragment, expressions, project.columns()));
         }
         SegmentList segments =
                 Pruning.segments(layout.snapshot.tables().get(scan.table().name()), scan, condition);
@@ -56,11 +56,7 @@ record TableRead(Job.Source.Table source, Plan fragment, SegmentList segments, i
         return match(plan, layout).orElseGet(() -> {
             TableRead below = chain(plan.inputs().getFirst(), layout);
             return new TableRead(
-                    below.source,
-                    Plans.withInputs(plan, List.of(below.fragment)),
-                    below.segments,
-                    below.order,
-                    below.nodeCount);
+                    below.source, layout.atop(below.fragment, plan), below.segments, below.order, below.nodeCount);
         });
     }
 

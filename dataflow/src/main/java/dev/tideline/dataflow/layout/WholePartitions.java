@@ -128,12 +128,13 @@ record WholePartitions(Layout layout) {
                 step -> step instanceof Plan.Received input && input.id() == Job.SOURCE ? source : step));
     }
 
-    private static Plan shifted(Plan fragment, int by) {
-        return Plans.transformUp(
+    private Plan shifted(Plan fragment, int by) {
+        Plan shifted = Plans.transformUp(
                 fragment,
                 step -> step instanceof Plan.Received input && input.id() != Job.SOURCE
                         ? new Plan.Received(input.id() + by, input.columns())
                         : step);
+        return layout.analysis.copying(fragment, shifted);
     }
 
     private static Job.Source.Table table(Pipeline pipeline) {

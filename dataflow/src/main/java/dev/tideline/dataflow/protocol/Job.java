@@ -24,6 +24,11 @@ public record Job(Source source, Plan fragment, Map<Integer, List<Batch>> broadc
         return -1 - input;
     }
 
+    /** Whether a unit may be part of two accepted pieces. Its readings would be counted twice. */
+    public boolean idempotent() {
+        return output.idempotent() && !policy.measured();
+    }
+
     public sealed interface Source {
         /**
          * The given columns of the scanned rows that meet the condition.
@@ -60,10 +65,17 @@ public record Job(Source source, Plan fragment, Map<Integer, List<Batch>> broadc
         record PartOfFullJoin(boolean matches, boolean padsLeft, boolean padsRight) implements Source {}
     }
 
-    /** @param brief the query may run a great many such jobs, so workers forget each one when it ends */
-    public record Policy(boolean hedging, double failureRate, long deadlineNanos, boolean brief) {
+    /**
+     * @param brief the query may run a great many such jobs, so workers forget each one when it ends
+     * @param measured pieces bring {@link Readings}
+     */
+    public record Policy(boolean hedging, double failureRate, long deadlineNanos, boolean brief, boolean measured) {
         public Policy forBriefJob() {
-            return new Policy(hedging, failureRate, deadlineNanos, true);
+            return new Policy(hedging, failureRate, deadlineNanos, true, measured);
+        }
+
+        public Policy unmeasured() {
+            return new Policy(hedging, failureRate, deadlineNanos, brief, false);
         }
     }
 

@@ -30,7 +30,7 @@ public record Output(Form form, Route route) {
     }
 
     /** Whether a unit that is part of two accepted pieces does no harm. */
-    public boolean idempotent() {
+    boolean idempotent() {
         return form instanceof Form.Partials(var grouping)
                 && grouping.calls().stream().allMatch(call -> isIdempotent(call, grouping));
     }

@@ -5,7 +5,7 @@ import dev.tideline.columns.Batches;
 import java.util.List;
 
 /** The whole result of some units. An empty result is still a piece: it is how they get counted. */
-public record Piece(int[] units, Content content) {
+public record Piece(int[] units, Content content, Readings readings) {
     public sealed interface Content {}
 
     public record Sent(List<Batch> batches) implements Content {
@@ -29,14 +29,14 @@ public record Piece(int[] units, Content content) {
     public record Location(int node, long id, int lot, int fromBucket, int toBucket) {}
 
     /** For the way up the tree, where a piece covers many units. */
-    public record Packed(byte[] runs, Content content) {
+    public record Packed(byte[] runs, Content content, Readings readings) {
         public Piece unpacked() {
-            return new Piece(Runs.unpack(runs), content);
+            return new Piece(Runs.unpack(runs), content, readings);
         }
     }
 
     public Packed packed() {
-        return new Packed(Runs.pack(units), content);
+        return new Packed(Runs.pack(units), content, readings);
     }
 
     /** The same piece, where unit {@code i} goes by the number {@code numbers[i]}. */
@@ -45,6 +45,6 @@ public record Piece(int[] units, Content content) {
         for (int i = 0; i < units.length; i++) {
             renumbered[i] = numbers[units[i]];
         }
-        return new Piece(renumbered, content);
+        return new Piece(renumbered, content, readings);
     }
 }

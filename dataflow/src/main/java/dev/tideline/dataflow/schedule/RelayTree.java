@@ -81,7 +81,7 @@ public final class RelayTree implements Coordinator {
         this.definition = definition;
         this.units = units;
         this.client = client;
-        this.ledger = new Ledger(units.size(), job.output().idempotent());
+        this.ledger = new Ledger(units.size(), job.idempotent());
         this.clock = new AwakeClock(switchboard.host());
         this.nodeCount = switchboard.host().nodeCount();
     }

@@ -71,7 +71,7 @@ public final class Scheduler implements Coordinator {
                 .toArray();
         this.failures = new int[units.size()];
         this.client = client;
-        this.ledger = new Ledger(units.size(), job.output().idempotent());
+        this.ledger = new Ledger(units.size(), job.idempotent());
         this.backlog = new Backlog(this.units, weights, switchboard.host());
         this.reachability = new Reachability(switchboard, job);
         this.stragglers = new Stragglers(switchboard);

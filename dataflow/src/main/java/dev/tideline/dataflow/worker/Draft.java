@@ -4,6 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.dataflow.protocol.Piece;
+import dev.tideline.dataflow.protocol.Readings;
 import java.util.BitSet;
 import java.util.List;
 
@@ -14,6 +15,7 @@ final class Draft {
     private final Collector collector;
     private final BitSet units = new BitSet();
     private final long startedAt;
+    private Readings readings = Readings.NONE;
 
     Draft(Output output, MemoryBudget budget, long now) {
         this.output = output;
@@ -26,7 +28,7 @@ final class Draft {
     void add(int unit, Harvest result) {
         if (!units.get(unit)) {
             units.set(unit);
-            result.pourInto(collector);
+            readings = readings.plus(result.gauges().after(() -> result.pourInto(collector)));
         }
     }
 
@@ -50,6 +52,6 @@ final class Draft {
             case Output.Route.Hold(var keys) -> shelf.hold(batches, keys);
         };
         memory.close();
-        return new Piece(units.stream().toArray(), content);
+        return new Piece(units.stream().toArray(), content, readings);
     }
 }

@@ -4,6 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Type;
+import dev.tideline.dataflow.measure.Gauges;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.operators.Filter;
 import dev.tideline.operators.Projection;
@@ -113,10 +114,11 @@ final class Fragment {
     }
 
     /** Fresh operators for one unit. Returns where its source's rows go in. */
-    Sink open(Map<Integer, List<Batch>> shuffled, MemoryBudget budget, Sink out) {
+    Sink open(Map<Integer, List<Batch>> shuffled, MemoryBudget budget, Gauges gauges, Sink out) {
         return open(
                 shuffled,
                 budget,
+                gauges,
                 out,
                 (join, sink) -> JoinTable.compact(join, shuffled.get(sideOf(join)), budget)
                         .probe(sink));
@@ -126,41 +128,53 @@ final class Fragment {
     Sink open(
             Map<Integer, List<Batch>> shuffled,
             MemoryBudget budget,
+            Gauges gauges,
             Sink out,
             BiFunction<Plan.Join, Sink, Sink> joining) {
         Sink sink = out;
-        for (Plan step = job.fragment();
-                !step.inputs().isEmpty();
-                step = step.inputs().getFirst()) {
-            sink = switch (step) {
-                case Plan.Filter filter -> new Filter(filter.condition(), sink);
-                case Plan.Project project -> new Projection(project.expressions(), sink);
-                case Plan.Window window -> new Windowing(window, budget, sink);
-                case Plan.Join join
-                when broadcastTables.containsKey(sideOf(join)) ->
-                    broadcastTables.get(sideOf(join)).probe(sink);
-                case Plan.Join join when join.kind() == JoinKind.FULL -> fullJoin(join, shuffled, budget, sink);
-                case Plan.Join join -> joining.apply(join, sink);
-                case Plan.Grouped grouped
-                when job.source() instanceof Job.Source.StatesSoFar(boolean whole) -> {
-                    Grouping grouping = new Grouping(grouped, false, budget, sink);
-                    shuffled.getOrDefault(Job.earlier(Job.SOURCE), List.of()).forEach(grouping::addPartials);
-                    yield Sink.of(grouping::addPartials, whole ? grouping::finish : grouping::finishSoFar);
-                }
-                case Plan.Grouped grouped
-                when job.source() instanceof Job.Source.Settling settling ->
-                    newlySettled(
-                            grouped, settling, shuffled.getOrDefault(Job.earlier(Job.SOURCE), List.of()), budget, sink);
-                case Plan.Grouped grouped
-                when shuffled.containsKey(Job.earlier(Job.SOURCE)) ->
-                    onlyNewKeys(grouped, shuffled.get(Job.earlier(Job.SOURCE)), budget, sink);
-                case Plan.Grouped grouped -> inlet(grouped, new Grouping(grouped, false, budget, sink));
-                default ->
-                    throw new IllegalArgumentException(
-                            "A worker cannot run " + step.getClass().getSimpleName());
-            };
+        for (Plan next = job.fragment();
+                next != null;
+                next = next.inputs().isEmpty() ? null : next.inputs().getFirst()) {
+            Plan step = next;
+            sink = gauges.around(step, sink, rows -> operator(step, shuffled, budget, rows, joining));
         }
         return sink;
+    }
+
+    private Sink operator(
+            Plan step,
+            Map<Integer, List<Batch>> shuffled,
+            MemoryBudget budget,
+            Sink sink,
+            BiFunction<Plan.Join, Sink, Sink> joining) {
+        return switch (step) {
+            case Plan.Received _ -> sink;
+            case Plan.Filter filter -> new Filter(filter.condition(), sink);
+            case Plan.Project project -> new Projection(project.expressions(), sink);
+            case Plan.Window window -> new Windowing(window, budget, sink);
+            case Plan.Join join
+            when broadcastTables.containsKey(sideOf(join)) ->
+                broadcastTables.get(sideOf(join)).probe(sink);
+            case Plan.Join join when join.kind() == JoinKind.FULL -> fullJoin(join, shuffled, budget, sink);
+            case Plan.Join join -> joining.apply(join, sink);
+            case Plan.Grouped grouped
+            when job.source() instanceof Job.Source.StatesSoFar(boolean whole) -> {
+                Grouping grouping = new Grouping(grouped, false, budget, sink);
+                shuffled.getOrDefault(Job.earlier(Job.SOURCE), List.of()).forEach(grouping::addPartials);
+                yield Sink.of(grouping::addPartials, whole ? grouping::finish : grouping::finishSoFar);
+            }
+            case Plan.Grouped grouped
+            when job.source() instanceof Job.Source.Settling settling ->
+                newlySettled(
+                        grouped, settling, shuffled.getOrDefault(Job.earlier(Job.SOURCE), List.of()), budget, sink);
+            case Plan.Grouped grouped
+            when shuffled.containsKey(Job.earlier(Job.SOURCE)) ->
+                onlyNewKeys(grouped, shuffled.get(Job.earlier(Job.SOURCE)), budget, sink);
+            case Plan.Grouped grouped -> inlet(grouped, new Grouping(grouped, false, budget, sink));
+            default ->
+                throw new IllegalArgumentException(
+                        "A worker cannot run " + step.getClass().getSimpleName());
+        };
     }
 
     /** An input's earlier parts are there only if this pass covers its end, to show which rows have no match. */

@@ -3,6 +3,7 @@ package dev.tideline.dataflow.worker;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.dataflow.measure.Gauges;
 import dev.tideline.dataflow.protocol.Output;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,12 +15,14 @@ import java.util.List;
 final class Harvest {
     private final Output.Form form;
     private final MemoryBudget budget;
+    private final Gauges gauges;
     private final long mostLooseBytes;
     private final List<Batch> loose = new ArrayList<>();
     private long looseBytes;
     private Collector combined;
 
-    Harvest(Output.Form form, MemoryBudget budget, long mostLooseBytes) {
+    Harvest(Output.Form form, MemoryBudget budget, Gauges gauges, long mostLooseBytes) {
+        this.gauges = gauges;
         this.form = form;
         this.budget = budget;
         boolean shrinks = !(form instanceof Output.Form.Rows(long limit) && limit > Batch.USUAL_ROWS);
@@ -46,6 +49,10 @@ final class Harvest {
             loose.clear();
             budget.reserve(-looseBytes);
         }
+    }
+
+    Gauges gauges() {
+        return gauges;
     }
 
     void discard() {

@@ -7,6 +7,7 @@ import dev.tideline.columns.Sink;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.measure.Gauges;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Message.Returned.Reason;
 import dev.tideline.dataflow.protocol.Output;
@@ -111,9 +112,11 @@ final class Lane {
         if (scanner != null && assignment.fragment().job().output().form() instanceof Output.Form.Partials) {
             scanner.recycle();
         }
+        Gauges gauges = Gauges.of(assignment.fragment().job(), host::nanos);
         Harvest result = new Harvest(
                 assignment.fragment().job().output().form(),
                 scratch,
+                gauges,
                 4 * host.sizes().mostBytesUnasked());
         Sink out = Sink.of(
                 batch -> {
@@ -127,7 +130,7 @@ final class Lane {
             fragment = fragment.with(scan.partners(), scratch);
             scanner = fragment.newScanner();
         }
-        Runnable finish = feed(fragment, task, scratch, out);
+        Runnable finish = feed(fragment, task, scratch, gauges, gauges.leaving(out));
         drill.failAt(Drill.MIDWAY);
         // A roll call that began midway has left the unit's groups incomplete.
         if (assignment.isRollCall()) {
@@ -140,14 +143,15 @@ final class Lane {
     }
 
     /** Puts the unit's rows through the chain, and returns what is left to do. */
-    private Runnable feed(Fragment fragment, Task task, MemoryBudget scratch, Sink out) {
+    private Runnable feed(Fragment fragment, Task task, MemoryBudget scratch, Gauges gauges, Sink out) {
         if (fragment.hasNeighbours()) {
-            new PartitionJoins(assignment, (Work.Scan) task.work(), scratch).run(out);
+            new PartitionJoins(assignment, (Work.Scan) task.work(), scratch, gauges).run(out);
             return () -> {};
         }
-        Sink in = fragment.open(task.shuffled(), scratch, out);
+        Sink in = fragment.open(task.shuffled(), scratch, gauges, out);
         switch (task.work()) {
-            case Work.Scan scan -> scan.morsels().forEach(morsel -> scan(morsel, in));
+            case Work.Scan scan ->
+                scan.morsels().forEach(morsel -> gauges.scanning(fragment.job(), morsel, () -> scan(morsel, in)));
             case Work.Buckets _ -> task.shuffled().get(Job.SOURCE).forEach(in::accept);
         }
         return in::finish;

@@ -6,6 +6,7 @@ import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.dataflow.measure.Gauges;
 import dev.tideline.dataflow.protocol.Work;
 import dev.tideline.operators.join.JoinTable;
 import dev.tideline.operators.scan.KeyFilter;
@@ -20,7 +21,7 @@ import java.util.OptionalInt;
  * One attempt at a unit that reads the same partition of several tables. Of each join's two sides the smaller is
  * read first, and its keys filter the scan of the other.
  */
-record PartitionJoins(Assignment assignment, Work.Scan work, MemoryBudget budget) {
+record PartitionJoins(Assignment assignment, Work.Scan work, MemoryBudget budget, Gauges gauges) {
     /** A roll call ends the reading wherever it is, and then nothing is finished. */
     void run(Sink out) {
         work.allMorsels().forEach(this::open);
@@ -31,7 +32,7 @@ record PartitionJoins(Assignment assignment, Work.Scan work, MemoryBudget budget
     private void run(Fragment chain, List<Work.Morsel> morsels, List<KeyFilter> wanted, boolean keepsRows, Sink out) {
         List<KeyFilter> filters = new ArrayList<>(wanted);
         List<Plan.Join> waiting = new ArrayList<>();
-        Sink in = chain.open(Map.of(), budget, out, (join, sink) -> {
+        Sink in = chain.open(Map.of(), budget, gauges, out, (join, sink) -> {
             if (chain.neighbour(join).larger()) {
                 waiting.add(join);
                 return leftFirst(chain, join, sink);
@@ -45,7 +46,10 @@ record PartitionJoins(Assignment assignment, Work.Scan work, MemoryBudget budget
         Sink next = assignment.untilStopped(recycles ? scanner.recycling(in) : in);
         for (Work.Morsel morsel : morsels) {
             if (!assignment.isRollCall()) {
-                scanner.scan(morsel.segment(), open(morsel), morsel.fromRow(), morsel.toRow(), next);
+                gauges.scanning(
+                        chain.job(),
+                        morsel,
+                        () -> scanner.scan(morsel.segment(), open(morsel), morsel.fromRow(), morsel.toRow(), next));
             }
         }
         if (!assignment.isRollCall()) {

@@ -15,6 +15,7 @@ import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.dataflow.protocol.Piece;
 import dev.tideline.dataflow.protocol.Post;
+import dev.tideline.dataflow.protocol.Readings;
 import dev.tideline.dataflow.protocol.Shuffled;
 import dev.tideline.dataflow.roster.Roster;
 import dev.tideline.dataflow.schedule.Coordinator;
@@ -231,7 +232,8 @@ final class Relay implements Coordinator.Client {
                     .flatMapToInt(piece -> Arrays.stream(piece.units()))
                     .distinct()
                     .toArray();
-            return List.of(new Piece(units, new Piece.Sent(collector.drain())));
+            Readings readings = pieces.stream().map(Piece::readings).reduce(Readings.NONE, Readings::plus);
+            return List.of(new Piece(units, new Piece.Sent(collector.drain()), readings));
         } catch (RuntimeException | OutOfMemoryError _) {
             return pieces;
         }

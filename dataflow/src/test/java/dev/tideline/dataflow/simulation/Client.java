@@ -6,7 +6,9 @@ import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.explain.Figures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -49,6 +51,10 @@ public final class Client {
 
     public Progress progress() {
         return query.progress();
+    }
+
+    public Optional<Figures> figures(Plan step) {
+        return query.analysis().figures(step);
     }
 
     public void cancel() {

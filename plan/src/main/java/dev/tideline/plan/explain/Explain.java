@@ -1,5 +1,6 @@
 package dev.tideline.plan.explain;
 
+import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.EdgeType;
 import dev.tideline.plan.certificate.Release;
@@ -8,17 +9,36 @@ import dev.tideline.plan.check.Checker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** Shows a certified plan: what each step does, whether it waits, and why. */
 public final class Explain {
     /** Reasons line up, but not behind a step so long that they would leave the screen. */
     private static final int WIDEST_ALIGNED_STEP = 60;
 
-    private record Line(String step, String verdict) {}
+    private record Line(String indent, String step, String verdict, Optional<Figures> figures) {}
 
-    private Explain() {}
+    private final Certificate certificate;
+    private final List<String> hints;
+    private final Function<Plan, Optional<Figures>> figures;
+
+    /** @param figures what each step did, if the query has run */
+    public Explain(Certificate certificate, List<String> hints, Function<Plan, Optional<Figures>> figures) {
+        this.certificate = certificate;
+        this.hints = hints;
+        this.figures = figures;
+    }
 
     public static List<String> text(Certificate certificate) {
+        return new Explain(certificate, List.of(), _ -> Optional.empty()).text();
+    }
+
+    public static String json(Certificate certificate) {
+        return new Explain(certificate, List.of(), _ -> Optional.empty()).json(Optional.empty());
+    }
+
+    public List<String> text() {
         List<Line> lines = new ArrayList<>();
         addLines(certificate, "", lines);
         int width = lines.stream()
@@ -29,35 +49,51 @@ public final class Explain {
         List<String> text = new ArrayList<>();
         for (Line line : lines) {
             text.add(line.step() + " ".repeat(Math.max(0, width - line.step().length()) + 2) + line.verdict());
+            line.figures().ifPresent(actual -> text.add(line.indent() + "  = " + actual.text()));
         }
         text.add("Waits: " + certificate.waits().label() + ". Barriers: " + certificate.barriers() + ".");
+        hints.forEach(hint -> text.add("Hint: " + hint));
         return text;
     }
 
-    private static void addLines(Certificate step, String indent, List<Line> lines) {
-        boolean sharesBarrier = step.delay() == Wait.STREAMS && !(step.release() instanceof Release.AtOnce);
+    private void addLines(Certificate step, String indent, List<Line> lines) {
         lines.add(new Line(
+                indent,
                 indent + StepText.of(step.plan()),
-                (sharesBarrier ? "waits" : step.delay().label()) + ": " + step.reason()));
+                verdict(step) + ": " + step.reason(),
+                figures.apply(step.plan())));
         step.inputs().forEach(input -> addLines(input, indent + "  ", lines));
     }
 
-    public static String json(Certificate certificate) {
-        return "{\"waits\": %s, \"barriers\": %d, \"plan\": %s}"
-                .formatted(quote(certificate.waits().label()), certificate.barriers(), step(certificate));
+    private static String verdict(Certificate step) {
+        boolean sharesBarrier = step.delay() == Wait.STREAMS && !(step.release() instanceof Release.AtOnce);
+        return sharesBarrier ? "waits" : step.delay().label();
     }
 
-    private static String step(Certificate step) {
+    /** @param actual a JSON object about the whole run */
+    public String json(Optional<String> actual) {
+        return "{\"waits\": " + quote(certificate.waits().label())
+                + ", \"barriers\": " + certificate.barriers()
+                + ", \"hints\": " + hints.stream().map(Explain::quote).toList()
+                + actual.map(run -> ", \"actual\": " + run).orElse("")
+                + ", \"plan\": " + step(certificate) + "}";
+    }
+
+    private String step(Certificate step) {
         EdgeType type = step.type();
         return "{\"step\": " + quote(StepText.of(step.plan()))
                 + ", \"rule\": " + quote(word(Checker.step(step.plan())) + " " + word(Checker.timing(step.release())))
                 + ", \"waits\": " + quote(step.waits().label())
+                + ", \"verdict\": " + quote(verdict(step))
                 + ", \"reason\": " + quote(step.reason())
                 + ", \"shape\": " + quote(word(type.shape()))
                 + ", \"motions\": "
                 + type.motions().stream().map(motion -> quote(word(motion))).toList()
                 + ", \"needs\": " + quote(type.exactlyOnce() ? "exactly once" : "at least once")
-                + ", \"inputs\": " + step.inputs().stream().map(Explain::step).toList()
+                + figures.apply(step.plan())
+                        .map(actual -> ", \"actual\": " + actual.json())
+                        .orElse("")
+                + ", \"inputs\": " + step.inputs().stream().map(this::step).toList()
                 + "}";
     }
 

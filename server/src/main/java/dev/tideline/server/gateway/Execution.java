@@ -7,6 +7,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.queue.Ticket;
@@ -72,9 +73,9 @@ final class Execution {
         queuedMillis = elapsedMillis() - planningMillis;
     }
 
-    void follow(List<Column> columns, RunningQuery query) {
+    void follow(List<Column> columns, Certificate certificate, RunningQuery query) {
         running = query;
-        rows = new Rows(columns, this::next, () -> end("cancelled", null));
+        rows = new Rows(columns, this::next, () -> end("cancelled", null), new Rows.Running(certificate, query));
     }
 
     Rows rows() {

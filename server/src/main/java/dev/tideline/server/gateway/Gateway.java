@@ -2,7 +2,6 @@ package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.columns.Column;
-import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.operators.expression.Evaluator;
@@ -10,19 +9,22 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.explain.Explain;
 import dev.tideline.server.queue.QueryQueue;
+import dev.tideline.plan.explain.Hints;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Shape;
 import dev.tideline.server.system.QueryLog;
+import dev.tideline.server.system.QuerySummary;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.storage.Storage;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The path of a statement on the node that its client chose: snapshot, plan, certificate, engine. */
 public final class Gateway implements Database {
@@ -78,22 +80,33 @@ public final class Gateway implements Database {
     }
 
     private Rows explain(Statement.Explain explain, Request request, View view, Caller caller) {
-        Plan plan = planner.plan(explain.query(), view.context(request));
-        Certificate certificate = queries.certify(plan, view, caller);
-        List<String> lines =
-                new ArrayList<>(explain.json() ? List.of(Explain.json(certificate)) : Explain.text(certificate));
-        if (explain.analyze()) {
-            if (explain.json()) {
-                throw SqlException.notSupported("EXPLAIN ANALYZE in JSON");
-            }
-            Execution execution = queries.start(request.text(), () -> plan, view, caller);
-            try (Rows rows = execution.rows()) {
-                while (rows.next(Long.MAX_VALUE) != null) {
-                    // Only the figures are wanted.
-                }
-            }
-            lines.add(execution.summary().sentence());
-        }
+        Plan plan = queries.filledIn(planner.plan(explain.query(), view.context(request)), view, caller);
+        Function<Plan, Certificate> certifier = each -> queries.certify(each, view, caller);
+        List<String> hints = Hints.of(plan, certifier);
+        List<String> lines = explain.analyze()
+                ? analyze(queries.measure(request.text(), plan, view, caller), hints, explain.json())
+                : lines(
+                        new Explain(certifier.apply(plan), hints, _ -> Optional.empty()),
+                        Optional.empty(),
+                        explain.json());
         return Rows.of(PLAN_COLUMNS, lines.stream().map(List::of).toList());
+    }
+
+    private static List<String> analyze(Execution execution, List<String> hints, boolean json) {
+        try (Rows rows = execution.rows()) {
+            while (rows.next(Long.MAX_VALUE) != null) {
+                // Only the figures are wanted.
+            }
+            Rows.Running run = rows.running().orElseThrow();
+            Explain explain = new Explain(run.certificate(), hints, run.query().analysis()::figures);
+            return lines(explain, Optional.of(execution.summary()), json);
+        }
+    }
+
+    private static List<String> lines(Explain explain, Optional<QuerySummary> run, boolean json) {
+        return json
+                ? List.of(explain.json(run.map(QuerySummary::json)))
+                : Stream.concat(explain.text().stream(), run.map(QuerySummary::sentence).stream())
+                        .toList();
     }
 }

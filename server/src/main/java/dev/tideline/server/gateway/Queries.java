@@ -3,6 +3,7 @@ package dev.tideline.server.gateway;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.rewrite.Rewriter;
@@ -28,28 +29,47 @@ final class Queries {
         this.queue = queue;
     }
 
+    /** With the rows of any system tables in it. */
+    Plan filledIn(Plan plan, View view, Caller caller) {
+        return system.fillIn(plan, view::take, caller.account());
+    }
+
     Certificate certify(Plan plan, View view, Caller caller) {
-        Plan filledIn = system.fillIn(plan, view::take, caller.account());
-        return Certifier.certify(
-                Rewriter.rewrite(filledIn, view.taken()),
-                view.taken(),
-                caller.settings().allBarriers());
+        return certify(plan, view, caller, false);
     }
 
     /** The execution takes over the view, and closes it however the query ends. */
     Execution start(String text, Supplier<Plan> planning, View view, Caller caller) {
+        return start(text, planning, view, caller, false);
+    }
+
+    /** Like {@link #start}, with figures for each step. */
+    Execution measure(String text, Plan plan, View view, Caller caller) {
+        return start(text, () -> plan, view, caller, true);
+    }
+
+    private Certificate certify(Plan plan, View view, Caller caller, boolean measured) {
+        Plan rewritten = Rewriter.rewrite(filledIn(plan, view, caller), view.taken());
+        return Certifier.certify(
+                measured ? Plans.unshared(rewritten) : rewritten,
+                view.taken(),
+                caller.settings().allBarriers());
+    }
+
+    private Execution start(String text, Supplier<Plan> planning, View view, Caller caller, boolean measured) {
         Settings settings = caller.settings();
         Execution execution = new Execution(text, caller.account(), view, caller.interruption(), log, queue);
         try {
             Plan plan = planning.get();
-            Certificate certificate = certify(plan, view, caller);
+            Certificate certificate = certify(plan, view, caller, measured);
             QueryOptions options = new QueryOptions(
                     settings.allBarriers(),
                     settings.hedging(),
                     settings.taskFailureRate(),
-                    settings.partitionDeadline());
+                    settings.partitionDeadline(),
+                    measured);
             execution.awaitTurn(QuerySize.isSmall(certificate.plan(), view.taken()));
-            execution.follow(plan.columns(), engine.start(certificate, view.taken(), options));
+            execution.follow(plan.columns(), certificate, engine.start(certificate, view.taken(), options));
             return execution;
         } catch (RuntimeException | Error e) {
             execution.fail(e);

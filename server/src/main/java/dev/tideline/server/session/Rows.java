@@ -5,13 +5,20 @@ import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.dataflow.gateway.RunningQuery;
+import dev.tideline.plan.certificate.Certificate;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** A result that is being read. It ends in null only if it is final; any other end is an exception, every time. */
 public final class Rows implements AutoCloseable {
+    /** What is behind the rows of a query, for those who watch it. */
+    public record Running(Certificate certificate, RunningQuery query) {}
+
     private final List<Column> columns;
+    private final Running running;
     private final Supplier<Batch> source;
     private final Runnable onClose;
     private Batch current;
@@ -21,6 +28,11 @@ public final class Rows implements AutoCloseable {
 
     /** The source blocks for its next batch, and gives null once the result is final. */
     public Rows(List<Column> columns, Supplier<Batch> source, Runnable onClose) {
+        this(columns, source, onClose, null);
+    }
+
+    public Rows(List<Column> columns, Supplier<Batch> source, Runnable onClose, Running running) {
+        this.running = running;
         this.columns = columns;
         this.source = source;
         this.onClose = onClose;
@@ -35,6 +47,10 @@ public final class Rows implements AutoCloseable {
 
     public List<Column> columns() {
         return columns;
+    }
+
+    public Optional<Running> running() {
+        return Optional.ofNullable(running);
     }
 
     /** Waits for at least one row, and returns no more than the limit. Null means final. */

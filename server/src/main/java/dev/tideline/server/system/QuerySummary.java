@@ -27,6 +27,20 @@ public record QuerySummary(
         String tactics,
         String error) {
 
+    public String json() {
+        return ("{\"rows\": %s, \"planning_ms\": %s, \"first_row_ms\": %s, \"final_ms\": %s,"
+                        + " \"tasks\": %s, \"retries\": %s, \"hedges\": %s, \"duplicates_dropped\": %s}")
+                .formatted(
+                        rows,
+                        planningMillis,
+                        firstRowMillis,
+                        elapsedMillis,
+                        counts.tasks(),
+                        counts.retries(),
+                        counts.hedges(),
+                        counts.duplicatesDropped());
+    }
+
     public String sentence() {
         return String.format(
                 Locale.ROOT,

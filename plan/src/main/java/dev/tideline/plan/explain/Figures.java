@@ -1,0 +1,55 @@
+package dev.tideline.plan.explain;
+
+import java.util.Locale;
+
+/**
+ * What one step did when its query ran. Work that was done twice for a retry or a hedge counts once in its rows and time.
+ *
+ * @param busyNanos in this step itself, summed over all nodes
+ * @param waitedNanos from its first row in to its first row out; for a scan, the time that it waited for late nodes
+ * @param doneNanos from the start of the query
+ * @param passes more than one if it ran again for late rows of a join, or for more of a recursion; rows add up over them
+ */
+public record Figures(
+        long rows,
+        long busyNanos,
+        long waitedNanos,
+        long doneNanos,
+        int passes,
+        long tasks,
+        long retries,
+        long hedges) {
+
+    String text() {
+        return String.format(
+                Locale.ROOT,
+                "%,d %s%s, busy %s ms, waited %s ms, done at %s ms; %,d tasks, %,d retries, %,d hedges",
+                rows,
+                rows == 1 ? "row" : "rows",
+                passes == 1 ? "" : " in " + passes + " passes",
+                millis(busyNanos),
+                millis(waitedNanos),
+                millis(doneNanos),
+                tasks,
+                retries,
+                hedges);
+    }
+
+    String json() {
+        return ("{\"rows\": %s, \"busy_ms\": %s, \"waited_ms\": %s, \"done_ms\": %s,"
+                        + " \"passes\": %s, \"tasks\": %s, \"retries\": %s, \"hedges\": %s}")
+                .formatted(
+                        rows,
+                        millis(busyNanos),
+                        millis(waitedNanos),
+                        millis(doneNanos),
+                        passes,
+                        tasks,
+                        retries,
+                        hedges);
+    }
+
+    private static String millis(long nanos) {
+        return String.format(Locale.ROOT, "%.1f", nanos / 1e6);
+    }
+}
