@@ -29,6 +29,20 @@ class ReplicatedCatalogTest {
     @TempDir
     Path directory;
 
+    /** Under overload every receipt can come after its call has timed out. */
+    @Test
+    void aWriteWhoseReceiptsAreAllLostIsFoundInTheWritersOwnCopy() throws Exception {
+        int proposals = 14;
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
+            cluster.node(5).transport().eavesdrop((_, channel) -> {
+                if (channel == proposals) {
+                    throw new IllegalStateException("dropped on purpose");
+                }
+            });
+            cluster.create(5, "t");
+        }
+    }
+
     @Test
     void aWriteThroughOneNodeIsSeenThroughEveryOtherAndSurvivesARestartOfAll() throws Exception {
         try (var cluster = new CatalogCluster(directory, 7).startAll()) {

@@ -5,17 +5,19 @@ import dev.tideline.drill.clients.Gateways;
 import dev.tideline.drill.clients.Observer;
 import dev.tideline.drill.clients.Workload;
 import dev.tideline.drill.faults.FaultKind;
+import dev.tideline.drill.faults.Inspector;
 import dev.tideline.drill.faults.Saboteur;
 import dev.tideline.drill.history.Event;
 import dev.tideline.drill.history.Recorder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 
 /** Load, faults, healing, and a last look at everything, all written to a history file. */
-record Drill(Path historyFile, Duration duration, long seed) {
+record Drill(Path historyFile, Duration duration, Workload.Crowd crowd, long seed) {
     /** Starts the cluster, harms it, and stops it. */
     void runOn(LocalCluster cluster, List<FaultKind> faults) throws Exception {
         Thread cleanUp = new Thread(() -> cluster.kill(cluster.nodes()));
@@ -24,12 +26,13 @@ record Drill(Path historyFile, Duration duration, long seed) {
             cluster.start();
             Gateways gateways =
                     new Gateways(cluster.nodes().stream().map(cluster::url).toList(), recorder);
-            Workload workload = new Workload(gateways, recorder, seed);
+            Workload workload = new Workload(gateways, recorder, crowd, seed);
             Saboteur saboteur = new Saboteur(cluster, workload, gateways, recorder, seed);
             run(workload, gateways, recorder, () -> {
                 saboteur.run(faults, duration);
                 return saboteur.survivors();
             });
+            recorder.add(new Inspector(cluster, gateways, saboteur.survivors()).damageAndInspect(new Random(seed)));
         } finally {
             Runtime.getRuntime().removeShutdownHook(cleanUp);
             cluster.kill(cluster.nodes());
@@ -40,7 +43,7 @@ record Drill(Path historyFile, Duration duration, long seed) {
     void runOn(List<String> urls) throws Exception {
         try (Recorder recorder = new Recorder(historyFile)) {
             Gateways gateways = new Gateways(urls, recorder);
-            Workload workload = new Workload(gateways, recorder, seed);
+            Workload workload = new Workload(gateways, recorder, crowd, seed);
             run(workload, gateways, recorder, () -> {
                 long end = System.nanoTime() + duration.toNanos();
                 while (System.nanoTime() - end < 0) {

@@ -2,6 +2,7 @@ package dev.tideline.drill;
 
 import dev.tideline.cli.LocalCluster;
 import dev.tideline.drill.check.Verdict;
+import dev.tideline.drill.clients.Workload;
 import dev.tideline.drill.faults.Disks;
 import dev.tideline.drill.faults.FaultKind;
 import dev.tideline.drill.history.History;
@@ -26,6 +27,18 @@ public final class Main implements Callable<Integer> {
 
     @Option(names = "--nodes", description = "At least seven, which is the default.")
     private int nodes = FEWEST_NODES;
+
+    @Option(names = "--memory", description = "For each node; 1g by default.")
+    private String memory = "1g";
+
+    @Option(names = "--cores", description = "For each node; 2 by default.")
+    private int cores = 2;
+
+    @Option(names = "--teams", description = "Of a writer and two readers. By default there is one for each node.")
+    private int teams = Integer.MAX_VALUE;
+
+    @Option(names = "--heavy", description = "Also asks queries that spill, and spreads a recursion.")
+    private boolean heavy;
 
     @Option(names = "--seconds", description = "How long to go on; 300 by default. Each fault is dealt at least once.")
     private int seconds = 300;
@@ -97,14 +110,16 @@ public final class Main implements Callable<Integer> {
         if (soakMinutes != null) {
             return soak(folder);
         }
-        Drill drill = new Drill(folder.resolve("history.jsonl"), Duration.ofSeconds(seconds), seed);
+        Drill drill = new Drill(
+                folder.resolve("history.jsonl"), Duration.ofSeconds(seconds), new Workload.Crowd(teams, heavy), seed);
         System.out.println("Seed " + seed + ". The history goes to " + drill.historyFile() + ".");
         if (urls != null) {
             drill.runOn(urls);
             return check(List.of(drill.historyFile()));
         }
         Path data = folder.resolve("cluster");
-        drill.runOn(cluster(data, new LocalCluster.Settings(nodes, port, "1g", 2, LocalCluster.NOT_PINNED)), faults);
+        drill.runOn(
+                cluster(data, new LocalCluster.Settings(nodes, port, memory, cores, LocalCluster.NOT_PINNED)), faults);
         int status = check(List.of(drill.historyFile()));
         if (status == 0) {
             Disks.wipe(data);
@@ -115,7 +130,7 @@ public final class Main implements Callable<Integer> {
     private int soak(Path folder) throws Exception {
         System.out.println("Seed " + seed + ". The readings go to " + folder + ".");
         Path data = folder.resolve("cluster");
-        var settings = new LocalCluster.Settings(LocalCluster.VOTERS, port, "1g", 2, LocalCluster.NOT_PINNED);
+        var settings = new LocalCluster.Settings(LocalCluster.VOTERS, port, memory, cores, LocalCluster.NOT_PINNED);
         Soak.Result result = new Soak(folder, Duration.ofMinutes(soakMinutes), seed).runOn(cluster(data, settings));
         System.out.println(result.report());
         if (result.passed()) {

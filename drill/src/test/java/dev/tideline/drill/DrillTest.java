@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.cli.LocalCluster;
 import dev.tideline.drill.check.Verdict;
+import dev.tideline.drill.clients.Workload;
 import dev.tideline.drill.faults.FaultKind;
 import dev.tideline.drill.history.History;
 import dev.tideline.drill.soak.Soak;
@@ -33,13 +34,13 @@ class DrillTest {
 
     @Test
     void promisesHoldThroughAShortDrill() throws Exception {
-        drill(List.of(PAUSE, BLACKOUT, AMBUSH, FLIPPED_BYTES, RESTART_ALL), Duration.ZERO);
+        drill(List.of(PAUSE, BLACKOUT, AMBUSH, FLIPPED_BYTES, RESTART_ALL), Duration.ZERO, false);
     }
 
     @Test
     @Tag("long")
     void promisesHoldThroughEveryFault() throws Exception {
-        drill(List.of(FaultKind.values()), Duration.ofMinutes(15));
+        drill(List.of(FaultKind.values()), Duration.ofMinutes(15), true);
     }
 
     @Test
@@ -53,8 +54,8 @@ class DrillTest {
                 .isTrue();
     }
 
-    private void drill(List<FaultKind> faults, Duration duration) throws Exception {
-        Drill drill = new Drill(directory.resolve("history.jsonl"), duration, 1);
+    private void drill(List<FaultKind> faults, Duration duration, boolean heavy) throws Exception {
+        Drill drill = new Drill(directory.resolve("history.jsonl"), duration, new Workload.Crowd(NODES, heavy), 1);
         drill.runOn(
                 LocalCluster.create(
                         directory, new LocalCluster.Settings(NODES, freePorts(), "1g", 2, LocalCluster.NOT_PINNED)),

@@ -88,6 +88,10 @@ public final class Proposals {
         int attempts = 0;
         long hedgeAt = 0;
         for (long poll = 0; poll < (far ? 2 * polls : polls); poll++) {
+            // Under overload every receipt may come too late, and each further attempt would add to the load.
+            if (copy.history().outcome(entry.id()).isPresent()) {
+                return Fate.APPLIED;
+            }
             if (leader != liveness.lastLeader()) {
                 leader = liveness.lastLeader();
                 waitingOn.clear();

@@ -92,6 +92,7 @@ final class Rules {
             case ChangeReplicas change -> changeReplicas(change);
             case Join(String host, int port) -> join(host, port);
             case Found(List<Member> seeds) -> found(seeds);
+            case Command.FinishDrain(int node, long _) when holdsAnything(node) -> saved(node);
             case Command.Repost repost -> {
                 members = new Roster(members, version).after(repost);
                 yield saved(repost.node());
@@ -216,7 +217,8 @@ final class Rules {
                 command.merges().stream().map(Merge::merged).toList());
         Edits edits = new Edits(tables);
         for (Merge merge : command.merges()) {
-            if (merge.parts().stream().allMatch(part -> edits.segment(part) != null)) {
+            if (merge.parts().stream().allMatch(part -> edits.segment(part) != null)
+                    && !anyIsDrained(merge.merged().replicas())) {
                 merge(edits, command.table(), merge.parts(), merge.merged());
             }
         }
@@ -250,6 +252,19 @@ final class Rules {
         }
     }
 
+    /** Work that was planned before a drain may commit after it. A copy on such a node replaces no other. */
+    private boolean anyIsDrained(List<Integer> nodes) {
+        return nodes.stream()
+                .anyMatch(node ->
+                        node >= 0 && node < members.size() && members.get(node).duty() == Member.Duty.DRAINED);
+    }
+
+    private boolean holdsAnything(int node) {
+        return tables.byId().values().stream()
+                .flatMap(table -> table.snapshot().pages())
+                .anyMatch(page -> page.isHeldBy(node));
+    }
+
     /** Saved rows must never be moved to a node that does not exist. */
     private void requireMembers(List<Integer> nodes) {
         require(
@@ -277,7 +292,7 @@ final class Rules {
             Set<Integer> replicas = new LinkedHashSet<>(old.replicas());
             replicas.addAll(change.added());
             requireMembers(change.added());
-            for (Integer node : change.removed()) {
+            for (Integer node : anyIsDrained(change.added()) ? List.<Integer>of() : change.removed()) {
                 if (replicas.size() > Math.max(1, change.fewest())) {
                     replicas.remove(node);
                 }

@@ -101,6 +101,18 @@ class QuorumReadsTest {
     }
 
     @Test
+    void threeOfSixVotersAreNotEnough() throws Exception {
+        vouch(0, 1, 2, 3, 4, 5);
+        commit(new Command.ChangeVoter(VOTERS, 5, true), 0, 1, 2, 3, 4, 5, 6);
+        long version = commit(new Command.ChangeVoter(List.of(0, 1, 2, 3, 4, 5), 4, false), 0, 1, 5);
+
+        silence(0, 1, 5);
+        assertCannotRead(6);
+        silence(0, 1);
+        assertThat(read(6)).isEqualTo(version);
+    }
+
+    @Test
     void aReaderThatSleptThroughAChangeOfVotersIsNotSatisfiedByTheOldOnes() throws Exception {
         vouch(0, 1, 2, 3, 4, 5);
         commit(new Command.ChangeVoter(VOTERS, 4, false), 0, 1, 2);

@@ -15,6 +15,8 @@ public enum Promise {
     EXPLICIT_ERRORS("A statement ends, with a documented error if it fails; an unreachable partition is named."),
     AVAILABLE("With any two nodes down, reading and writing go on."),
     HEALS("With no operator, the cluster returns to five voters and three copies of everything."),
+    SCRUBBED("Damage that no query meets is repaired, so the disks hold three equal copies of everything."),
+    DELETED("The files of dropped tables, merged segments and failed writes are deleted."),
     ENOUGH_EVIDENCE("Enough succeeded for the checks above to mean something.");
 
     private final String text;

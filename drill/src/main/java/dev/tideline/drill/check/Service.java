@@ -47,6 +47,7 @@ final class Service {
             history.all(Event.Copies.class).forEach(this::checkCopies);
         }
         checkAudit();
+        history.all(Event.Inspection.class).forEach(this::checkDisks);
         checkEnoughSucceeded();
         return violations;
     }
@@ -63,7 +64,11 @@ final class Service {
     }
 
     private void expect(Call call, String... alsoAllowed) {
-        if (!DOCUMENTED.contains(call.state()) && !List.of(alsoAllowed).contains(call.state())) {
+        boolean stopping = call.ended(Call.STOPPING)
+                && faultsDuring(call).stream().anyMatch(fault -> fault.nodes().contains(call.node()));
+        if (!stopping
+                && !DOCUMENTED.contains(call.state())
+                && !List.of(alsoAllowed).contains(call.state())) {
             report(Promise.EXPLICIT_ERRORS, "an undocumented error", call);
         }
     }
@@ -164,13 +169,21 @@ final class Service {
         }
     }
 
+    private void checkDisks(Event.Inspection disks) {
+        disks.unsound().forEach(segment -> violations.add(new Violation(Promise.SCRUBBED, segment)));
+        disks.leftOver().forEach(file -> violations.add(new Violation(Promise.DELETED, file + " is still there")));
+    }
+
     private void checkEnoughSucceeded() {
         requireMost("reads", reads.stream().map(Event.Read::call));
         requireMost("writes", writes.stream().map(Event.Write::call));
+        boolean heavy = reads.stream()
+                .anyMatch(read -> Shape.HEAVY.contains(read.query().shape()));
         for (Shape shape : Shape.values()) {
-            if (reads.stream()
-                    .noneMatch(read -> read.query().shape() == shape
-                            && (read.call().succeeded() || read.call().ended(Call.OVERFLOW)))) {
+            if ((heavy || !Shape.HEAVY.contains(shape))
+                    && reads.stream()
+                            .noneMatch(read -> read.query().shape() == shape
+                                    && (read.call().succeeded() || read.call().ended(Call.OVERFLOW)))) {
                 violations.add(new Violation(Promise.ENOUGH_EVIDENCE, "no " + shape + " query was answered"));
             }
         }

@@ -21,10 +21,11 @@ record Client(Gateways gateways, Recorder recorder) {
     /** Small writes are INSERTs, and the others COPYs. */
     Call write(int node, Load load, boolean withLoadId, boolean spoiled) {
         String settings = withLoadId ? "SET tideline.load_id = 'drill-" + load.id() + "'" : "";
-        List<String> lines = new ArrayList<>(load.rows().stream().map(Row::csv).toList());
         boolean insert = load.size() <= MOST_ROWS_INSERTED;
+        List<String> lines = new ArrayList<>(
+                load.rows().stream().map(insert ? Row::sql : Row::csv).toList());
         if (spoiled) {
-            lines.add(load.id() + ",0,0,0," + (insert ? "NULL" : ""));
+            lines.add(load.id() + ",0,0,0," + (insert ? "NULL,NULL" : ","));
         }
         Call call = insert
                 ? gateways.run(
@@ -40,7 +41,7 @@ record Client(Gateways gateways, Recorder recorder) {
     Call read(int node, Query query, String settings) {
         List<String> rows = new ArrayList<>();
         Call call = gateways.run(
-                node, settings, query.sql(), values -> rows.add(query.shape().line(values)));
+                node, settings, query.sql(), values -> rows.add(query.shape().line(rows.size(), values)));
         Answer answer = Answer.of(rows);
         boolean digestSuffices = call.succeeded() && query.shape() != Shape.CENSUS && rows.size() > MOST_ROWS_KEPT;
         recorder.add(new Event.Read(call, query, settings, digestSuffices ? answer.withoutRows() : answer));

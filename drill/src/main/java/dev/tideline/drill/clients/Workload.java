@@ -4,6 +4,7 @@ import dev.tideline.drill.history.Call;
 import dev.tideline.drill.history.Recorder;
 import dev.tideline.drill.model.Load;
 import dev.tideline.drill.model.Query;
+import dev.tideline.drill.model.Roads;
 import dev.tideline.drill.model.Row;
 import dev.tideline.drill.model.Shape;
 import java.time.Duration;
@@ -28,6 +29,7 @@ public final class Workload {
 
     private final Client client;
     private final int nodes;
+    private final Crowd crowd;
     private final SplittableRandom seeds;
     private final AtomicInteger nextWrite = new AtomicInteger(Load.BASE.size());
     private final Queue<String> dropped = new ConcurrentLinkedQueue<>();
@@ -35,7 +37,14 @@ public final class Workload {
     private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
     private volatile boolean stopping;
 
-    public Workload(Gateways gateways, Recorder recorder, long seed) {
+    /**
+     * @param mostTeams on more nodes than this, each writer with its two readers goes round several gateways
+     * @param heavy whether to ask the {@link Shape#HEAVY} queries too
+     */
+    public record Crowd(int mostTeams, boolean heavy) {}
+
+    public Workload(Gateways gateways, Recorder recorder, Crowd crowd, long seed) {
+        this.crowd = crowd;
         this.client = new Client(gateways, recorder);
         this.nodes = gateways.count();
         this.seeds = new SplittableRandom(seed);
@@ -46,12 +55,18 @@ public final class Workload {
         require(create(0, Load.EVENTS, "PARTITION BY HASH (a) PARTITIONS 24"));
         require(create(0, Load.LINKS, "PARTITION BY HASH (a) PARTITIONS 8"));
         require(create(0, Load.NOTES, ""));
+        require(client.gateways().run(0, Load.VIEW));
         Load.BASE.forEach(load -> require(client.write(0, load, true, false)));
-        for (int each = 0; each < nodes; each++) {
-            int node = each;
-            repeat(Duration.ofMillis(1500), random -> write(node, random));
-            repeat(Duration.ofMillis(700), random -> client.read(node, anyQuery(random), anySettings(random)));
-            repeat(Duration.ofMillis(700), random -> client.read(node, anyCensus(random), anySettings(random)));
+        if (crowd.heavy()) {
+            Roads.SET_UP.forEach(sql -> require(client.gateways().run(0, sql)));
+            AtomicInteger turns = new AtomicInteger();
+            repeat(Duration.ofSeconds(1), random -> askHeavy(turns.getAndIncrement(), random));
+        }
+        for (int each = 0; each < teams(); each++) {
+            int team = each;
+            repeat(Duration.ofMillis(1500), random -> write(gateway(team, random), random));
+            repeat(Duration.ofMillis(700), random -> read(team, anyQuery(random), random));
+            repeat(Duration.ofMillis(700), random -> read(team, anyCensus(random), random));
         }
         repeat(Duration.ofSeconds(2), this::useScratchTable);
     }
@@ -60,10 +75,10 @@ public final class Workload {
     public void rush() throws InterruptedException {
         long end = System.nanoTime() + RUSH.toNanos();
         BooleanSupplier over = () -> System.nanoTime() - end > 0;
-        for (int each = 0; each < nodes; each++) {
-            int node = each;
-            repeat(Duration.ofMillis(5), over, random -> write(node, random));
-            repeat(Duration.ofMillis(5), over, random -> client.read(node, anyQuery(random), anySettings(random)));
+        for (int each = 0; each < teams(); each++) {
+            int team = each;
+            repeat(Duration.ofMillis(5), over, random -> write(gateway(team, random), random));
+            repeat(Duration.ofMillis(5), over, random -> read(team, anyQuery(random), random));
         }
         Thread.sleep(RUSH.multipliedBy(3).dividedBy(4));
     }
@@ -79,6 +94,25 @@ public final class Workload {
     public void audit(List<Integer> serving) {
         serving.forEach(node -> client.read(node, Query.census(Load.TABLES, 0), ""));
         dropped.forEach(table -> client.read(serving.getFirst(), Query.census(List.of(table), 0), ""));
+    }
+
+    private int teams() {
+        return Math.min(nodes, crowd.mostTeams());
+    }
+
+    private int gateway(int team, SplittableRandom random) {
+        return team + teams() * random.nextInt(Math.ceilDiv(nodes - team, teams()));
+    }
+
+    private void read(int team, Query query, SplittableRandom random) {
+        client.read(gateway(team, random), query, anySettings(random));
+    }
+
+    private void askHeavy(int turn, SplittableRandom random) {
+        int newest = nextWrite.get() + 1;
+        Shape shape = Shape.HEAVY.get(turn % Shape.HEAVY.size());
+        Query query = Query.of(shape, newest - WINDOW, newest, true, random.nextInt(20, 400));
+        client.read(random.nextInt(nodes), query, anySettings(random));
     }
 
     private void write(int node, SplittableRandom random) {
@@ -138,7 +172,7 @@ public final class Workload {
     }
 
     private Query anyQuery(SplittableRandom random) {
-        Shape shape = Shape.values()[random.nextInt(1, Shape.values().length)];
+        Shape shape = Shape.ORDINARY.get(random.nextInt(Shape.ORDINARY.size()));
         int newest = nextWrite.get() + 1;
         // Old writes have been compacted, moved and repaired since.
         int to = random.nextInt(4) == 0 ? random.nextInt(newest) : newest;

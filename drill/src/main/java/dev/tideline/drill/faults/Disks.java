@@ -65,26 +65,32 @@ public final class Disks {
         for (List<Path> files : files(root).stream()
                 .collect(Collectors.groupingBy(Path::getParent))
                 .values()) {
-            Collections.shuffle(files, random);
-            for (Path file : files.subList(0, Math.min(files.size(), FLIPS_PER_FOLDER))) {
-                try (FileChannel channel = open(file)) {
-                    if (channel.size() > 0 && random.nextBoolean()) {
-                        // Logs are padded with zeros, so the start of a file is favoured.
-                        long position = (long) (channel.size() * Math.pow(random.nextDouble(), 3));
-                        ByteBuffer bytes = read(channel, position, CONTEXT_BYTES);
-                        bytes.put(0, (byte) ~bytes.get(0));
-                        channel.write(bytes.slice(0, 1), position);
-                        flips.add(new Flip(file, position, bytes));
-                    }
-                } catch (NoSuchFileException _) {
-                    // The node has deleted it since.
+            flips.addAll(flipBytes(files, random));
+        }
+        return flips;
+    }
+
+    static List<Flip> flipBytes(List<Path> files, Random random) throws IOException {
+        List<Flip> flips = new ArrayList<>();
+        Collections.shuffle(files, random);
+        for (Path file : files.subList(0, Math.min(files.size(), FLIPS_PER_FOLDER))) {
+            try (FileChannel channel = open(file)) {
+                if (channel.size() > 0 && random.nextBoolean()) {
+                    // Logs are padded with zeros, so the start of a file is favoured.
+                    long position = (long) (channel.size() * Math.pow(random.nextDouble(), 3));
+                    ByteBuffer bytes = read(channel, position, CONTEXT_BYTES);
+                    bytes.put(0, (byte) ~bytes.get(0));
+                    channel.write(bytes.slice(0, 1), position);
+                    flips.add(new Flip(file, position, bytes));
                 }
+            } catch (NoSuchFileException _) {
+                // The node has deleted it since.
             }
         }
         return flips;
     }
 
-    private static List<Path> files(Path root) throws IOException {
+    static List<Path> files(Path root) throws IOException {
         List<Path> files = new ArrayList<>();
         Files.walkFileTree(root, new SimpleFileVisitor<>() {
             @Override

@@ -14,6 +14,8 @@ public enum FaultKind {
     OLD_DISK,
     /** Bytes are inverted in any files of one or two nodes, which may then restart. */
     FLIPPED_BYTES,
+    /** One or two nodes are asked to stop, as for an upgrade. */
+    STOP,
     /** All three holders of a partition are stopped. */
     BLACKOUT,
     /** One holder of a partition stalls under writes and is killed. At that moment the other two lose their disks. */

@@ -137,6 +137,10 @@ public final class Saboteur {
         switch (kind) {
             case CRASH, RESHAPE -> crash(nodes);
             case PAUSE -> pause(nodes, HOLD.plusSeconds(random.nextInt(3) == 0 ? 33 : 0));
+            case STOP -> {
+                nodes.parallelStream().forEach(cluster::stop);
+                Thread.sleep(HOLD);
+            }
             case SLOW -> slow(nodes);
             case EMPTY_DISK -> destroy(nodes);
             case OLD_DISK -> turnBackDisks(nodes);

@@ -12,6 +12,7 @@ public record Call(int node, long start, long end, String state, String message)
     public static final String CLIENT_GAVE_UP = "HYT00";
     public static final String UNREACHABLE = "58000";
     public static final String OUTCOME_UNKNOWN = "40003";
+    public static final String STOPPING = "57P01";
     public static final String OVERFLOW = "22003";
     public static final String NULL_REFUSED = "23502";
     public static final String NO_SUCH_TABLE = "42P01";

@@ -15,7 +15,8 @@ import java.util.List;
     @Type(Event.Drop.class),
     @Type(Event.Copies.class),
     @Type(Event.Fault.class),
-    @Type(Event.Audit.class)
+    @Type(Event.Audit.class),
+    @Type(Event.Inspection.class)
 })
 public sealed interface Event {
     /** One attempt at a write. A spoiled write ends in a row that the table must refuse. */
@@ -39,6 +40,14 @@ public sealed interface Event {
 
     /** The faults and the load are over, and healing has been waited for. A census of everything follows. */
     record Audit(long start, String trouble) implements Event {}
+
+    /**
+     * What the disks held in the end, after some files had been damaged with no query to notice.
+     *
+     * @param unsound the segments that lack three equal files
+     * @param leftOver the files that no table lists
+     */
+    record Inspection(int filesDamaged, List<String> unsound, List<String> leftOver) implements Event {}
 
     enum Demand {
         /** At most two nodes are affected, so reading and writing go on. */

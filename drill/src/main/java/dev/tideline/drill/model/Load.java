@@ -17,6 +17,9 @@ public record Load(int id, String table, int size) {
 
     public static final List<String> TABLES = List.of(EVENTS, LINKS, NOTES);
 
+    /** It stands for two tables at once. */
+    public static final String VIEW = "CREATE VIEW cargo AS SELECT * FROM events UNION ALL SELECT * FROM notes";
+
     /** Saved before the first fault. */
     public static final List<Load> BASE = List.of(new Load(0, EVENTS, 120_000), new Load(1, LINKS, 6_000));
 

@@ -38,7 +38,7 @@ public final class Oracle {
         Stream<String> lines = switch (query.shape()) {
             case CENSUS -> throw new AssertionError();
             case FILTER -> cheap.map(row -> line(row.w(), row.n(), row.b()));
-            case TOTALS ->
+            case TOTALS, VIEW ->
                 groups(
                         Stream.concat(events.stream(), rows(loads, Load.NOTES).stream()),
                         row -> row.a() % 7,
@@ -62,6 +62,17 @@ public final class Oracle {
             case LARGE_JOIN -> Stream.of(selfJoin(events));
             case NOT_IN -> notIn(events, targets(links));
             case REACH -> reach(query.parameter(), links).stream().map(Oracle::line);
+            case TEXT_GROUPS ->
+                groups(events.stream(), row -> line(row.tag()), (key, rows) -> line(key, rows.size(), total(rows)));
+            case TEXT_JOIN -> joinByTag(cheap, links);
+            case PARTITION_JOIN -> joinByPartitionKey(cheap, events);
+            case PARTITION_WINDOW -> Orders.runningTotals(events);
+            case GLOBAL_WINDOW -> Orders.ranks(cheap);
+            case SORTED -> Orders.byTag(cheap);
+            case SPILLED_SORT -> Orders.byTag(events.stream());
+            case SPILLED_SHUFFLE -> Roads.shuffled();
+            case SHUFFLED_JOIN -> Stream.of(Roads.onward());
+            case SPREAD_REACH -> Roads.below(query.parameter());
         };
         return lines.toList();
     }
@@ -103,6 +114,21 @@ public final class Oracle {
                 arriving.getOrDefault(event.a(), List.of()).stream().map(link -> line(event.a(), link.a() % 2)));
     }
 
+    private static Stream<String> joinByTag(Stream<Row> events, List<Row> links) {
+        Map<String, List<Row>> tagged =
+                links.stream().filter(link -> link.tag() != null).collect(groupingBy(Row::tag));
+        return events.flatMap(event -> tagged.getOrDefault(event.tag(), List.of()).stream()
+                .map(link -> line(event.tag(), link.w(), link.n())));
+    }
+
+    private static Stream<String> joinByPartitionKey(Stream<Row> left, List<Row> right) {
+        Map<Integer, List<Row>> matches = right.stream().collect(groupingBy(Row::a));
+        return groups(
+                left,
+                Row::a,
+                (key, rows) -> line(key, rows.size() * matches.get(key).size(), rows.size() * total(matches.get(key))));
+    }
+
     private static String selfJoin(List<Row> rows) {
         Map<Integer, Long> matches = rows.stream().collect(groupingBy(Row::b, counting()));
         long pairs = rows.stream().mapToLong(row -> matches.get(row.b())).sum();
@@ -134,8 +160,7 @@ public final class Oracle {
         return found;
     }
 
-    private static Stream<String> groups(
-            Stream<Row> rows, Function<Row, Integer> key, BiFunction<Integer, List<Row>, String> line) {
+    static <K> Stream<String> groups(Stream<Row> rows, Function<Row, K> key, BiFunction<K, List<Row>, String> line) {
         return rows.collect(groupingBy(key)).entrySet().stream()
                 .map(group -> line.apply(group.getKey(), group.getValue()));
     }
@@ -151,7 +176,7 @@ public final class Oracle {
         return new HashSet<>(rows.stream().map(Row::b).toList());
     }
 
-    private static long total(List<Row> rows) {
+    static long total(List<Row> rows) {
         return rows.stream().mapToLong(Row::amount).sum();
     }
 
@@ -159,7 +184,7 @@ public final class Oracle {
         return rows.stream().mapToInt(Row::b).max().orElseThrow();
     }
 
-    private static String line(Object... values) {
+    static String line(Object... values) {
         return Arrays.stream(values).map(String::valueOf).collect(joining("|"));
     }
 }

@@ -5,6 +5,7 @@ import static dev.tideline.drill.model.Load.LINKS;
 import static dev.tideline.drill.model.Load.NOTES;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The queries that the drill asks. {@link Oracle} answers each of them without the engine. */
 public enum Shape {
@@ -31,7 +32,33 @@ public enum Shape {
     REACH(
             "WITH RECURSIVE reach(place) AS (SELECT $p UNION SELECT l.b FROM reach r JOIN $links l ON l.a = r.place)"
                     + " SELECT place FROM reach",
-            LINKS);
+            LINKS),
+    TEXT_GROUPS("SELECT tag, COUNT(*), SUM(amount) FROM $events e GROUP BY tag", EVENTS),
+    TEXT_JOIN(
+            "SELECT e.tag, l.w, l.n FROM $events e JOIN $links l ON l.tag = e.tag WHERE e.amount < $p", EVENTS, LINKS),
+    /** Both sides are partitioned by the key, so each partition joins its own rows. */
+    PARTITION_JOIN(
+            "SELECT x.a, COUNT(*), SUM(y.amount) FROM $events x JOIN $events y ON x.a = y.a WHERE x.amount < $p"
+                    + " GROUP BY x.a",
+            EVENTS),
+    PARTITION_WINDOW("SELECT w, n, SUM(amount) OVER (PARTITION BY a ORDER BY w, n) FROM $events e", EVENTS),
+    GLOBAL_WINDOW(
+            "SELECT w, n, RANK() OVER (PARTITION BY b % 5 ORDER BY amount) FROM $events e WHERE amount < $p", EVENTS),
+    VIEW("SELECT a % 7, COUNT(*), SUM(amount), MAX(b) FROM $cargo c GROUP BY a % 7", EVENTS, NOTES),
+    SORTED("SELECT w, n FROM $events e WHERE amount < $p ORDER BY tag, w, n", EVENTS),
+    /** With the base writes, its keys are more than a gateway sorts in memory. */
+    SPILLED_SORT("SELECT w, n FROM $events e ORDER BY tag || repeat(' ', 600), w, n", EVENTS),
+    SPILLED_SHUFFLE(Roads.SHUFFLE),
+    SHUFFLED_JOIN("SELECT COUNT(*), SUM(y.b) FROM roads x JOIN roads y ON y.a = x.b"),
+    SPREAD_REACH("WITH RECURSIVE reach(place) AS (SELECT CAST($p AS BIGINT)"
+            + " UNION SELECT l.b FROM reach r JOIN roads l ON l.a = r.place) SELECT place FROM reach");
+
+    /** Each takes much of a node's memory, so one client asks them in turn, and only if it is told to. */
+    public static final List<Shape> HEAVY = List.of(SPILLED_SORT, SPILLED_SHUFFLE, SHUFFLED_JOIN, SPREAD_REACH);
+
+    public static final List<Shape> ORDINARY = Stream.of(values())
+            .filter(shape -> shape != CENSUS && !HEAVY.contains(shape))
+            .toList();
 
     private final String template;
     private final List<String> tables;
@@ -49,8 +76,11 @@ public enum Shape {
         return tables;
     }
 
-    /** A row from the wire, in the oracle's form. */
-    public String line(String[] values) {
+    /** A row from the wire, in the oracle's form. Where order matters, that includes its position. */
+    public String line(int position, String[] values) {
+        if (this == SORTED || this == SPILLED_SORT) {
+            return position + "|" + String.join("|", values);
+        }
         return this == DOUBLE_SUM && values[0] != null
                 ? Double.valueOf(values[0]).toString()
                 : String.join("|", values);

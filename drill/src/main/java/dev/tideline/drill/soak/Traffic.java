@@ -66,6 +66,7 @@ final class Traffic {
         create(seeds, Load.EVENTS, "PARTITION BY HASH (a) PARTITIONS 24");
         create(seeds, Load.LINKS, "PARTITION BY HASH (a) PARTITIONS 8");
         create(seeds, Load.NOTES, "");
+        run(seeds, Load.VIEW);
         for (Load load : Load.BASE) {
             copy(seeds, load);
         }
@@ -77,8 +78,10 @@ final class Traffic {
             repeat("inserts", 500, this::insert);
         }
         repeat("scratch tables", 1000, this::useScratchTable);
-        repeat("cancels", 1000, this::cancel);
-        repeat("dropped queries", 1000, this::dropQuery);
+        repeat("cancels", 1000, random -> cancel(random, ENDLESS));
+        repeat("dropped queries", 1000, random -> dropQuery(random, ENDLESS));
+        repeat("oversized cancels", 1000, random -> cancel(random, OVERSIZED));
+        repeat("oversized dropped queries", 1000, random -> dropQuery(random, OVERSIZED));
         repeat("oversized queries", 5000, this::askTooMuch);
         repeat("dropped loads", 1000, this::dropLoad);
         repeat("dropped handshakes", 500, this::dropHandshake);
@@ -116,7 +119,7 @@ final class Traffic {
     }
 
     private void query(SplittableRandom random) throws SQLException {
-        Shape shape = Shape.values()[random.nextInt(1, Shape.values().length)];
+        Shape shape = Shape.ORDINARY.get(random.nextInt(Shape.ORDINARY.size()));
         int newest = nextWrite.get();
         String sql = Query.of(shape, newest - 100, newest, random.nextInt(4) == 0, random.nextInt(20, 400))
                 .sql();
@@ -142,7 +145,7 @@ final class Traffic {
                 random,
                 "SET tideline.load_id = 'soak-%d'; INSERT INTO %s VALUES (%s)"
                         .formatted(
-                                load.id(), load.table(), load.rows().getFirst().csv()));
+                                load.id(), load.table(), load.rows().getFirst().sql()));
     }
 
     private void useScratchTable(SplittableRandom random) throws SQLException, IOException {
@@ -154,9 +157,9 @@ final class Traffic {
         run(random, "SELECT COUNT(*) FROM system.queries; DROP TABLE " + load.table());
     }
 
-    private void cancel(SplittableRandom random) throws SQLException, IOException, InterruptedException {
+    private void cancel(SplittableRandom random, String sql) throws SQLException, IOException, InterruptedException {
         try (StreamingClient client = new StreamingClient(anyUrl(random))) {
-            Thread query = startEndless(client, CANCELLED);
+            Thread query = start(client, sql, CANCELLED);
             Thread.sleep(random.nextInt(100));
             // A request that comes before the statement has begun cancels nothing.
             do {
@@ -165,9 +168,9 @@ final class Traffic {
         }
     }
 
-    private void dropQuery(SplittableRandom random) throws SQLException, InterruptedException {
+    private void dropQuery(SplittableRandom random, String sql) throws SQLException, InterruptedException {
         try (StreamingClient client = new StreamingClient(anyUrl(random))) {
-            startEndless(client, "08006");
+            start(client, sql, "08006");
             Thread.sleep(random.nextInt(100));
         }
     }
@@ -180,12 +183,13 @@ final class Traffic {
         }
     }
 
-    private Thread startEndless(StreamingClient client, String expectedEnd) {
+    private Thread start(StreamingClient client, String sql, String expectedEnd) {
         return Thread.startVirtualThread(() -> {
             try {
-                client.run(ENDLESS);
+                client.run(sql);
             } catch (SQLException e) {
-                if (!expectedEnd.equals(e.getSQLState())) {
+                boolean tooLarge = sql.equals(OVERSIZED) && OUT_OF_MEMORY.equals(e.getSQLState());
+                if (!tooLarge && !expectedEnd.equals(e.getSQLState())) {
                     fail("interrupted queries", e);
                 }
             }

@@ -197,6 +197,18 @@ class VerdictTest {
     }
 
     @Test
+    void theDisksHoldTooLittleOrTooMuch() throws IOException {
+        events.add(new Event.Inspection(1, List.of("a segment"), List.of("a file")));
+        assertThat(brokenIfTheAuditFinds()).containsExactly(Promise.SCRUBBED, Promise.DELETED);
+    }
+
+    @Test
+    void aNodeThatNobodyStoppedSaysThatItIsStopping() throws IOException {
+        read(10, 11, Call.STOPPING, FILTER, List.of());
+        assertThat(brokenIfTheAuditFinds()).containsExactly(Promise.EXPLICIT_ERRORS);
+    }
+
+    @Test
     void aTableVanishesEarlyOrOutlivesItsDrop() throws IOException {
         Query scratch = Query.census(List.of("scratch"), 0);
         read(10, 11, Call.NO_SUCH_TABLE, scratch, List.of());

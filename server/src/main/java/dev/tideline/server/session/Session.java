@@ -130,7 +130,7 @@ public final class Session implements AutoCloseable {
                     Statement.CreateAggregate _,
                     Statement.DropAggregate _,
                     Statement.AlterNode _ -> {
-                return write(request, Optional.empty());
+                return write(request, Optional.empty(), caller);
             }
             default -> {
                 return writeOnce(request);
@@ -166,22 +166,28 @@ public final class Session implements AutoCloseable {
     /** The load id lasts until a write under it succeeds, so a client may simply repeat one that failed. */
     private String writeOnce(Request request) throws IOException {
         List<Object> write = List.of(request.text(), request.parameters());
-        Optional<String> loadId = settings().loadIdFor(write);
+        String id = settings().get(Setting.LOAD_ID);
+        LoadId loadId = settings().loadId();
+        if (id.isEmpty() || !loadId.serves(write)) {
+            return write(request, Optional.empty(), caller);
+        }
+        Client client = new ChecksummedClient(caller.client(), loadId::dataEnded);
         try {
-            String tag = write(request, loadId);
+            String tag = write(
+                    request,
+                    Optional.of(id),
+                    new Database.Caller(caller.account(), settings(), interruption(), client));
             settings().reset(Setting.LOAD_ID.label);
             return tag;
         } catch (SqlException e) {
-            if (e.state() == SqlState.OUTCOME_UNKNOWN || e.state() == SqlState.UNREACHABLE) {
-                settings().reserveLoadIdFor(write);
-            }
+            loadId.failed(write, e.state());
             throw e;
         }
     }
 
-    private String write(Request request, Optional<String> loadId) throws IOException {
+    private String write(Request request, Optional<String> loadId, Database.Caller writer) throws IOException {
         try {
-            String tag = database.write(request, loadId, caller);
+            String tag = database.write(request, loadId, writer);
             blockHasWritten |= block == Block.OPEN;
             return tag;
         } catch (SqlException e) {

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,8 +17,7 @@ public final class Settings {
     private final Map<Setting, String> initial = new EnumMap<>(Setting.class);
     private final Map<Setting, String> values = new EnumMap<>(Setting.class);
 
-    /** The write in doubt under the current load id, or null. */
-    private Object loadIdOwner;
+    private LoadId loadId = new LoadId();
 
     Settings(Map<String, String> startup) {
         for (Setting setting : Setting.values()) {
@@ -59,16 +57,9 @@ public final class Settings {
         return Setting.duration(values.get(Setting.STATEMENT_TIMEOUT));
     }
 
-    /** An id that one write may have been saved under is never given to another, which would be dropped as its repeat. */
-    Optional<String> loadIdFor(Object write) {
-        if (loadIdOwner != null && !loadIdOwner.equals(write)) {
-            reset(Setting.LOAD_ID.label);
-        }
-        return Optional.of(values.get(Setting.LOAD_ID)).filter(id -> !id.isEmpty());
-    }
-
-    void reserveLoadIdFor(Object write) {
-        loadIdOwner = write;
+    /** Each SET of the id starts a new one. */
+    LoadId loadId() {
+        return loadId;
     }
 
     /** The settings that the protocol announces to clients. */
@@ -82,7 +73,7 @@ public final class Settings {
         Setting setting = Setting.named(name);
         try {
             values.put(setting, setting.check.apply(value));
-            loadIdOwner = setting == Setting.LOAD_ID ? null : loadIdOwner;
+            loadId = setting == Setting.LOAD_ID ? new LoadId() : loadId;
         } catch (IllegalArgumentException e) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER,

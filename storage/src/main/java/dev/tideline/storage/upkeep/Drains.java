@@ -35,7 +35,7 @@ public final class Drains {
         Map<Command.FinishDrain, Long> empty = new HashMap<>();
         for (Member member : state.members()) {
             long began = member.postings().getLast().version();
-            // An upload that begins later sends the node nothing, but an earlier one may yet commit copies there.
+            // An earlier write may yet commit copies there. The catalog itself guards against late moves and merges.
             if (member.duty() == Member.Duty.DRAINING
                     && !member.voter()
                     && state.uploads().floorKey(began) == null
@@ -50,7 +50,10 @@ public final class Drains {
             pins.wantHorizon(version);
             if (pins.horizon() >= version || !catalog.isUp(finish.node())) {
                 catalog.submit(finish).orThrow();
-                LOG.info("Node {} is drained", finish.node());
+                LOG.info(
+                        "Node {} is {}",
+                        finish.node(),
+                        catalog.local().members().get(finish.node()).duty());
             }
         });
     }
