@@ -15,7 +15,7 @@ final class Examiner implements AutoCloseable {
         this.tally = tally;
         postgres = new StreamingClient(postgresUrl);
         postgres.run(
-                "SET search_path = public, pg_catalog; SET statement_timeout = '5s'; SET max_parallel_workers_per_gather = 0");
+                "SET search_path = public, pg_catalog; SET statement_timeout = '20s'; SET max_parallel_workers_per_gather = 0");
         for (String url : nodeUrls) {
             gateways.add(new StreamingClient(url));
             // A hang must show as a mismatch.
@@ -28,14 +28,13 @@ final class Examiner implements AutoCloseable {
             postgres.run(statement.postgres());
             gateways.getFirst().run(statement.tideline());
         }
-        for (Relation table : world.tables) {
-            postgres.run("ANALYZE " + table.sql());
-        }
+        postgres.run("SET default_statistics_target = 5; ANALYZE " + world.tableNames());
     }
 
     void drop(World world) throws SQLException {
-        postgres.run(world.dropStatement());
-        gateways.getFirst().run(world.dropStatement());
+        String drop = "DROP TABLE " + world.tableNames() + " CASCADE";
+        postgres.run(drop);
+        gateways.getFirst().run(drop);
     }
 
     void examine(long seed, Question question) throws SQLException {
@@ -64,7 +63,8 @@ final class Examiner implements AutoCloseable {
                 1);
         Dice dice = new Dice(seed * 31 + 7);
         for (String barriers : List.of("needed", "all")) {
-            int node = dice.below(gateways.size());
+            // The large table needs no shrunken sizes, and would take minutes in portions of ten rows.
+            int node = dice.below(question.forTideline().contains("_large ") ? 2 : gateways.size());
             String settings = "SET tideline.barriers = '%s'; SET tideline.task_failure_rate = %s"
                     .formatted(barriers, dice.pick("0.01", "0.05", "0.2"));
             gateways.get(node).run(settings);

@@ -32,6 +32,10 @@ record Relation(String sql, List<Term> columns, double rows) {
                 rows);
     }
 
+    Term column(String name) {
+        return columns.stream().filter(column -> column.name().equals(name)).findFirst().orElseThrow();
+    }
+
     List<Kind> kinds() {
         return columns.stream().map(Term::kind).toList();
     }

@@ -6,6 +6,9 @@ import java.util.stream.Stream;
 /** The shapes that rewrites and streaming rules wait for, which chance alone would seldom put together. */
 record Reports(Dice dice, Selects selects, Scalars scalars, Sources sources, World world) {
     Relation any() {
+        if (dice.oneIn(70)) {
+            return large();
+        }
         return switch (dice.below(6)) {
             case 0 -> star();
             case 1 -> regrouped();
@@ -16,7 +19,23 @@ record Reports(Dice dice, Selects selects, Scalars scalars, Sources sources, Wor
         };
     }
 
-    /** Totals of a large table by the columns of a small one. */
+    private Relation large() {
+        Relation left = sources.aliased(world.large);
+        Relation right = sources.aliased(dice.oneIn(3) ? world.tables.getFirst() : world.large);
+        String key = dice.pick("id", "u");
+        String match = left.column(key).sql() + " = " + right.column(key).sql();
+        List<Kind> kinds = dice.some(2, () -> dice.oneIn(3) ? Kind.TEXT : Kind.any(dice));
+        return switch (dice.below(5)) {
+            case 0 -> grouped(List.of(left.column(dice.pick("id", "k", "u"))), totals(left), left.sql() + where(left), "");
+            case 1 -> query(
+                    List.of(scalars.column(left.columns())),
+                    "%s WHERE %s (SELECT 1 FROM %s WHERE %s AND %s)".formatted(left.sql(), dice.pick("EXISTS", "NOT EXISTS"), right.sql(), match, scalars.condition(right.columns())));
+            case 2 -> selects.select(kinds, left, List.of(), 0);
+            default -> selects.select(kinds, Sources.joined(left, dice.pick(" JOIN ", " LEFT JOIN ", " FULL JOIN "), right, " ON " + match, 1), List.of(), 0);
+        };
+    }
+
+    /** Totals of a long table by the columns of a short one. */
     private Relation star() {
         Relation facts = sources.aliased(world.tables.get(dice.oneIn(3) ? 1 : 0));
         Relation labels = sources.table(facts.rows() > 1000 ? 9 : 60);

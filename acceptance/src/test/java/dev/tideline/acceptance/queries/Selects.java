@@ -84,7 +84,7 @@ final class Selects {
         return dice.oneIn(2) ? grouped(kinds, table, " FROM " + table.sql(), true) : select(kinds, table, List.of(), 0);
     }
 
-    private Relation select(List<Kind> kinds, Relation from, List<Term> outer, int depth) {
+    Relation select(List<Kind> kinds, Relation from, List<Term> outer, int depth) {
         List<Term> own = from.columns();
         String source = " FROM " + from.sql() + where(from, outer, depth);
         if (dice.below(5) < 2) {

@@ -145,7 +145,7 @@ final class Sources {
         return on.endsWith(".id") ? 1 / Math.max(1, right.rows()) : left.sql().contains(" JOIN ") ? 0.25 : 0.125;
     }
 
-    private static Relation joined(Relation left, String join, Relation right, String on, double share) {
+    static Relation joined(Relation left, String join, Relation right, String on, double share) {
         return new Relation(
                 left.sql() + join + right.sql() + on,
                 Stream.concat(left.columns().stream(), right.columns().stream()).toList(),

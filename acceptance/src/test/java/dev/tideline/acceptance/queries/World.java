@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.queries;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -41,6 +42,9 @@ final class World {
     /** The column by which most tables are partitioned. */
     final String key;
 
+    /** 72,000 rows, for the operators' ways with many keys. Its id is unique, and its u nearly so. */
+    final Relation large;
+
     private final Dice dice;
     private final int partitions;
 
@@ -51,6 +55,7 @@ final class World {
         for (int rows : TABLE_ROWS) {
             table("w%d_%c".formatted(number, 'a' + tables.size()), rows);
         }
+        large = multiplied(tables.getFirst(), "w%d_large".formatted(number));
         for (int count = 0; count < 4; count++) {
             String name = "w%d_view%d".formatted(number, count);
             Relation query = new Selects(dice, this).query(dice.some(5, () -> Kind.any(dice)), List.of(), 1, 300);
@@ -59,8 +64,8 @@ final class World {
         }
     }
 
-    String dropStatement() {
-        return tables.stream().map(Relation::sql).collect(Collectors.joining(", ", "DROP TABLE ", " CASCADE"));
+    String tableNames() {
+        return Stream.concat(tables.stream(), Stream.of(large)).map(Relation::sql).collect(Collectors.joining(", "));
     }
 
     private void table(String name, int rows) {
@@ -85,6 +90,19 @@ final class World {
                         .map(column -> new Term(column.name(), column.kind()))
                         .toList(),
                 rows));
+    }
+
+    private Relation multiplied(Relation table, String name) {
+        String values = table.columns().stream()
+                .map(column -> switch (column.sql()) {
+                    case "id", "k" -> "%1$s * 24 + copy AS %1$s".formatted(column.sql());
+                    case "u" -> "u || id * 12 + copy % 12 AS u";
+                    default -> column.sql();
+                })
+                .collect(Collectors.joining(", "));
+        statements.add(Spelling.of("CREATE TABLE %s«%s¦» AS SELECT %s FROM %s, generate_series(0, 23) copies (copy)"
+                .formatted(name, partitioning(), values, table.sql())));
+        return new Relation(name, table.columns(), table.rows() * 24);
     }
 
     private String partitioning() {
