@@ -14,7 +14,7 @@ The decision is made on pipelines that are already laid out, by following the pa
 would be broadcast. The same test lets a grouping above a join stay in its partition.
 
 Within a unit, the side that is guessed to be smaller is read first, and its keys filter the scan of the other (`PartitionJoins`). That holds for anti and left joins too, since a right row that
-matches nothing is in neither's result. So query 21's two searches of all `lineitem` build tables of a few thousand rows.
+matches nothing is in neither's result. So query 21's two searches of all `lineitem` keep only the lines of the orders that are still in question.
 
 **Every tree of up to ten inputs is tried** (`JoinSearch`), at a cost for each join that depends on whether it stays in place, is broadcast or is shuffled. Keys are closed under equality first.
 
@@ -39,7 +39,10 @@ The last column is read from the plans: the changes were not timed one by one.
   A table that leaves the processor's cache costs as much for each row as a shuffle does, so past the usual limit the two are now weighed one for one, and text counts fourfold.
 - **Searching everywhere.** In the freight mix's `chain_shock_to_customer` the search believed that a threshold keeps millions of keys, and broadcast the fact table's side instead. The recorded plan caught it.
   A grouping's size can be guessed a hundred times too high, so joins that have one among their inputs keep the old order, which never builds on the largest table.
+- **Grouping each batch as it is scanned**, rather than after its unit, when groups are few (930d712, removed in 7d9263e). Query 1 took 373 with it and 288 to 389 without, and two light
+  freight sums were about a tenth slower with it, since every unit then starts its states afresh.
 
 ## Limits
-Both tables need the same number of partitions, and each partition must fit in a unit (about four million rows, both sides together) on one set of replicas. If any does not, the whole join is shuffled or broadcast as before.
+Both tables need the same number of partitions, and each partition must fit in a unit (about four million rows, both sides together) on one set of replicas. A unit cannot spill, so what it would keep of
+its largest partition, unfiltered, must also fit in a fifth of a core's budget. If any does not, the whole join is shuffled or broadcast as before.
 At 60 TB in 800 partitions that is every large join: there this helps only once partitions can be cut by key.

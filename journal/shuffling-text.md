@@ -9,6 +9,7 @@ figures moved by up to half from run to run. They are medians of three to six.
 | before | 749 | 775 | 403 |
 | rows sorted by bucket in blocks of 32,768; small reducers; rows passed unmerged | 488 to 970 | 475 to 839 | 379 to 394 |
 | rows dealt into buckets in one pass; sums in longs; dictionaries read ahead | 348 | 290 | 285 |
+| a sieve before a large index; a shuffle where a broadcast was only a little cheaper | 305 | 299 | 156 |
 
 ## What was kept
 - **Rows are dealt, not gathered** (`Dealer`). One pass reads them in order and appends each to its bucket, so a reducer's share is one run of bytes, and its codes need not travel.
@@ -19,6 +20,7 @@ figures moved by up to half from run to run. They are medians of three to six.
   Numeric keys are always merged, since they usually index an array.
 - **Sums in longs** (`NarrowSums`). `quantity * price` has a 128-bit type, but the snapshot's bounds prove that it fits 64.
 - **Grouping by the partition key before a join**, even into many groups: `revenue_by_category` went from 104 to 34.
+- **A sieve of ten to twenty bits a key** goes before a large index of strings, once most lookups have found nothing (`TagSieve`).
 - A join no longer looks for repeats among the strings that it only carries, once they prove to have none.
 
 ## What is left

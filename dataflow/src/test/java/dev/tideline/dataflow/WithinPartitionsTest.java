@@ -30,6 +30,15 @@ class WithinPartitionsTest {
     }
 
     @Test
+    void partitionsThatWouldNotFitInMemoryAreNotJoinedInPlace() {
+        Memory little = new Memory(1000, 1 << 20, 1 << 20, 1 << 20);
+        Trial trial = new Trial().table("a", 1000, 5).table("b", 300, 5).on(Trial.BROADCAST.with(little));
+        Client client = trial.run("SELECT count(*) FROM a JOIN b ON a.x = b.x");
+        assertThat(client.rows()).containsExactly(List.of(300L));
+        assertThat(client.counts().tasks()).isGreaterThan(5);
+    }
+
+    @Test
     void tablesPartitionedDifferentlyAreNotJoinedInPlace() {
         Trial trial = new Trial().table("a", 1000, 5).table("b", 300, 4).on(Trial.BROADCAST);
         assertThat(trial.answer("SELECT count(*) FROM a JOIN b ON a.x = b.x")).containsExactly(List.of(300L));

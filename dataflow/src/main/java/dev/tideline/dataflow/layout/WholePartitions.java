@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.layout;
 
+import dev.tideline.columns.Type;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Unit;
@@ -7,9 +8,11 @@ import dev.tideline.dataflow.protocol.Work;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.estimate.Partitioning;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,12 +26,16 @@ record WholePartitions(Layout layout) {
     /** A table with more units than this for each partition is too large, and they are not worth listing. */
     private static final int MOST_PARTS = 128;
 
+    /** For each row of a hash table. */
+    private static final int INDEX_BYTES = 24;
+
     /** Groups leave as their partitions end, so this is only for those that no client is waiting for. */
     Optional<Pipeline> group(Plan.Grouped grouped, Placed input) {
         return only(input, false)
                 .filter(pipeline -> partitioning(pipeline)
                         .filter(rows -> rows.keepsTogether(grouped.keys()))
                         .isPresent())
+                .filter(pipeline -> fits(mostBytes(pipeline)))
                 .flatMap(pipeline -> byPartition(pipeline.scanUnits())
                         .map(units -> new Pipeline(
                                 pipeline.source(),
@@ -52,6 +59,9 @@ record WholePartitions(Layout layout) {
         int id = left.lastId() + 1;
         Map<Integer, Job.Neighbour> neighbours = new TreeMap<>(table(left).neighbours());
         boolean larger = layout.estimates.rows(join.right()) > layout.estimates.rows(join.left());
+        if (!fits(mostBytes(right) + (larger ? mostBytes(left) : 0))) {
+            return Optional.empty();
+        }
         neighbours.put(id, new Job.Neighbour(table(right).with(Map.of()), shifted(right.fragment(), id), larger));
         table(right)
                 .neighbours()
@@ -72,6 +82,29 @@ record WholePartitions(Layout layout) {
                 join,
                 List.of(left.fragment(), new Plan.Received(id, join.right().columns())));
         return byPartition(parts).map(units -> new Pipeline(table(left).with(neighbours), units, fragment, inputs));
+    }
+
+    /** A unit cannot spill, and a shuffle can. */
+    private boolean fits(double bytes) {
+        return bytes <= layout.query.sizes().memory().mostDraftBytes();
+    }
+
+    /** What it would take to keep the rows of the largest partition, if no filter dropped any. */
+    private double mostBytes(Pipeline pipeline) {
+        Map<Integer, Long> rows = new HashMap<>();
+        for (Unit unit : pipeline.scanUnits()) {
+            Work.Scan scan = (Work.Scan) unit.work();
+            scan.morsels()
+                    .forEach(morsel ->
+                            rows.merge(scan.partition(), (long) morsel.toRow() - morsel.fromRow(), Long::sum));
+        }
+        List<Type> types = pipeline.fragment().types();
+        double text = types.stream().anyMatch(type -> type.layout() == Type.Layout.TEXT)
+                ? Bounds.table(layout.snapshot, table(pipeline).scan())
+                        .map(stored -> stored.bytes() / (1.0 + stored.rows()))
+                        .orElse(0.0)
+                : 0;
+        return rows.values().stream().reduce(0L, Math::max) * (INDEX_BYTES + Long.BYTES * types.size() + text);
     }
 
     /** One unit for each partition, largest first. */
