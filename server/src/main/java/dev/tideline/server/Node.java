@@ -14,11 +14,14 @@ import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.host.ThreadedHost;
 import dev.tideline.server.access.Logins;
 import dev.tideline.server.access.Protection;
+import dev.tideline.server.console.ClusterOverview;
+import dev.tideline.server.console.Console;
 import dev.tideline.server.gateway.Doorkeeper;
 import dev.tideline.server.gateway.Gateway;
 import dev.tideline.server.gateway.WarmUp;
 import dev.tideline.server.http.HttpPort;
 import dev.tideline.server.queue.QueryQueue;
+import dev.tideline.server.session.Database;
 import dev.tideline.server.system.Activity;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.SystemTables;
@@ -74,7 +77,7 @@ public final class Node {
         Logins logins = new Logins(keys);
         // Both ports open first, so that a second copy of this node fails before it touches the folder.
         SqlListener listener = new SqlListener(options.sqlAddress(), logins, toClients, workingBytes);
-        new HttpPort(options.httpAddress(), options.host(), toClients, logins, listener::isServing);
+        HttpPort http = new HttpPort(options.httpAddress(), options.host(), toClients, logins, listener::isServing);
         FolderVersion.check(options.directory());
         if (keys.credentials().isPresent()) {
             Path file = Files.createDirectories(options.directory()).resolve("authority.pem");
@@ -120,7 +123,9 @@ public final class Node {
         logins.findUsersIn(catalog);
         Gateway gateway =
                 new Gateway(catalog, storage, engine, new SystemTables(catalog, storage, log, activity), log, queue);
-        listener.serve(new Doorkeeper(gateway, catalog, log));
+        Database database = new Doorkeeper(gateway, catalog, log);
+        Console.serve(http, database, new ClusterOverview(catalog, storage, log));
+        listener.serve(database);
         shutdownHooks.accept(new Thread(() -> stop(listener, catalog), "stop"));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());
         return catalog;

@@ -90,7 +90,7 @@ public final class HttpPort {
                 int status = isReady ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE;
                 reply(exchange, status, isReady ? "ready" : "starting");
             }
-            default -> reply(exchange, HttpURLConnection.HTTP_NOT_FOUND, "try /health or /ready");
+            default -> reply(exchange, HttpURLConnection.HTTP_NOT_FOUND, "try /console, /health or /ready");
         }
     }
 

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Each node remembers the queries of its own clients, in memory. Reading the log asks every node that is up. */
@@ -28,9 +29,13 @@ public final class QueryLog {
     private static final int REMEMBERED = 1000;
     private static final Duration PATIENCE = Duration.ofSeconds(2);
     private static final Codec<Page> CODEC = Codec.of(Page.class);
+    private static final Codec<Wanted> WANTED = Codec.of(Wanted.class);
     private static final Codec<Cancel> REQUESTS = Codec.of(Cancel.class);
 
     public record Page(List<QuerySummary> queries) {}
+
+    /** Which of a node's queries are wanted: all that are running, and so many of the last to end. */
+    private record Wanted(int ended, long userId, boolean everyones) {}
 
     private record Cancel(long query, long userId, boolean byAdmin) {}
 
@@ -51,7 +56,10 @@ public final class QueryLog {
                 (_, request) ->
                         CompletableFuture.completedFuture(new byte[cancelHere(REQUESTS.decode(request)) ? 1 : 0]));
         this.calls = new Calls(
-                transport, CHANNEL, (_, _) -> CompletableFuture.supplyAsync(() -> CODEC.encode(new Page(local()))));
+                transport,
+                CHANNEL,
+                (_, request) ->
+                        CompletableFuture.supplyAsync(() -> CODEC.encode(new Page(local(WANTED.decode(request))))));
     }
 
     public int node() {
@@ -102,14 +110,23 @@ public final class QueryLog {
         return allowed;
     }
 
-    /** Oldest first. A node that does not answer is left out: this is most needed when nodes are failing. */
+    /** Those that the account may see, with only so many of each node's that have ended. */
+    public List<QuerySummary> latest(Account by, int ended) {
+        return everywhere(new Wanted(ended, by.id(), by.has(Role.ADMIN)));
+    }
+
     List<QuerySummary> everywhere() {
+        return everywhere(new Wanted(REMEMBERED, 0, true));
+    }
+
+    /** Oldest first. A node that does not answer is left out: this is most needed when nodes are failing. */
+    private List<QuerySummary> everywhere(Wanted wanted) {
         List<CompletableFuture<byte[]>> answers = catalog.local().members().stream()
                 .map(Member::number)
                 .filter(node -> node != node() && catalog.isUp(node))
-                .map(node -> calls.call(node, new byte[0], PATIENCE).exceptionally(_ -> null))
+                .map(node -> calls.call(node, WANTED.encode(wanted), PATIENCE).exceptionally(_ -> null))
                 .toList();
-        List<QuerySummary> all = local();
+        List<QuerySummary> all = local(wanted);
         for (CompletableFuture<byte[]> answer : answers) {
             if (answer.join() instanceof byte[] page) {
                 all.addAll(CODEC.decode(page).queries());
@@ -119,9 +136,17 @@ public final class QueryLog {
         return all;
     }
 
-    private synchronized List<QuerySummary> local() {
-        List<QuerySummary> all = new ArrayList<>(ended);
-        running.values().forEach(query -> all.add(query.progress().get()));
+    private synchronized List<QuerySummary> local(Wanted wanted) {
+        Predicate<QuerySummary> visible = query -> wanted.everyones() || query.userId() == wanted.userId();
+        List<QuerySummary> all = new ArrayList<>(ended.reversed().stream()
+                .filter(visible)
+                .limit(Math.max(0, wanted.ended()))
+                .toList()
+                .reversed());
+        running.values().stream()
+                .map(query -> query.progress().get())
+                .filter(visible)
+                .forEach(all::add);
         return all;
     }
 }

@@ -1,0 +1,98 @@
+package dev.tideline.server.console;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.dataflow.gateway.Progress;
+import dev.tideline.server.session.Client;
+import dev.tideline.server.session.Interruption;
+import dev.tideline.server.session.Rows;
+import dev.tideline.sql.Statement.CopyFormat;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** The page, as a session's client. It is sent one JSON object a line, whose one key says what the news is. */
+final class Browser implements Client {
+    private static final long REPORT_NANOS = Duration.ofMillis(80).toNanos();
+    private static final int MOST_READS = 4;
+
+    /** @param omitted how many more scans and shuffles there are */
+    private record Report(List<Progress.Read> reads, int omitted, long rows) {}
+
+    private final OutputStream out;
+    private Supplier<Progress> progress = () -> new Progress(List.of());
+    private long rows;
+    private long reportedAt = System.nanoTime() - REPORT_NANOS;
+    private boolean gone;
+
+    Browser(OutputStream out) {
+        this.out = out;
+    }
+
+    void follow(Supplier<Progress> statement) {
+        progress = statement;
+        rows = 0;
+    }
+
+    void count(int more) {
+        rows += more;
+    }
+
+    void send(String kind, Object news) {
+        try {
+            out.write(Console.JSON.writeValueAsBytes(Map.of(kind, news)));
+            out.write('\n');
+            out.flush();
+        } catch (IOException closed) {
+            gone = true;
+        }
+    }
+
+    /** Of many reads, it sends those that are still owed something. */
+    void report() {
+        List<Progress.Read> all = progress.get().reads().stream()
+                .filter(read -> read.units().length > 0 || !read.delays().isEmpty())
+                .toList();
+        List<Progress.Read> chosen = all.stream()
+                .sorted(Comparator.comparing(
+                                (Progress.Read read) -> read.delays().isEmpty())
+                        .thenComparing(read -> read.partitionsCounted() == read.units().length))
+                .limit(MOST_READS)
+                .sorted(Comparator.comparingInt(all::indexOf))
+                .toList();
+        send("progress", new Report(chosen, all.size() - chosen.size(), rows));
+        reportedAt = System.nanoTime();
+    }
+
+    /** Reports also find out that the page has been closed, or has cancelled. */
+    @Override
+    public void flushRows() {
+        if (System.nanoTime() - reportedAt >= REPORT_NANOS) {
+            report();
+        }
+    }
+
+    @Override
+    public void notice(String message) {
+        send("notice", message);
+    }
+
+    @Override
+    public boolean hasGone() {
+        return gone;
+    }
+
+    @Override
+    public InputStream copyIn(int columns, boolean binary, Interruption interruption) {
+        throw SqlException.notSupported("COPY in the console");
+    }
+
+    @Override
+    public long copyOut(Rows result, CopyFormat format) {
+        throw SqlException.notSupported("COPY in the console");
+    }
+}

@@ -1,0 +1,48 @@
+package dev.tideline.server.console;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.server.access.Account;
+import dev.tideline.server.system.Ports;
+import dev.tideline.server.system.QueryLog;
+import dev.tideline.server.system.QuerySummary;
+import dev.tideline.storage.Storage;
+import dev.tideline.storage.TableHealth;
+import java.util.List;
+import java.util.Locale;
+
+public record ClusterOverview(Catalog catalog, Storage storage, QueryLog log) implements Overview {
+    /** Shared among the nodes, so that the answer does not grow with the cluster. */
+    private static final int ENDED_QUERIES = 1000;
+
+    @Override
+    public int self() {
+        return catalog.self();
+    }
+
+    @Override
+    public List<Node> nodes() {
+        int leader = catalog.leader().orElse(-1);
+        return catalog.local().members().stream()
+                .map(member -> new Node(
+                        member.number(),
+                        member.host(),
+                        member.port() - Ports.TRANSPORT_OFFSET,
+                        catalog.isUp(member.number()),
+                        member.voter(),
+                        member.number() == leader,
+                        member.duty().name().toLowerCase(Locale.ROOT),
+                        member.rack()))
+                .toList();
+    }
+
+    @Override
+    public List<TableHealth> tables() {
+        return storage.health();
+    }
+
+    @Override
+    public List<QuerySummary> queries(Account account) {
+        return log.latest(
+                account, Math.max(20, ENDED_QUERIES / catalog.local().members().size()));
+    }
+}

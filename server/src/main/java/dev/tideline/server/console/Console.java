@@ -1,0 +1,97 @@
+package dev.tideline.server.console;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpExchange;
+import dev.tideline.catalog.state.User.Role;
+import dev.tideline.columns.SqlException;
+import dev.tideline.server.access.Account;
+import dev.tideline.server.http.HttpPort;
+import dev.tideline.server.session.Database;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The web console: a few files from the jar, and the addresses that their scripts call. */
+public final class Console {
+    static final ObjectMapper JSON = new ObjectMapper();
+
+    /** Nothing inline and nothing from elsewhere. With trusted types, the browser refuses to make markup of any text. */
+    private static final String POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
+            + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+            + " require-trusted-types-for 'script'; trusted-types 'none'";
+
+    private static final Pattern FILE = Pattern.compile("/console/([a-z]+\\.(css|js|svg))");
+    private static final Map<String, String> TYPES =
+            Map.of("html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
+    private static final int MOST_SQL_BYTES = 256 << 10;
+
+    private Console() {}
+
+    public static void serve(HttpPort port, Database database, Overview overview) {
+        port.serve("/console", Role.READER, (exchange, _) -> sendFile(exchange));
+        port.serve("/console/sql", Role.READER, (exchange, account) -> run(exchange, account, database));
+        serveJson(port, "self", account -> Map.of("node", overview.self(), "user", account.name()));
+        serveJson(port, "nodes", _ -> overview.nodes());
+        serveJson(port, "tables", _ -> overview.tables());
+        serveJson(port, "queries", overview::queries);
+    }
+
+    private static void sendFile(HttpExchange exchange) throws IOException {
+        String path = exchange.getRequestURI().getPath();
+        Matcher file = FILE.matcher(path);
+        String name = path.matches("/console/?") ? "index.html" : file.matches() ? file.group(1) : null;
+        try (InputStream content = name == null ? null : Console.class.getResourceAsStream(name)) {
+            if (content == null) {
+                HttpPort.reply(exchange, HttpURLConnection.HTTP_NOT_FOUND, "try /console");
+            } else {
+                send(exchange, TYPES.get(name.substring(name.indexOf('.') + 1)), content.readAllBytes());
+            }
+        }
+    }
+
+    private static void run(HttpExchange exchange, Account account, Database database) throws IOException {
+        byte[] sql = exchange.getRequestBody().readNBytes(MOST_SQL_BYTES + 1);
+        if (!exchange.getRequestMethod().equals("POST")) {
+            HttpPort.reply(exchange, HttpURLConnection.HTTP_BAD_METHOD, "POST the SQL.");
+        } else if (sql.length > MOST_SQL_BYTES) {
+            HttpPort.reply(
+                    exchange, HttpURLConnection.HTTP_ENTITY_TOO_LARGE, "The console takes 256 KB of SQL at most.");
+        } else {
+            begin(exchange, "application/x-ndjson", 0);
+            Script.Mode mode = switch (exchange.getRequestURI().getQuery()) {
+                case "explain" -> Script.Mode.EXPLAIN;
+                case "analyze" -> Script.Mode.ANALYZE;
+                case null, default -> Script.Mode.RUN;
+            };
+            new Script(new Browser(exchange.getResponseBody()), mode)
+                    .run(new String(sql, StandardCharsets.UTF_8), database, account);
+        }
+    }
+
+    private static void serveJson(HttpPort port, String name, Function<Account, Object> value) {
+        port.serve("/console/" + name + ".json", Role.READER, (exchange, account) -> {
+            try {
+                send(exchange, "application/json", JSON.writeValueAsBytes(value.apply(account)));
+            } catch (SqlException failure) {
+                HttpPort.reply(exchange, HttpURLConnection.HTTP_UNAVAILABLE, failure.getMessage());
+            }
+        });
+    }
+
+    private static void send(HttpExchange exchange, String type, byte[] body) throws IOException {
+        begin(exchange, type, body.length);
+        exchange.getResponseBody().write(body);
+    }
+
+    /** A length of 0 means that it is not known. */
+    private static void begin(HttpExchange exchange, String type, int length) throws IOException {
+        exchange.getResponseHeaders().set("Content-Type", type + "; charset=utf-8");
+        exchange.getResponseHeaders().set("Content-Security-Policy", POLICY);
+        exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, length);
+    }
+}

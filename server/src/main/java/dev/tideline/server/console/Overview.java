@@ -1,0 +1,20 @@
+package dev.tideline.server.console;
+
+import dev.tideline.server.access.Account;
+import dev.tideline.server.system.QuerySummary;
+import dev.tideline.storage.TableHealth;
+import java.util.List;
+
+/** What the console asks for again and again. As SQL, those requests would fill the log of queries that they show. */
+public interface Overview {
+    record Node(int node, String host, int port, boolean up, boolean voter, boolean leader, String duty, String rack) {}
+
+    int self();
+
+    List<Node> nodes();
+
+    List<TableHealth> tables();
+
+    /** Those that are running, and the latest that have ended, as far as the account may see them. */
+    List<QuerySummary> queries(Account account);
+}

@@ -1,0 +1,152 @@
+package dev.tideline.server.console;
+
+import com.fasterxml.jackson.databind.util.RawValue;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.ValueText;
+import dev.tideline.dataflow.gateway.Progress;
+import dev.tideline.dataflow.protocol.Errors;
+import dev.tideline.plan.explain.Explain;
+import dev.tideline.server.access.Account;
+import dev.tideline.server.session.Database;
+import dev.tideline.server.session.Request;
+import dev.tideline.server.session.Rows;
+import dev.tideline.server.session.Session;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Runs the editor's statements in a session of their own. Only "final" says that all of them ended well. */
+final class Script {
+    enum Mode {
+        RUN,
+        EXPLAIN,
+        ANALYZE
+    }
+
+    /** A page can hold only so much. Later rows are counted, so the query still runs to its end. */
+    private static final int MOST_ROWS = 10_000;
+
+    private static final int MOST_CHARACTERS = 8 << 20;
+    private static final int LONGEST_VALUE = 2000;
+
+    private record Heading(String name, String kind, boolean number) {}
+
+    private final Browser browser;
+    private final Mode mode;
+    private int rowsLeft;
+    private int charactersLeft;
+
+    Script(Browser browser, Mode mode) {
+        this.browser = browser;
+        this.mode = mode;
+    }
+
+    void run(String sql, Database database, Account account) throws IOException {
+        try (Session session = new Session(database, account, browser, Map.of())) {
+            // As on the SQL port, a syntax error anywhere means that nothing runs.
+            List<Request> requests =
+                    Statements.split(sql).stream().map(this::parse).toList();
+            String tag = "";
+            for (Request request : requests) {
+                tag = run(request, session);
+                session.interruption().stopClock();
+            }
+            browser.report();
+            browser.send("final", tag);
+        } catch (StackOverflowError tooDeep) {
+            fail(new SqlException(SqlState.RESOURCE_LIMIT, "The statement is nested too deeply."));
+        } catch (RuntimeException | AssertionError | OutOfMemoryError failure) {
+            fail(Errors.forClient(failure));
+        }
+    }
+
+    private Request parse(String text) {
+        Statement statement = Statements.parse(text);
+        if (mode == Mode.RUN || statement instanceof Statement.SetSetting) {
+            return new Request(text, statement, List.of());
+        }
+        Statement.Query query = switch (statement) {
+            case Statement.Query plain -> plain;
+            case Statement.Explain explain -> explain.query();
+            default -> throw SqlException.notSupported("EXPLAIN of anything but a query");
+        };
+        return new Request(text, new Statement.Explain(query, true, mode == Mode.ANALYZE), List.of());
+    }
+
+    /** Returns the command tag, which is empty for a statement that has rows. */
+    private String run(Request request, Session session) throws IOException {
+        browser.follow(() -> new Progress(List.of()));
+        browser.send("start", true);
+        stopIfGone();
+        Optional<Rows> opened = session.open(request);
+        if (opened.isEmpty()) {
+            return session.execute(request);
+        }
+        try (Rows rows = opened.get()) {
+            if (mode == Mode.RUN) {
+                show(rows);
+            } else {
+                browser.send("plan", new RawValue((String) rows.next(1).row(0).getFirst()));
+            }
+            return "";
+        }
+    }
+
+    private void show(Rows rows) {
+        rows.running().ifPresent(running -> {
+            browser.send("plan", new RawValue(Explain.json(running.certificate())));
+            browser.follow(running.query()::progress);
+        });
+        browser.send(
+                "columns",
+                rows.columns().stream()
+                        .map(column -> new Heading(
+                                column.name(),
+                                column.type().kind().name(),
+                                column.type().isNumber()))
+                        .toList());
+        rowsLeft = MOST_ROWS;
+        charactersLeft = MOST_CHARACTERS;
+        for (Batch batch = rows.next(Batch.USUAL_ROWS); batch != null; batch = rows.next(Batch.USUAL_ROWS)) {
+            List<List<String>> texts = new ArrayList<>();
+            for (int row = 0; row < batch.size() && rowsLeft > 0 && charactersLeft > 0; row++, rowsLeft--) {
+                texts.add(texts(rows.columns(), batch.row(row)));
+            }
+            if (!texts.isEmpty()) {
+                browser.send("rows", texts);
+            }
+            browser.count(batch.size());
+            browser.flushRows();
+            stopIfGone();
+        }
+    }
+
+    /** Numbers go as text too, since JavaScript's would round them. */
+    private List<String> texts(List<Column> columns, List<Object> values) {
+        List<String> texts = new ArrayList<>();
+        for (int column = 0; column < values.size(); column++) {
+            String text = ValueText.format(columns.get(column).type(), values.get(column));
+            texts.add(text == null || text.length() <= LONGEST_VALUE ? text : text.substring(0, LONGEST_VALUE) + "…");
+            charactersLeft -= text == null ? 1 : texts.getLast().length() + 1;
+        }
+        return texts;
+    }
+
+    private void stopIfGone() {
+        if (browser.hasGone()) {
+            throw new SqlException(SqlState.CANCELLED, "canceling statement because its client has gone");
+        }
+    }
+
+    private void fail(SqlException error) {
+        browser.report();
+        browser.send("error", Map.of("code", error.state().code(), "message", error.getMessage()));
+    }
+}

@@ -1,0 +1,30 @@
+import { byId, html } from './dom.js';
+
+const KEYWORDS = `all analyze and as asc between by case cast create cross date desc distinct drop else end except exists explain false filter from
+  full group having in inner insert intersect interval into is join left like limit not null offset on or order over partition recursive right select
+  set table then timestamp true union using values view when where with`.split(/\s+/);
+const TOKEN = /(--.*|\/\*[^]*?\*\/)|('[^']*'?|\b\d[\d.]*)|("[^"]*"?|\w+|[^])/g;
+
+const area = byId('sql');
+
+function colour() {
+  const pieces = [...area.value.matchAll(TOKEN)].map(([text, comment, literal]) => {
+    const kind = comment ? 'comment' : literal ? 'literal' : KEYWORDS.includes(text.toLowerCase()) && 'keyword';
+    return kind ? html('span', { class: kind }, text) : text;
+  });
+  const copy = document.createDocumentFragment();
+  pieces.forEach(piece => copy.append(piece));
+  area.previousElementSibling.replaceChildren(copy, '\n');
+  // Only for this tab: statements can hold passwords.
+  sessionStorage.setItem('sql', area.value);
+}
+
+export function setText(sql) {
+  area.value = sql;
+  colour();
+}
+
+export const chosenText = () => area.value.slice(area.selectionStart, area.selectionEnd).trim() || area.value;
+
+area.addEventListener('input', colour);
+setText(sessionStorage.getItem('sql') ?? 'SELECT * FROM system.tables');

@@ -1,0 +1,70 @@
+// A square for each partition of each table that a query reads, and a line for each node that holds it up.
+
+import { byId, count, empty, html, number } from './dom.js';
+
+const MOST_LINES = 3;
+const map = byId('map');
+let drawn;
+
+function nodes(numbers) {
+  const more = numbers.length > 4 ? ` and ${numbers.length - 4} more` : '';
+  return `node${numbers.length > 1 ? 's' : ''} ${numbers.slice(0, 4).join(', ')}${more}`;
+}
+
+function lines(read) {
+  const waiting = read.delays.toSorted((a, b) => b.down - a.down || b.partitions.length - a.partitions.length).map(delay => {
+    const what = delay.partitions.length > 0 ? `${count(delay.partitions.length, 'partition')} on ` : '';
+    const others = delay.alsoAsked.length > 0 ? `; also asked ${nodes(delay.alsoAsked)}` : '';
+    return html('li', { class: delay.down ? 'down' : 'late' }, `Waiting for ${what}node ${delay.node}${delay.down ? ', which is down' : ''}${others}`);
+  });
+  const past = read.hedged.filter(hedge => !read.delays.some(delay => delay.node === hedge.node));
+  return [
+    ...waiting.slice(0, MOST_LINES),
+    waiting.length > MOST_LINES && html('li', { class: 'late' }, `and for ${count(waiting.length - MOST_LINES, 'more node')}`),
+    past.length > 0 && html('li', {}, `Hedged: work of ${nodes(past.map(hedge => hedge.node))} also went to other replicas`),
+  ].filter(Boolean);
+}
+
+const byPartition = delays => new Map(delays.flatMap(delay => delay.partitions.map(partition => [partition, delay])));
+
+function paint(cells, read) {
+  const owed = byPartition(read.delays);
+  const hedged = byPartition([...read.hedged, ...read.delays.filter(delay => delay.alsoAsked.length > 0)]);
+  while (cells.childElementCount > read.units.length) cells.lastChild.remove();
+  cells.append(...read.units.slice(cells.childElementCount).map(() => html('i')));
+  cells.style.setProperty('--side', read.units.length > 1600 ? '6px' : read.units.length > 200 ? '10px' : '18px');
+  read.units.forEach((units, partition) => {
+    const cell = cells.children[partition];
+    const delay = owed.get(partition);
+    const state = units === 0 ? 'skipped' : read.counted[partition] === units ? 'counted' : !delay ? '' : delay.down ? 'down' : 'late';
+    cell.className = `cell ${state}${hedged.has(partition) ? ' hedged' : ''}`;
+    cell.style.setProperty('--share', `${(100 * read.counted[partition]) / (units || 1)}%`);
+    cell.title = `Partition ${partition}: ${read.counted[partition]} of ${count(units, 'unit')}${delay ? `, owed by node ${delay.node}` : ''}`;
+  });
+}
+
+function drawRead(panel, read) {
+  const [heading, cells, list] = panel.children;
+  const whole = read.units.filter((units, partition) => read.counted[partition] === units).length;
+  heading.replaceChildren(
+    html('b', {}, read.table || 'Shuffle'),
+    html('span', {}, read.table && `${number(whole)} of ${count(read.units.length, 'partition')}`));
+  paint(cells, read);
+  list.replaceChildren(...lines(read));
+}
+
+/** The squares are kept from one report to the next, so that their tooltips stay up. */
+export function drawMap(progress) {
+  if (progress === drawn) return;
+  drawn = progress;
+  const old = map.querySelectorAll('.read');
+  const panels = (progress?.reads ?? []).map((read, index) => {
+    const panel = old[index] ?? html('div', { class: 'read' }, html('p'), html('div', { class: 'cells' }), html('ul'));
+    drawRead(panel, read);
+    return panel;
+  });
+  [...map.children].filter(child => !panels.includes(child)).forEach(child => child.remove());
+  map.append(...panels.slice(old.length));
+  if (panels.length === 0) map.append(empty('They fill in here as a query reads them.'));
+  if (progress?.omitted) map.append(empty(`and ${count(progress.omitted, 'more read')}`));
+}

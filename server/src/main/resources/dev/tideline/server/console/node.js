@@ -1,0 +1,47 @@
+// Requests to the node that served the page.
+
+async function request(path, options) {
+  // From the origin, since fetch refuses an address that has a password in it, as the page's may.
+  const response = await fetch(`${location.origin}/console/${path}`, options);
+  if (!response.ok) throw new Error(await response.text());
+  return response;
+}
+
+export const get = async name => (await request(`${name}.json`)).json();
+
+/** Calls the handler named by each line of news. Returns only if the node said "final", and then its command tag. */
+export async function runSql(sql, mode = 'run', handlers = {}, signal) {
+  const response = await request(`sql?${mode}`, { method: 'POST', body: sql, signal });
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  let rest = '';
+  for (let part = await reader.read(); !part.done; part = await reader.read()) {
+    const lines = (rest + part.value).split('\n');
+    rest = lines.pop();
+    for (const line of lines) {
+      const [[kind, news]] = Object.entries(JSON.parse(line));
+      if (kind === 'final') return news;
+      if (kind === 'error') throw new Error(`${news.code}: ${news.message}`);
+      handlers[kind]?.(news);
+    }
+  }
+  throw new TypeError('The answer was cut off.');
+}
+
+/** Keeps something fresh while its page is in view. What is slow to fetch is asked for less often. */
+export function poll(name, page, errorLine, show) {
+  let dueAt = 0;
+  async function refresh() {
+    const startedAt = performance.now();
+    dueAt = Infinity;
+    try {
+      show(await get(name));
+      errorLine.hidden = true;
+    } catch (failure) {
+      errorLine.textContent = `This may be out of date. ${failure.message}`;
+      errorLine.hidden = false;
+    }
+    dueAt = performance.now() + Math.min(30_000, Math.max(1500, 10 * (performance.now() - startedAt)));
+  }
+  setInterval(() => !page.hidden && !document.hidden && performance.now() >= dueAt && refresh(), 100);
+  return refresh;
+}

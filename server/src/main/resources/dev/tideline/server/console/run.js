@@ -1,0 +1,105 @@
+// Runs the editor's text, and keeps the result's status true.
+
+import { byId, coalesced, count, duration, html, number } from './dom.js';
+import { runSql } from './node.js';
+import { chosenText } from './editor.js';
+import { drawChart } from './chart.js';
+import { drawMap } from './map.js';
+import { drawPlan } from './plan.js';
+import { drawRows } from './rows.js';
+
+const BUTTONS = ['run', 'explain', 'analyze'];
+
+const newResult = () => ({ columns: null, rows: [], total: 0, progress: null, plan: null, startedAt: performance.now() });
+let result = newResult();
+let cancel = null;
+
+const redraw = coalesced(draw);
+
+function draw() {
+  if (cancel) setStatus('incomplete', 'Incomplete', `${soFar()} · ${elapsed()}`);
+  drawMap(result.progress);
+  if (byId('chart').hidden) drawRows(result);
+  else drawChart(result);
+}
+
+function setStatus(state, label, summary) {
+  byId('result').dataset.state = state;
+  if (byId('state').textContent !== label) byId('state').textContent = label;
+  byId('summary').textContent = summary;
+}
+
+const elapsed = () => duration(performance.now() - result.startedAt);
+const total = () => Math.max(result.total, result.rows.length);
+const shown = () => (total() > result.rows.length ? ` (the first ${number(result.rows.length)} are here)` : '');
+const soFar = () => (total() === 0 ? 'no row is certain yet' : `${count(total(), 'row')} so far${shown()}, all certain`);
+const say = (kind, text) => byId('messages').append(html('p', { class: kind }, text));
+
+const handlers = {
+  start: () => { result = newResult(); drawPlan(null); redraw(); },
+  plan: plan => { result.plan = plan; drawPlan(plan); },
+  columns: columns => { result.columns = columns; },
+  rows: rows => { result.firstRow ??= elapsed(); result.rows.push(...rows); redraw(); },
+  progress: progress => { result.progress = progress; result.total = progress.rows; redraw(); },
+  notice: text => say('notice', text),
+};
+
+function succeed(mode, tag) {
+  const actual = result.plan?.actual;
+  if (actual) {
+    setStatus('', 'Analyzed', `${count(actual.rows, 'row')}, final after ${duration(actual.final_ms)}. The plan has each step's figures.`);
+  } else if (mode !== 'run') {
+    setStatus('', 'Explained', 'The query was not run.');
+  } else if (result.columns) {
+    setStatus('final', 'Final', `${count(total(), 'row')}${shown()} · ${result.firstRow ? `first after ${result.firstRow} · ` : ''}final after ${elapsed()}`);
+  } else {
+    setStatus('final', 'Done', `${tag} · ${elapsed()}`);
+  }
+}
+
+function fail(failure) {
+  const cancelled = failure.name === 'AbortError';
+  const rows = total() === 0 ? 'No result.' : `Incomplete: ${count(total(), 'row')}${shown()}, all true, but not the whole answer.`;
+  setStatus('failed', cancelled ? 'Cancelled' : 'Failed', rows);
+  if (!cancelled) say('error', failure instanceof TypeError ? 'The connection to the node was lost.' : failure.message);
+  if ((cancelled || failure instanceof TypeError) && !result.columns) say('notice', 'If this was a write, it may have been saved all the same.');
+}
+
+function setRunning(controller) {
+  cancel = controller;
+  BUTTONS.forEach(id => { byId(id).disabled = Boolean(cancel); });
+  byId('cancel').disabled = !cancel;
+  draw();
+}
+
+async function run(mode) {
+  if (cancel) return;
+  byId('messages').replaceChildren();
+  handlers.start();
+  setRunning(new AbortController());
+  const clock = setInterval(redraw, 100);
+  try {
+    succeed(mode, await runSql(chosenText(), mode, handlers, cancel.signal));
+  } catch (failure) {
+    fail(failure);
+  } finally {
+    clearInterval(clock);
+    setRunning(null);
+  }
+}
+
+function showAs(view) {
+  for (const each of ['table', 'chart']) {
+    byId(each).hidden = each !== view;
+    byId(`as-${each}`).setAttribute('aria-pressed', each === view);
+  }
+  draw();
+}
+
+BUTTONS.forEach(mode => byId(mode).addEventListener('click', () => run(mode)));
+['table', 'chart'].forEach(view => byId(`as-${view}`).addEventListener('click', () => showAs(view)));
+byId('cancel').addEventListener('click', () => cancel.abort());
+byId('table').addEventListener('scroll', redraw);
+byId('sql').addEventListener('keydown', event => event.key === 'Enter' && (event.ctrlKey || event.metaKey) && run('run'));
+drawPlan(null);
+draw();
