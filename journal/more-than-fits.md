@@ -44,3 +44,13 @@ State of several times the cluster's memory has been tried only in simulation, w
 - A sort failed on a full disk although its rows would have fitted in memory. The simulation found that in one seed of 500.
 - The budget does not see messages. Each peer's queue could hold 128 MB, and reducers asked again every 250 ms even while answers were coming. A node
   died under a join on 1 KB keys; these are the suspects, though that death was not reproduced. All peers now share one allowance.
+
+## Later: partitions too large to be a unit
+A grouping or window by the partition key is finished where each partition lies, if that partition is small enough to redo. Larger ones were
+merged on the gateway, which we took for the exception: a few hot partitions. Working through the plan for 60 TB showed that there it is the rule,
+and that `GROUP BY shipment_id` would have filled the gateway and failed with 53200. No test had a large partition with many groups.
+
+Such partitions are now shuffled by the partition key, and each pass of the reducers takes the partitions that have closed since the last
+(`ClosedPartitions`, `NewlyClosed`), so a held-back partition still delays only its own rows. A stage for each partition would have needed no new
+source, but 800 shuffles at once each want a share of memory. Cutting a partition by key hash at the scan would read it once for each part.
+Neither was built. `LargePartitionsTest` has 400,000 groups on nodes with 3 MB each.

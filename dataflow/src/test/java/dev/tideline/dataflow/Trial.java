@@ -38,9 +38,20 @@ final class Trial {
     SimulatedCluster cluster;
 
     Trial table(String name, int rows, int partitions) {
-        dataset.load(
-                new Table(name.hashCode(), name, List.of(new Column("x", Type.BIGINT, true)), List.of(0), partitions),
-                LongStream.range(0, rows).mapToObj(List::of).toList());
+        return table(name, rows, partitions, rows);
+    }
+
+    Trial table(String name, int rows, int partitions, int rowsPerLoad) {
+        Table table =
+                new Table(name.hashCode(), name, List.of(new Column("x", Type.BIGINT, true)), List.of(0), partitions);
+        dataset.load(table, List.of());
+        for (int from = 0; from < rows; from += rowsPerLoad) {
+            dataset.load(
+                    table,
+                    LongStream.range(from, Math.min(rows, from + rowsPerLoad))
+                            .mapToObj(List::of)
+                            .toList());
+        }
         return this;
     }
 
@@ -55,8 +66,12 @@ final class Trial {
     }
 
     Trial on(Sizes sizes, int nodes, Function<Segment, List<Integer>> replicas) {
+        return on(sizes, nodes, 1L << 30, replicas);
+    }
+
+    Trial on(Sizes sizes, int nodes, long memoryBytes, Function<Segment, List<Integer>> replicas) {
         snapshot = dataset.place(replicas);
-        cluster = new SimulatedCluster(1, nodes, dataset, snapshot, sizes, Network.RELIABLE);
+        cluster = new SimulatedCluster(1, nodes, dataset, snapshot, sizes, Network.RELIABLE, memoryBytes);
         return this;
     }
 

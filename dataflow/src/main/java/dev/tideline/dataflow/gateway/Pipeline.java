@@ -72,6 +72,15 @@ public record Pipeline(Job.Source source, List<Unit> scanUnits, Plan fragment, L
                 Shuffle states = (Shuffle) inputs.getFirst().side();
                 yield new Job.Source.Settling(states.settledBy(from[0]), states.settledBy(to[0]));
             }
+            case Job.Source.Closing all -> {
+                Shuffle rows = (Shuffle) inputs.getFirst().side();
+                yield new Job.Source.Closing(
+                        all.keyColumns(),
+                        all.partitions(),
+                        all.partials(),
+                        rows.settledBy(from[0]),
+                        rows.settledBy(to[0]));
+            }
             default -> source;
         };
     }

@@ -34,7 +34,7 @@ record Groupings(Layout layout) {
         if (PartitionKeys.of(grouped).isPresent() && leavesEarly == early) {
             PartitionChain chain = new PartitionChain(layout, step);
             // If some partitions are large, and no row is wanted early, reducers do better.
-            if (early || !chain.needsGateway()) {
+            if (early || !chain.hasScattered()) {
                 return chain.place();
             }
         }

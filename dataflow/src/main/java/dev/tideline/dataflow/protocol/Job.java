@@ -61,6 +61,13 @@ public record Job(Source source, Plan fragment, Map<Integer, List<Batch>> broadc
          */
         record Settling(Expression before, Expression now) implements Source {}
 
+        /**
+         * Rows, or partial states, shuffled by their table's partition key. A pass takes those of the partitions that
+         * are closed now, and were not before. The conditions are over a partition's number.
+         */
+        record Closing(List<Integer> keyColumns, int partitions, boolean partials, Expression before, Expression now)
+                implements Source {}
+
         /** The shuffled left rows of a full join, and which of its rows this pass gives: matches, or either side's padded. */
         record PartOfFullJoin(boolean matches, boolean padsLeft, boolean padsRight) implements Source {}
     }

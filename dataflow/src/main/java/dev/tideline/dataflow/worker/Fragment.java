@@ -224,7 +224,9 @@ final class Fragment {
     }
 
     private Sink inlet(Plan.Grouped step, Grouping grouping) {
-        boolean partials = step.input() instanceof Plan.Received && job.source().equals(new Job.Source.Shuffle(true));
+        boolean partials = step.input() instanceof Plan.Received
+                && (job.source().equals(new Job.Source.Shuffle(true))
+                        || job.source() instanceof Job.Source.Closing closing && closing.partials());
         return Sink.of(partials ? grouping::addPartials : grouping::addRows, grouping::finish);
     }
 

@@ -2,6 +2,7 @@ package dev.tideline.dataflow.worker;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
+import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.segment.SegmentReader;
@@ -14,6 +15,8 @@ import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.dataflow.protocol.Work;
 import dev.tideline.operators.scan.Scanner;
 import dev.tideline.operators.state.Reservation;
+import java.util.List;
+import java.util.Map;
 
 /**
  * One core's part in a job. It runs a task to the end before adding its rows to the draft, so a
@@ -148,11 +151,14 @@ final class Lane {
             new PartitionJoins(assignment, (Work.Scan) task.work(), scratch, gauges).run(out);
             return () -> {};
         }
-        Sink in = fragment.open(task.shuffled(), scratch, gauges, out);
+        Map<Integer, List<Batch>> shuffled = fragment.job().source() instanceof Job.Source.Closing closing
+                ? NewlyClosed.pick(closing, task.shuffled())
+                : task.shuffled();
+        Sink in = fragment.open(shuffled, scratch, gauges, out);
         switch (task.work()) {
             case Work.Scan scan ->
                 scan.morsels().forEach(morsel -> gauges.scanning(fragment.job(), morsel, () -> scan(morsel, in)));
-            case Work.Buckets _ -> task.shuffled().get(Job.SOURCE).forEach(in::accept);
+            case Work.Buckets _ -> shuffled.get(Job.SOURCE).forEach(in::accept);
         }
         return in::finish;
     }
