@@ -62,6 +62,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [The corners of the grammar](corners-of-the-grammar.md): where queries were misread without an error.
 - [Views, intervals and chance](views-intervals-and-chance.md): `random()` that survives retries, and four more features that needed no new operator.
 - [The wire protocol](wire-protocol.md): speaking PostgreSQL without losing "early" or "final".
+- [A catalog of views](a-catalog-of-views.md): what tools ask of `pg_catalog`, and how the shell hears of progress.
 
 ## Security
 - [TLS on one core](tls-on-one-core.md): one key for all nodes, BoringSSL against the JDK, and where a role is checked.

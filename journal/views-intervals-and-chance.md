@@ -33,7 +33,7 @@ operations, which compare bits. `FixedLengths` turns intervals without months ba
 The first average divided a sum of intervals. Ten million durations of about two months overflowed it, so each part is now averaged on its own.
 
 The surprise was the JDBC driver. It knows every other type of ours by heart, but asks `pg_type` about this one, so every query that returned an interval failed in the
-client, after the right rows had arrived. `DriverQueries` answers it.
+client, after the right rows had arrived. `DriverQueries` answered it by pattern, until there was [a catalog](a-catalog-of-views.md).
 
 ## `string_agg` merges bags
 Joining texts does not commute, and an aggregate without laws runs on one node. Collecting rows does commute. So the state is a bag, which merges anywhere and can be

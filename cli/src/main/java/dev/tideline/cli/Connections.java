@@ -36,6 +36,11 @@ public final class Connections {
         return url.replaceFirst("(://[^:/@]*):[^/]*@", "$1@");
     }
 
+    static String address(String url) {
+        URI uri = parse(url);
+        return uri.getHost() + ":" + port(uri);
+    }
+
     /** Unless the URL says otherwise, a password leaves this machine only under TLS. */
     static String sslMode(URI uri) {
         boolean exposed = !password(uri).isEmpty() && !Protection.isLoopback(uri.getHost());

@@ -1,6 +1,8 @@
 package dev.tideline.cli;
 
 import dev.tideline.cli.files.DataFiles;
+import dev.tideline.cli.output.LiveLine;
+import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,7 +12,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -19,8 +24,8 @@ import picocli.CommandLine.Parameters;
         sortOptions = false,
         description = "Loads Parquet or CSV files as one atomic commit. Exit code 0 means saved.")
 final class LoadCommand implements Callable<Integer> {
-    @Option(names = "--url", paramLabel = "URL", description = "Any node. The default is ${DEFAULT-VALUE}.")
-    private String url = Connections.DEFAULT_URL;
+    @Mixin
+    private Nodes nodes;
 
     @Option(
             names = "--load-id",
@@ -40,6 +45,8 @@ final class LoadCommand implements Callable<Integer> {
     @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE")
     private List<Path> files;
 
+    private volatile String status = "connecting";
+
     @Override
     public Integer call() throws IOException, SQLException {
         for (Path file : files) {
@@ -47,14 +54,30 @@ final class LoadCommand implements Callable<Integer> {
                 throw new IllegalArgumentException(file + " is not a file.");
             }
         }
-        Loader loader = new Loader(url);
-        List<Column> columns = loader.columns(table);
-        long rows = loader.load(table, loadId, out -> {
-            for (Path file : files) {
-                DataFiles.read(file, table, columns, Optional.ofNullable(header), out);
-            }
-        });
+        long rows;
+        try (LiveLine live = new LiveLine(() -> status)) {
+            Loader loader = new Loader(nodes.urls, retry -> live.above(() -> System.err.println(retry))).withPeers();
+            List<Column> columns = loader.columns(table);
+            rows = loader.load(table, loadId, out -> send(columns, out));
+        }
         System.out.printf("Saved %d rows in %s.%n", rows, table);
         return 0;
+    }
+
+    private void send(List<Column> columns, Consumer<Batch> out) throws IOException {
+        AtomicLong sent = new AtomicLong();
+        long startNanos = System.nanoTime();
+        for (int index = 0; index < files.size(); index++) {
+            String place = "file %d of %d, %s"
+                    .formatted(index + 1, files.size(), files.get(index).getFileName());
+            DataFiles.read(files.get(index), table, columns, Optional.ofNullable(header), batch -> {
+                out.accept(batch);
+                long rows = sent.addAndGet(batch.size());
+                long perSecond = (long) (rows * 1e9 / (System.nanoTime() - startNanos));
+                status = "%s sent, none saved yet | %s a second | %s"
+                        .formatted(LiveLine.rows(rows), LiveLine.rows(perSecond), place);
+            });
+        }
+        status = LiveLine.rows(sent.get()) + " sent | waiting for three copies and the commit";
     }
 }

@@ -16,8 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
@@ -32,14 +34,41 @@ public final class Loader {
         void writeTo(Consumer<Batch> out) throws IOException;
     }
 
-    private final String url;
+    private interface Errand<T> {
+        T run(String url) throws SQLException, IOException;
+    }
+
+    private final List<String> urls;
+    private final Consumer<String> retries;
+    private volatile int current;
 
     /** Takes {@code postgresql://tideline@HOST:PORT/tideline}. That node encodes the segments. */
     public Loader(String url) {
-        this.url = url;
+        this(List.of(url), _ -> {});
     }
 
-    public List<Column> columns(String table) throws SQLException {
+    /** Goes on to the next node after each failure, and says so. */
+    Loader(List<String> urls, Consumer<String> retries) {
+        this.urls = urls;
+        this.retries = retries;
+    }
+
+    /** A loader that also knows the cluster's other nodes. */
+    Loader withPeers() throws SQLException, IOException {
+        List<String> peers = persistently(Peers::of);
+        return new Loader(
+                Stream.of(List.of(urls.get(current)), urls, peers)
+                        .flatMap(List::stream)
+                        .distinct()
+                        .toList(),
+                retries);
+    }
+
+    public List<Column> columns(String table) throws SQLException, IOException {
+        return persistently(url -> columns(url, table));
+    }
+
+    private static List<Column> columns(String url, String table) throws SQLException {
         String query =
                 "SELECT column_name, kind, digits, decimals, nullable FROM system.columns WHERE table_name = ? ORDER BY ordinal_position";
         try (Connection connection = Connections.open(url);
@@ -64,21 +93,44 @@ public final class Loader {
 
     /** Commits at most once under this id, so a caller that crashed can simply repeat the call. */
     public long load(String table, String loadId, Source source) throws SQLException, IOException {
-        boolean maybeSaved = false;
+        List<Attempt> attempts = new CopyOnWriteArrayList<>();
+        try {
+            return persistently(url -> {
+                Attempt attempt = new Attempt();
+                attempts.add(attempt);
+                return attempt.run(url, table, loadId, source);
+            });
+        } catch (SQLException e) {
+            throw attempts.stream().anyMatch(attempt -> attempt.maybeSaved) ? outcomeUnknown(loadId, e) : e;
+        }
+    }
+
+    private <T> T persistently(Errand<T> errand) throws SQLException, IOException {
         for (int attempt = 1; ; attempt++) {
-            Attempt current = new Attempt();
+            int index = current;
+            String url = urls.get(index);
             try {
-                return current.run(table, loadId, source);
+                // With nowhere else to go, a silent node is worth waiting for.
+                return urls.size() == 1 ? errand.run(url) : Vigil.over(url, () -> errand.run(url));
             } catch (SQLException e) {
-                String state = String.valueOf(e.getSQLState());
-                boolean inDoubt = state.startsWith("08") || state.equals(SqlState.OUTCOME_UNKNOWN.code());
-                maybeSaved |= inDoubt && current.sentAll;
-                if (attempt == ATTEMPTS || !(inDoubt || state.equals(SqlState.UNREACHABLE.code()))) {
-                    throw maybeSaved ? outcomeUnknown(loadId, e) : e;
+                if (attempt == ATTEMPTS
+                        || !(isInDoubt(e) || SqlState.UNREACHABLE.code().equals(e.getSQLState()))) {
+                    throw e;
                 }
+                current = (index + 1) % urls.size();
+                retries.accept("%s failed: %s Trying %s."
+                        .formatted(
+                                Connections.address(url),
+                                e.getMessage().replaceFirst("\\.?$", "."),
+                                Connections.address(urls.get(current))));
                 LockSupport.parkNanos(Duration.ofMillis(125L << attempt).toNanos());
             }
         }
+    }
+
+    private static boolean isInDoubt(SQLException error) {
+        String state = String.valueOf(error.getSQLState());
+        return state.startsWith("08") || state.equals(SqlState.OUTCOME_UNKNOWN.code());
     }
 
     private static SQLException outcomeUnknown(String loadId, SQLException cause) {
@@ -90,10 +142,10 @@ public final class Loader {
     }
 
     private final class Attempt {
-        private boolean sentAll;
+        private volatile boolean maybeSaved;
         private long rows;
 
-        long run(String table, String loadId, Source source) throws SQLException, IOException {
+        long run(String url, String table, String loadId, Source source) throws SQLException, IOException {
             try (Connection connection = Connections.open(url);
                     Statement statement = connection.createStatement()) {
                 PGConnection postgres = connection.unwrap(PGConnection.class);
@@ -102,9 +154,12 @@ public final class Loader {
                         .copyIn("COPY " + postgres.escapeIdentifier(table) + " FROM STDIN (FORMAT batches)");
                 // If the source fails, closing the connection abandons the load.
                 source.writeTo(batch -> send(copy, batch));
-                sentAll = true;
+                maybeSaved = true;
                 copy.endCopy();
                 return rows;
+            } catch (SQLException e) {
+                maybeSaved &= isInDoubt(e);
+                throw e;
             } catch (UncheckedIOException e) {
                 if (e.getCause().getCause() instanceof SQLException cause) {
                     throw cause;

@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
             DrainCommand.class,
             NodeCommand.class,
             LoadCommand.class,
+            ExportCommand.class,
             SqlCommand.class
         })
 public final class Main {
@@ -30,7 +31,8 @@ public final class Main {
     private boolean help;
 
     public static void main(String[] arguments) {
-        CommandLine commands = new CommandLine(new Main()).setExpandAtFiles(false);
+        CommandLine commands =
+                new CommandLine(new Main()).setExpandAtFiles(false).setCaseInsensitiveEnumValuesAllowed(true);
         commands.setExecutionExceptionHandler((error, _, _) -> {
             System.err.println(describe(error));
             return 1;

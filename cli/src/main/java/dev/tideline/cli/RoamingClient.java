@@ -1,6 +1,8 @@
 package dev.tideline.cli;
 
+import dev.tideline.columns.Column;
 import dev.tideline.sql.Statements;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +32,7 @@ public final class RoamingClient implements AutoCloseable {
 
     private final List<String> urls;
     private final List<String> settings = new ArrayList<>();
-    private Gateway gateway;
+    private volatile Gateway gateway;
     private boolean tied;
     private volatile Gateway foundSlow;
     private volatile boolean waiting;
@@ -65,8 +67,18 @@ public final class RoamingClient implements AutoCloseable {
                 }
 
                 @Override
-                public void columns(List<String> names) {
-                    listener.columns(names);
+                public void described(List<Column> columns) {
+                    listener.described(columns);
+                }
+
+                @Override
+                public void notice(String message) {
+                    listener.notice(message);
+                }
+
+                @Override
+                public void progress(String sentence) {
+                    listener.progress(sentence);
                 }
 
                 @Override
@@ -89,6 +101,15 @@ public final class RoamingClient implements AutoCloseable {
     /** The node that the last statement went to. */
     public String url() {
         return urls.get(gateway.index());
+    }
+
+    /** Stops the running statement, from any thread. If the node cannot be asked to, hanging up does it. */
+    public void cancel() {
+        try {
+            gateway.client().cancel();
+        } catch (IOException _) {
+            close();
+        }
     }
 
     public boolean hasMoreReady() {

@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.ongres.scram.client.ScramClient;
 import com.ongres.scram.common.exception.ScramException;
 import com.ongres.scram.common.util.TlsServerEndpoint;
+import dev.tideline.columns.Column;
+import dev.tideline.server.session.Client;
 import dev.tideline.server.wire.ClientTls;
 import dev.tideline.server.wire.Message;
 import dev.tideline.server.wire.MessageReader;
 import dev.tideline.server.wire.MessageWriter;
+import dev.tideline.server.wire.WireType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -38,13 +41,36 @@ public final class StreamingClient implements AutoCloseable {
 
         default void columns(List<String> names) {}
 
+        /** For a listener that wants the types too. */
+        default void described(List<Column> columns) {
+            columns(columns.stream().map(Column::name).toList());
+        }
+
         default void notice(String message) {}
+
+        /** How far the query has got. Only a session that has set {@code tideline.progress} hears this. */
+        default void progress(String sentence) {}
 
         /** One line of a COPY TO. */
         default void copied(byte[] line) {}
 
         /** A statement's result is final, or its write is saved. */
         default void completed(String tag) {}
+    }
+
+    /** An error that the node sent. */
+    public static final class NodeError extends SQLException {
+        private final int position;
+
+        private NodeError(Map<Character, String> fields) {
+            super(fields.get('M'), fields.get('C'));
+            this.position = Integer.parseInt(fields.getOrDefault('P', "0"));
+        }
+
+        /** In characters of the text that was sent, from one. Zero means nowhere in particular. */
+        public int position() {
+            return position;
+        }
     }
 
     private final Socket socket = new Socket();
@@ -82,10 +108,10 @@ public final class StreamingClient implements AutoCloseable {
             for (Message message = in.next(); message.type() != 'Z'; message = in.next()) {
                 switch (message.type()) {
                     case 'D' -> listener.row(values(message));
-                    case 'T' -> listener.columns(names(message));
+                    case 'T' -> listener.described(columns(message));
                     case 'd' -> listener.copied(message.rest());
                     case 'C' -> listener.completed(message.string());
-                    case 'N' -> listener.notice(error(message).getMessage());
+                    case 'N' -> pass(error(message), listener);
                     case 'E' -> failure = error(message);
                     case 'G' ->
                         out.begin('f')
@@ -222,14 +248,25 @@ public final class StreamingClient implements AutoCloseable {
         return values;
     }
 
-    private static List<String> names(Message description) {
-        int bytesAfterName = 18;
-        List<String> names = new ArrayList<>();
-        for (int left = description.int16(); left > 0; left--) {
-            names.add(description.string());
-            description.bytes(bytesAfterName);
+    private static void pass(SQLException notice, Listener listener) {
+        if (Client.PROGRESS.equals(notice.getSQLState())) {
+            listener.progress(notice.getMessage());
+        } else {
+            listener.notice(notice.getMessage());
         }
-        return names;
+    }
+
+    private static List<Column> columns(Message description) {
+        List<Column> columns = new ArrayList<>();
+        for (int left = description.int16(); left > 0; left--) {
+            String name = description.string();
+            description.bytes(Integer.BYTES + Short.BYTES); // Its table and number there.
+            int oid = description.int32();
+            description.int16(); // Its size.
+            columns.add(new Column(name, WireType.described(oid, description.int32()), true));
+            description.int16(); // Its format.
+        }
+        return columns;
     }
 
     private static SQLException error(Message message) {
@@ -237,6 +274,6 @@ public final class StreamingClient implements AutoCloseable {
         for (char field = message.character(); field != 0; field = message.character()) {
             fields.put(field, message.string());
         }
-        return new SQLException(fields.get('M'), fields.get('C'));
+        return new NodeError(fields);
     }
 }

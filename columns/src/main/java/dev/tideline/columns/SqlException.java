@@ -3,6 +3,7 @@ package dev.tideline.columns;
 /** An error for the client. Tests assert on the state; people read the message. */
 public class SqlException extends RuntimeException {
     private final SqlState state;
+    private int position;
 
     public SqlException(SqlState state, String message) {
         this(state, message, null);
@@ -15,6 +16,18 @@ public class SqlException extends RuntimeException {
 
     public static SqlException notSupported(String what) {
         return new SqlException(SqlState.NOT_SUPPORTED, what + " is not supported");
+    }
+
+    /** The same error, placed in its statement's text. */
+    public SqlException at(int position) {
+        SqlException placed = new SqlException(state, getMessage());
+        placed.position = position;
+        return placed;
+    }
+
+    /** Where in the statement it is, counting from one. Zero means nowhere in particular. */
+    public int position() {
+        return position;
     }
 
     public SqlState state() {

@@ -30,14 +30,21 @@ public final class Statements {
         this.tokens = tokens;
     }
 
+    /** A statement, and where it starts in a longer text. */
+    public record Part(String text, int offset) {}
+
     /** The statements between semicolons, leaving out empty ones. */
     public static List<String> split(String text) {
-        List<String> statements = new ArrayList<>();
+        return locate(text).stream().map(Part::text).toList();
+    }
+
+    public static List<Part> locate(String text) {
+        List<Part> statements = new ArrayList<>();
         int start = -1;
         for (Token token : Lexer.tokens(text)) {
             boolean ends = token.is(";") || token.kind() == Token.Kind.END;
             if (ends && start >= 0) {
-                statements.add(text.substring(start, token.offset()).strip());
+                statements.add(new Part(text.substring(start, token.offset()).stripTrailing(), start));
                 start = -1;
             } else if (!ends && start < 0) {
                 start = token.offset();

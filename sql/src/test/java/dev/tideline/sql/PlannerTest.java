@@ -93,7 +93,7 @@ class PlannerTest {
             """)
     void anErrorSaysWhereItIs(String query, String culprit) {
         assertThatThrownBy(() -> PLANNER.plan((Statement.Query) Statements.parse(query), CONTEXT))
-                .hasMessageEndingWith("(character %d)", query.indexOf(culprit) + 1);
+                .hasFieldOrPropertyWithValue("position", query.indexOf(culprit) + 1);
     }
 
     @Test

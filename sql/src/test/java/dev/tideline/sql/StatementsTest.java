@@ -96,7 +96,8 @@ class StatementsTest {
     @Test
     void aSyntaxErrorNamesItsPlaceInTheOriginalText() {
         assertThatThrownBy(() -> Statements.parse("SELECT 'two\nlines'::text || a FROM t WHERE a THEN 1"))
-                .hasMessageContaining("\"then\" (character 46)");
+                .hasMessageContaining("\"then\"")
+                .hasFieldOrPropertyWithValue("position", 46);
     }
 
     @Test

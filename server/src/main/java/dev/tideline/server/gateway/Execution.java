@@ -11,6 +11,7 @@ import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.queue.Ticket;
+import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.system.QueryLog;
@@ -29,6 +30,7 @@ final class Execution {
     private final Account account;
     private final View view;
     private final Interruption interruption;
+    private final ProgressReports reports;
     private final QueryLog log;
     private final QueryQueue queue;
     private final long id;
@@ -46,11 +48,12 @@ final class Execution {
     private volatile Double firstRowMillis;
     private volatile long rowCount;
 
-    Execution(String text, Account account, View view, Interruption interruption, QueryLog log, QueryQueue queue) {
+    Execution(String text, Caller caller, View view, QueryLog log, QueryQueue queue) {
         this.text = shortened(text.strip());
-        this.account = account;
+        this.account = caller.account();
         this.view = view;
-        this.interruption = interruption;
+        this.interruption = caller.interruption();
+        this.reports = new ProgressReports(caller);
         this.log = log;
         this.queue = queue;
         this.id = log.nextId();
@@ -68,6 +71,7 @@ final class Execution {
         queue.join(ticket);
         for (Duration patience = Duration.ZERO; !ticket.await(patience); patience = interruption.beforeWaiting()) {
             queuedMillis = elapsedMillis() - planningMillis;
+            reports.queued();
             checkCancelled();
         }
         queuedMillis = elapsedMillis() - planningMillis;
@@ -101,8 +105,10 @@ final class Execution {
     private Batch next() {
         try {
             interruption.check();
+            reports.running(running);
             while (!cancelled && !running.isReady()) {
                 running.awaitReady(interruption.beforeWaiting());
+                reports.running(running);
             }
             checkCancelled();
             Batch batch = running.next().orElse(null);

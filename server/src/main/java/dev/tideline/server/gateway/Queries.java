@@ -58,7 +58,7 @@ final class Queries {
 
     private Execution start(String text, Supplier<Plan> planning, View view, Caller caller, boolean measured) {
         Settings settings = caller.settings();
-        Execution execution = new Execution(text, caller.account(), view, caller.interruption(), log, queue);
+        Execution execution = new Execution(text, caller, view, log, queue);
         try {
             Plan plan = planning.get();
             Certificate certificate = certify(plan, view, caller, measured);

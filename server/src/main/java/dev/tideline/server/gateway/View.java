@@ -11,6 +11,7 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Request;
+import dev.tideline.server.system.PostgresCatalog;
 import dev.tideline.server.system.SavedAggregate;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.sql.Planner;
@@ -47,7 +48,7 @@ final class View implements AutoCloseable {
                 name -> SystemTables.find(name).or(() -> table(name)),
                 name -> SystemTables.find(name).isPresent()
                         ? Optional.empty()
-                        : storedView(name).map(View::forPlanner),
+                        : PostgresCatalog.view(name).or(() -> storedView(name).map(View::forPlanner)),
                 this::aggregate,
                 request.parameters(),
                 user,

@@ -22,6 +22,7 @@ import dev.tideline.server.copy.RecordReader;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
+import dev.tideline.server.system.PostgresCatalog;
 import dev.tideline.server.system.SavedAggregate;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.solver.ProverProcess;
@@ -116,6 +117,7 @@ final class Writes {
 
     /** If something was dropped between the check and the commit, the view is checked again. */
     private String createView(Statement.CreateView create, Request request, Caller caller) {
+        checkUnreserved(create.name());
         while (true) {
             try (View view = new View(catalog, storage, caller)) {
                 long version = view.take().version();
@@ -170,7 +172,15 @@ final class Writes {
         }
     }
 
+    /** A query would find the catalog's relation, and never this one. */
+    private static void checkUnreserved(String name) {
+        if (PostgresCatalog.view(name).isPresent()) {
+            throw SqlException.notSupported("A relation named like the catalog's \"" + name + "\"");
+        }
+    }
+
     private Command.CreateTable definition(String name, List<Column> columns, List<Integer> key, int partitions) {
+        checkUnreserved(name);
         if (name.contains(".")) {
             throw SqlException.notSupported("A table outside the schema public, or with a dot in its name,");
         }
@@ -214,7 +224,7 @@ final class Writes {
     }
 
     private static Table target(String name, boolean isView, Optional<Table> table) {
-        if (SystemTables.find(name).isPresent() || isView) {
+        if (SystemTables.find(name).isPresent() || PostgresCatalog.view(name).isPresent() || isView) {
             throw SqlException.notSupported("Writing to a system table or a view");
         }
         return table.orElseThrow(

@@ -5,11 +5,17 @@ import java.io.InputStream;
 
 /** What a session needs of its connection. */
 public interface Client {
+    /** The SQLSTATE that tells a progress report from other notices. */
+    String PROGRESS = "00P01";
+
     /** No more rows are ready, so those that are buffered should leave. */
     void flushRows();
 
     /** Tells the client something that is not an error. */
     void notice(String message);
+
+    /** Tells it at once how far its query has got. */
+    void progress(String sentence);
 
     /** May take a millisecond. */
     boolean hasGone();

@@ -19,6 +19,7 @@ enum Setting {
     BARRIERS("tideline.barriers", "needed", oneOf("needed", "all")),
     HEDGING("tideline.hedging", "on", Setting::checkSwitch),
     TASK_FAILURE_RATE("tideline.task_failure_rate", "0", Setting::checkRate),
+    PROGRESS("tideline.progress", "0", Setting::checkDuration),
     STATEMENT_TIMEOUT("statement_timeout", "0", Setting::checkDuration),
 
     // Drivers set or read these. Each either changes nothing here, or is held to the one value that is true.

@@ -53,6 +53,11 @@ public final class Settings {
         return Double.parseDouble(values.get(Setting.TASK_FAILURE_RATE));
     }
 
+    /** Zero if the client wants no reports. */
+    public Duration progressInterval() {
+        return Setting.duration(values.get(Setting.PROGRESS));
+    }
+
     Duration statementTimeout() {
         return Setting.duration(values.get(Setting.STATEMENT_TIMEOUT));
     }

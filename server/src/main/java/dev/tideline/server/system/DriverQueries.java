@@ -1,22 +1,88 @@
 package dev.tideline.server.system;
 
-/** The JDBC driver knows all our types but INTERVAL, and asks PostgreSQL's catalog about that one. Its three questions are recognised. */
+import dev.tideline.sql.syntax.Lexer;
+import dev.tideline.sql.syntax.Token;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * Drivers read {@link PostgresCatalog} in a dialect of their own, with object ids, arrays and functions that
+ * we lack. In a query of that catalog, and nowhere else, such phrases are put in plain SQL.
+ */
 public final class DriverQueries {
+    private record Phrase(Pattern pattern, String plainly) {
+        Phrase(String pattern, String plainly) {
+            this(Pattern.compile(pattern), plainly);
+        }
+    }
+
+    private static final Pattern READS_CATALOG = Pattern.compile("(?i)from\\s+(pg_catalog\\.)?pg_");
+    private static final String CALL = "(?:pg_catalog\\.)?";
+    private static final List<Phrase> PHRASES = List.of(
+            new Phrase("OPERATOR\\(pg_catalog\\.~~\\)", "LIKE"),
+            new Phrase("OPERATOR\\(pg_catalog\\.(=|<>|!?~)\\)", "$1"),
+            new Phrase("'pg_class'::regclass", String.valueOf(PostgresCatalog.oid("pg_catalog.pg_class"))),
+            new Phrase("::regproc\\b", ""),
+            new Phrase("\\(pg_catalog\\.current_schemas\\(true\\)\\)\\[1]", "'pg_catalog'"),
+            new Phrase(
+                    CALL + "pg_table_is_visible\\(([\\w.]+)\\)",
+                    "($1 IN (SELECT oid FROM pg_catalog.pg_class WHERE relnamespace IN (11, 2200)))"),
+            new Phrase(CALL + "pg_type_is_visible\\(([\\w.]+)\\)", "($1 IS NOT NULL)"),
+            new Phrase(CALL + "pg_is_other_temp_schema\\([\\w.]+\\)", "false"),
+            // Whoever may read this catalog may read every table.
+            new Phrase(CALL + "has_(table|schema|type)_privilege\\([^()]*\\)", "true"),
+            new Phrase(CALL + "pg_get_expr\\((\\w+\\.adbin), \\w+\\.adrelid\\)", "$1"),
+            new Phrase(CALL + "format_type\\((\\w+)\\.atttypid, \\1\\.atttypmod\\)", "$1.atttypname"),
+            new Phrase("(?s)\\(SELECT json_build_object\\(\\s*'always'.{0,999}?\\) as identity_options", "NULL"));
+
+    /** JDBC's and SQLAlchemy's questions about keys, indexes, routines, enums and domains, of which there are none. */
+    private static final Pattern FINDS_NOTHING = Pattern.compile(
+            "AS \"(PK_NAME|NON_UNIQUE|SPECIFIC_NAME)\"|pg_get_constraintdef\\(|unnest\\(ix\\.indkey\\)|ANY\\(cons\\.conkey\\)"
+                    + "|ix\\.indisunique, ix\\.indexprs|format_type\\(t\\.typbasetype, t\\.typtypmod\\) as \"attype\"");
+
+    private static final Pattern JDBC_LABEL = Pattern.compile("AS \"[A-Z_]+\"");
+
     private DriverQueries() {}
 
-    /** Any other text is returned as it is. */
+    /** Any other statement is returned as it is. */
     public static String translate(String text) {
-        if (!text.contains("FROM pg_catalog.pg_type") || text.contains("typelem")) {
+        if (!text.contains("pg_") || !text.regionMatches(true, 0, "select", 0, 6) || !says(text, READS_CATALOG)) {
             return text;
         }
-        if (text.startsWith("SELECT typinput")) {
-            return "SELECT false AS is_array, 'b' AS typtype, 'interval' AS typname, 1186 AS oid WHERE $1 = 1186";
+        if (text.startsWith("select string_agg(word, ',') from pg_catalog.pg_get_keywords()")) {
+            return "SELECT 'analyze,copy,explain,ilike,limit,offset,show' AS keywords_beyond_the_standard";
         }
-        if (text.startsWith("SELECT pg_type.oid, typname")) {
-            return "SELECT 1186 AS oid, 'interval' AS typname WHERE $1 = 'interval'";
+        if (says(text, FINDS_NOTHING)) {
+            List<String> labels = JDBC_LABEL
+                    .matcher(text)
+                    .results()
+                    .map(MatchResult::group)
+                    .distinct()
+                    .toList();
+            return "SELECT NULL " + String.join(", NULL ", labels) + " WHERE false";
         }
-        return text.contains(", n.nspname, t.typname FROM")
-                ? "SELECT true, 'pg_catalog', 'interval' WHERE $1 = 1186"
-                : text;
+        for (Phrase phrase : PHRASES) {
+            Set<Integer> starts = tokenStarts(text);
+            text = phrase.pattern()
+                    .matcher(text)
+                    .replaceAll(match -> starts.contains(match.start())
+                            ? phrase.plainly()
+                            : Matcher.quoteReplacement(match.group()));
+        }
+        return text;
+    }
+
+    private static boolean says(String text, Pattern pattern) {
+        Set<Integer> starts = tokenStarts(text);
+        return pattern.matcher(text).results().anyMatch(match -> starts.contains(match.start()));
+    }
+
+    /** A match that starts anywhere else is inside a string, a name or a comment. */
+    private static Set<Integer> tokenStarts(String text) {
+        return Lexer.tokens(text).stream().map(Token::offset).collect(Collectors.toSet());
     }
 }

@@ -6,8 +6,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * psql's {@code \dt} and {@code \d} send fixed queries over PostgreSQL's own catalog, which we do not
- * have. Those queries are recognised, and put again in terms of the system tables. A table's name
+ * psql's {@code \dt} and {@code \d} send fixed queries over far more of PostgreSQL's catalog than
+ * {@link PostgresCatalog} has. Those queries are recognised, and put again in terms of the system tables. A table's name
  * serves as its object id, since psql only ever quotes an id back to us.
  */
 public final class PsqlQueries {
@@ -47,6 +47,13 @@ public final class PsqlQueries {
         }
         if (text.startsWith("SELECT c.oid,\n  n.nspname,\n  c.relname\nFROM")) {
             return "SELECT table_name AS id, 'public' AS schema_name, table_name FROM " + RELATIONS + matching(text);
+        }
+        if (text.startsWith("SELECT n.nspname AS \"Name\",")
+                && !NAME_FILTER.matcher(text).find()) {
+            return "SELECT nspname AS \"Name\" FROM pg_namespace WHERE nspname IN ('public', 'system') ORDER BY 1";
+        }
+        if (text.startsWith("SELECT d.datname as \"Name\",") && !text.contains("WHERE")) {
+            return "SELECT datname AS \"Name\" FROM pg_database";
         }
         Matcher relation = RELATION_ID.matcher(text);
         if (text.startsWith("SELECT c.relchecks, c.relkind, c.relhasindex,") && relation.find()) {

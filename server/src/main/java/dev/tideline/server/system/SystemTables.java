@@ -49,7 +49,7 @@ public final class SystemTables {
 
     private record TableColumn(Table table, int ordinal, Column column) {}
 
-    private static final Map<String, SystemTable<?>> ALL = Stream.<SystemTable<?>>of(
+    private static final List<SystemTable<?>> OWN = Stream.<SystemTable<?>>of(
                     new SystemTable<Node>("system.nodes", (system, _) -> system.nodes())
                             .column("node", INTEGER, node -> node.member().number())
                             .column("host", TEXT, node -> node.member().host())
@@ -193,6 +193,9 @@ public final class SystemTables {
                                     INTEGER,
                                     entry -> entry.column().type().scale())
                             .column("nullable", BOOLEAN, entry -> entry.column().nullable()))
+            .toList();
+
+    private static final Map<String, SystemTable<?>> ALL = Stream.concat(OWN.stream(), PostgresCatalog.tables())
             .collect(Collectors.toMap(SystemTable::name, Function.identity()));
 
     private final Catalog catalog;
@@ -230,6 +233,24 @@ public final class SystemTables {
                                     .toList())
                             .toList());
         });
+    }
+
+    Stream<PostgresCatalog.Relation> relations(Snapshot snapshot) {
+        return Stream.of(
+                        tables(snapshot)
+                                .map(TableSnapshot::table)
+                                .map(table ->
+                                        new PostgresCatalog.Relation("public", table.name(), false, table.columns())),
+                        views().map(view -> new PostgresCatalog.Relation(
+                                "public",
+                                view.name(),
+                                true,
+                                view.columns().stream().map(Column::orNull).toList())),
+                        ALL.values().stream()
+                                .map(SystemTable::definition)
+                                .map(table -> new PostgresCatalog.Relation(
+                                        "system", table.name().substring("system.".length()), true, table.columns())))
+                .flatMap(Function.identity());
     }
 
     private Stream<User> users() {

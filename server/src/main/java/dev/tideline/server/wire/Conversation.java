@@ -7,11 +7,8 @@ import dev.tideline.server.access.Account;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Session;
-import dev.tideline.server.system.DriverQueries;
-import dev.tideline.server.system.PsqlQueries;
 import dev.tideline.sql.Planner.Parameter;
 import dev.tideline.sql.Statement;
-import dev.tideline.sql.Statements;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ProtocolException;
@@ -38,6 +35,9 @@ final class Conversation implements AutoCloseable {
     private final Map<String, Prepared> statements = new HashMap<>();
     private final Map<String, Portal> portals = new HashMap<>();
     private final Map<String, String> reportedSettings = new HashMap<>();
+    /** The statement that an error's position would refer to. */
+    private Excerpt current = Excerpt.NONE;
+
     private boolean idle;
     private boolean skippingToSync;
 
@@ -101,8 +101,15 @@ final class Conversation implements AutoCloseable {
     }
 
     static MessageWriter writeError(MessageWriter out, String severity, SqlException error) {
+        return writeError(out, severity, error, 0);
+    }
+
+    private static MessageWriter writeError(MessageWriter out, String severity, SqlException error, int position) {
         out.begin('E').int8('S').string(severity).int8('V').string(severity);
         out.int8('C').string(error.state().code()).int8('M').string(String.valueOf(error.getMessage()));
+        if (position > 0) {
+            out.int8('P').string(String.valueOf(position));
+        }
         return out.int8(0).end();
     }
 
@@ -130,13 +137,13 @@ final class Conversation implements AutoCloseable {
         closePortals();
         session.statementFailed();
         // The rows before the error are still in the buffer, so they reach the client first.
-        writeError(out, "ERROR", error).flush();
+        writeError(out, "ERROR", error, current.positionOf(error)).flush();
         return false;
     }
 
     private void handle(Message message) throws IOException {
         switch (message.type()) {
-            case 'Q' -> simpleQuery(PsqlQueries.translate(allowance.take(message.string())));
+            case 'Q' -> simpleQuery(allowance.take(message.string()));
             case 'P' -> parse(message);
             case 'B' -> bind(message);
             case 'D' -> describe(message.character(), message.string());
@@ -153,13 +160,15 @@ final class Conversation implements AutoCloseable {
     private void simpleQuery(String text) throws IOException {
         // As in PostgreSQL, a syntax error anywhere means that nothing runs.
         List<Prepared> all = new ArrayList<>();
-        for (String part : Statements.split(text)) {
+        for (Excerpt part : split(text)) {
+            current = part;
             all.add(new Prepared(part, List.of()));
         }
         if (all.isEmpty()) {
             out.begin('I').end();
         }
         for (Prepared prepared : all) {
+            current = prepared.source();
             Portal portal = new Portal(prepared, List.of(), Formats.TEXT);
             replace(UNNAMED, portal);
             portal.open(session).ifPresent(rows -> replies.describe(rows.columns(), Formats.TEXT));
@@ -167,9 +176,14 @@ final class Conversation implements AutoCloseable {
         }
     }
 
+    private List<Excerpt> split(String text) {
+        current = new Excerpt(text, 0);
+        return Excerpt.split(text);
+    }
+
     private void parse(Message message) {
         String name = message.string();
-        List<String> parts = Statements.split(allowance.take(message.string()));
+        List<Excerpt> parts = split(allowance.take(message.string()));
         if (parts.size() > 1) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
@@ -178,7 +192,8 @@ final class Conversation implements AutoCloseable {
             types.add(WireType.ofOid(message.int32()));
         }
         checkRoom(statements);
-        statements.put(name, new Prepared(parts.isEmpty() ? "" : DriverQueries.translate(parts.getFirst()), types));
+        current = parts.isEmpty() ? Excerpt.NONE : parts.getFirst();
+        statements.put(name, new Prepared(current, types));
         out.begin('1').end();
     }
 
@@ -280,6 +295,7 @@ final class Conversation implements AutoCloseable {
         out.begin('Z').int8(status).end();
         replies.flush();
         allowance.release();
+        current = Excerpt.NONE;
         idle = true;
     }
 
@@ -288,6 +304,7 @@ final class Conversation implements AutoCloseable {
         if (prepared == null) {
             throw new SqlException(SqlState.UNKNOWN_STATEMENT, "prepared statement \"" + name + "\" does not exist");
         }
+        current = prepared.source();
         return prepared;
     }
 
@@ -296,11 +313,12 @@ final class Conversation implements AutoCloseable {
         if (portal == null && session.hasCursor(name)) {
             // In PostgreSQL a cursor is a portal, and some drivers describe it as one.
             String fetch = "FETCH ALL FROM \"" + name.replace("\"", "\"\"") + "\"";
-            return new Portal(new Prepared(fetch, List.of()), List.of(), Formats.TEXT);
+            return new Portal(new Prepared(Excerpt.ours(fetch), List.of()), List.of(), Formats.TEXT);
         }
         if (portal == null) {
             throw new SqlException(SqlState.UNKNOWN_CURSOR, "portal \"" + name + "\" does not exist");
         }
+        current = portal.source();
         return portal;
     }
 

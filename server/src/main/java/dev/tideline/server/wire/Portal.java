@@ -23,6 +23,10 @@ final class Portal implements AutoCloseable {
         this.formats = formats;
     }
 
+    Excerpt source() {
+        return prepared.source();
+    }
+
     Request request() {
         return request;
     }

@@ -18,20 +18,24 @@ import java.util.Optional;
 final class Prepared {
     record Description(List<WireType> parameters, Optional<List<Column>> columns) {}
 
-    private final String text;
+    private final Excerpt source;
     private final Statement statement;
     private final List<WireType> declaredTypes;
     private List<WireType> inferredTypes;
     private List<WireType> resultTypes;
 
-    Prepared(String text, List<WireType> declaredTypes) {
-        this.text = text;
-        this.statement = Statements.parse(text);
+    Prepared(Excerpt source, List<WireType> declaredTypes) {
+        this.source = source;
+        this.statement = Statements.parse(source.text());
         this.declaredTypes = declaredTypes;
     }
 
+    Excerpt source() {
+        return source;
+    }
+
     Request with(List<Parameter> parameters) {
-        return new Request(text, statement, parameters);
+        return new Request(source.text(), statement, parameters);
     }
 
     Description describe(Session session) {

@@ -62,8 +62,18 @@ final class Replies implements Client {
 
     @Override
     public void notice(String message) {
+        notice("00000", message);
+    }
+
+    @Override
+    public void progress(String sentence) {
+        notice(PROGRESS, sentence);
+        flush();
+    }
+
+    private void notice(String state, String message) {
         out.begin('N').int8('S').string("NOTICE").int8('V').string("NOTICE");
-        out.int8('C').string("00000").int8('M').string(message).int8(0).end();
+        out.int8('C').string(state).int8('M').string(message).int8(0).end();
     }
 
     @Override

@@ -2,9 +2,10 @@ package dev.tideline.server.wire;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
+import java.util.stream.Stream;
 
 /** The PostgreSQL types that clients may send. Results use the first that has their kind. */
-enum WireType {
+public enum WireType {
     BOOL(16, 1, Type.BOOLEAN),
     INT2(21, 2, Type.SMALLINT),
     INT4(23, 4, Type.INTEGER),
@@ -52,6 +53,18 @@ enum WireType {
             return UNKNOWN;
         }
         throw SqlException.notSupported("A parameter of the type with OID " + oid);
+    }
+
+    /** What a client makes of a result column's description. What it does not know, it takes as text. */
+    public static Type described(int oid, int modifier) {
+        if (oid == NUMERIC.oid) {
+            return modifier < 0 ? Type.TEXT : Type.decimal(modifier - 4 >> 16, modifier - 4 & 0xFFFF);
+        }
+        return Stream.of(ALL)
+                .filter(known -> known.oid == oid && known.type != null)
+                .map(known -> known.type)
+                .findFirst()
+                .orElse(Type.TEXT);
     }
 
     /** How clients learn a decimal's precision and scale. */

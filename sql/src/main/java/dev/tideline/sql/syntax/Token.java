@@ -27,14 +27,12 @@ public record Token(Kind kind, String text, int offset) {
 
     /** The same error, saying that it is here. */
     public SqlException place(SqlException error) {
-        return new SqlException(error.state(), "%s (character %d)".formatted(error.getMessage(), offset + 1));
+        return error.at(offset + 1);
     }
 
     public SqlException syntaxError() {
-        return new SqlException(
+        return place(new SqlException(
                 SqlState.SYNTAX_ERROR,
-                kind == Kind.END
-                        ? "syntax error at end of input"
-                        : "syntax error at or near \"%s\" (character %d)".formatted(text, offset + 1));
+                kind == Kind.END ? "syntax error at end of input" : "syntax error at or near \"%s\"".formatted(text)));
     }
 }

@@ -1,0 +1,68 @@
+package dev.tideline.cli;
+
+import dev.tideline.cli.output.Format;
+import dev.tideline.cli.shell.Runner;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.SQLException;
+import java.util.concurrent.Callable;
+import java.util.zip.GZIPOutputStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "export",
+        description = "Writes a table or a query's result to a file, which appears only if the result is final.")
+final class ExportCommand implements Callable<Integer> {
+    @Mixin
+    private Nodes nodes;
+
+    @Parameters(index = "0", paramLabel = "TABLE_OR_QUERY")
+    private String source;
+
+    @Parameters(
+            index = "1",
+            paramLabel = "FILE",
+            description = "Ends in .parquet, .csv or .jsonl; the last two may add .gz.")
+    private Path file;
+
+    @Override
+    public Integer call() throws IOException, SQLException {
+        Format format = format();
+        String query = source.matches("[\\w.]+|\"[^\"]+\"") ? "SELECT * FROM " + source : source;
+        if (!(Statements.parse(query) instanceof Statement.Query)) {
+            throw new IllegalArgumentException("Give a table's name, or one query.");
+        }
+        Path partial = file.resolveSibling(
+                "." + file.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
+        partial.toFile().deleteOnExit();
+        try (OutputStream plain = Files.newOutputStream(partial);
+                OutputStream out = file.toString().endsWith(".gz") ? new GZIPOutputStream(plain, 1 << 16) : plain;
+                Runner runner = new Runner(nodes.urls, out)) {
+            if (!runner.run(query, format)) {
+                System.err.println("Nothing was written to " + file + ".");
+                return 1;
+            }
+        }
+        Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+        return 0;
+    }
+
+    private Format format() {
+        String name = file.toString();
+        if (name.endsWith(".parquet")) {
+            return Format.PARQUET;
+        }
+        if (!name.matches(".*\\.(csv|jsonl)(\\.gz)?")) {
+            throw new IllegalArgumentException(
+                    "The file's name must end in .parquet, .csv, .csv.gz, .jsonl or .jsonl.gz.");
+        }
+        return name.matches(".*\\.csv(\\.gz)?") ? Format.CSV : Format.JSON;
+    }
+}

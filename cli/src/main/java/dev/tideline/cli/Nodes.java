@@ -1,0 +1,15 @@
+package dev.tideline.cli;
+
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The nodes that a command may talk to. */
+final class Nodes {
+    @Option(
+            names = "--url",
+            paramLabel = "URL",
+            split = ",",
+            description =
+                    "Any node, or several with commas between them. The default is " + Connections.DEFAULT_URL + ".")
+    List<String> urls = List.of(Connections.DEFAULT_URL);
+}

@@ -1,0 +1,15 @@
+package dev.tideline.cli.output;
+
+import java.io.IOException;
+
+/** Writes one result in some {@link Format}. */
+public interface RowWriter {
+    /** Values are in PostgreSQL's text forms, or null. */
+    void row(String[] values) throws IOException;
+
+    /** No more rows are ready, so any that were held back should be written. */
+    default void pause() throws IOException {}
+
+    /** Called only if the result is final. */
+    default void finish() throws IOException {}
+}

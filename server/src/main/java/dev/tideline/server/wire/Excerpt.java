@@ -1,0 +1,40 @@
+package dev.tideline.server.wire;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.server.system.DriverQueries;
+import dev.tideline.server.system.PsqlQueries;
+import dev.tideline.sql.Statements;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One statement out of what a client sent, ready to parse.
+ *
+ * @param before how many characters of the client's text precede it, or -1 if it is not in the client's words
+ */
+record Excerpt(String text, int before) {
+    static final Excerpt NONE = ours("");
+
+    static Excerpt ours(String text) {
+        return new Excerpt(text, -1);
+    }
+
+    static List<Excerpt> split(String sent) {
+        List<Excerpt> excerpts = new ArrayList<>();
+        int counted = 0;
+        int before = 0;
+        for (Statements.Part part : Statements.locate(sent)) {
+            before += sent.codePointCount(counted, part.offset());
+            counted = part.offset();
+            String translated = DriverQueries.translate(PsqlQueries.translate(part.text()));
+            excerpts.add(translated.equals(part.text()) ? new Excerpt(translated, before) : ours(translated));
+        }
+        return excerpts;
+    }
+
+    /** As the protocol counts: in characters of all that was sent, from one. Zero means nowhere. */
+    int positionOf(SqlException error) {
+        int offset = error.position() - 1;
+        return before < 0 || offset < 0 || offset > text.length() ? 0 : before + text.codePointCount(0, offset) + 1;
+    }
+}

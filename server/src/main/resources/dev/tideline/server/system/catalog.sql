@@ -1,0 +1,104 @@
+-- PostgreSQL's names for what the system tables know. Each statement has the form CREATE VIEW name AS query.
+
+CREATE VIEW system.types AS
+SELECT * FROM (VALUES
+    ('boolean', 16, 'bool', 'boolean', 1, 'B', NULL),
+    ('smallint', 21, 'int2', 'smallint', 2, 'N', 16),
+    ('integer', 23, 'int4', 'integer', 4, 'N', 32),
+    ('bigint', 20, 'int8', 'bigint', 8, 'N', 64),
+    ('real', 700, 'float4', 'real', 4, 'N', 24),
+    ('double', 701, 'float8', 'double precision', 8, 'N', 53),
+    ('decimal', 1700, 'numeric', 'numeric', -1, 'N', NULL),
+    ('text', 25, 'text', 'text', -1, 'S', NULL),
+    ('varchar', 1043, 'varchar', 'character varying', -1, 'S', NULL),
+    ('name', 19, 'name', 'name', 64, 'S', NULL),
+    ('date', 1082, 'date', 'date', 4, 'D', NULL),
+    ('timestamp', 1114, 'timestamp', 'timestamp without time zone', 8, 'D', NULL),
+    ('interval', 1186, 'interval', 'interval', 16, 'T', NULL)
+) t (kind, oid, short_name, long_name, bytes, category, bits);
+
+CREATE VIEW information_schema.schemata AS
+SELECT current_database() AS catalog_name, nspname AS schema_name, 'tideline' AS schema_owner FROM pg_namespace;
+
+CREATE VIEW information_schema.tables AS
+SELECT current_database() AS table_catalog, schema_name AS table_schema, relation_name AS table_name,
+    CASE WHEN is_view THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type,
+    CASE WHEN schema_name = 'public' AND NOT is_view THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed
+FROM system.relations;
+
+CREATE VIEW information_schema.views AS
+SELECT current_database() AS table_catalog, 'public' AS table_schema, view_name AS table_name, definition AS view_definition,
+    'NONE' AS check_option, 'NO' AS is_updatable, 'NO' AS is_insertable_into
+FROM system.views;
+
+CREATE VIEW information_schema.columns AS
+SELECT current_database() AS table_catalog, schema_name AS table_schema, relation_name AS table_name, column_name, ordinal_position,
+    NULL::text AS column_default, CASE WHEN nullable THEN 'YES' ELSE 'NO' END AS is_nullable, long_name AS data_type,
+    nullif(longest, 0) AS character_maximum_length,
+    CASE WHEN kind = 'decimal' THEN digits ELSE bits END AS numeric_precision,
+    CASE WHEN kind = 'decimal' THEN 10 WHEN category = 'N' THEN 2 END AS numeric_precision_radix,
+    CASE WHEN kind IN ('decimal', 'smallint', 'integer', 'bigint') THEN decimals END AS numeric_scale,
+    CASE WHEN kind = 'date' THEN 0 WHEN kind IN ('timestamp', 'interval') THEN 6 END AS datetime_precision,
+    NULL::text AS collation_name, NULL::text AS domain_name,
+    current_database() AS udt_catalog, 'pg_catalog' AS udt_schema, short_name AS udt_name,
+    'NO' AS is_identity, 'NEVER' AS is_generated
+FROM system.relations JOIN system.attributes USING (relation_id) JOIN system.types USING (kind);
+
+-- There are no keys and no routines.
+CREATE VIEW information_schema.table_constraints AS
+SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name, '' AS table_catalog, '' AS table_schema, '' AS table_name,
+    '' AS constraint_type WHERE false;
+
+CREATE VIEW information_schema.key_column_usage AS
+SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name, '' AS table_catalog, '' AS table_schema, '' AS table_name,
+    '' AS column_name, 0 AS ordinal_position, 0 AS position_in_unique_constraint WHERE false;
+
+CREATE VIEW information_schema.referential_constraints AS
+SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name, '' AS unique_constraint_catalog, '' AS unique_constraint_schema,
+    '' AS unique_constraint_name, '' AS update_rule, '' AS delete_rule WHERE false;
+
+CREATE VIEW information_schema.routines AS
+SELECT '' AS specific_name, '' AS routine_catalog, '' AS routine_schema, '' AS routine_name, '' AS routine_type, '' AS data_type WHERE false;
+
+CREATE VIEW pg_catalog.pg_database AS
+SELECT 1 AS oid, current_database() AS datname, true AS datallowconn, false AS datistemplate;
+
+CREATE VIEW pg_catalog.pg_namespace AS
+SELECT * FROM (VALUES (11, 'pg_catalog'), (12, 'information_schema'), (13, 'system'), (2200, 'public')) n (oid, nspname);
+
+CREATE VIEW pg_catalog.pg_class AS
+SELECT relation_id AS oid, relation_name AS relname, n.oid AS relnamespace, CASE WHEN is_view THEN 'v' ELSE 'r' END AS relkind,
+    'p' AS relpersistence, false AS relhasindex, false AS relispartition
+FROM system.relations JOIN pg_namespace n ON nspname = schema_name;
+
+-- atttypname is ours. It stands in for format_type(atttypid, atttypmod).
+CREATE VIEW pg_catalog.pg_attribute AS
+SELECT relation_id AS attrelid, column_name AS attname, oid AS atttypid, bytes AS attlen, ordinal_position AS attnum,
+    CASE kind WHEN 'decimal' THEN digits * 65536 + decimals + 4 WHEN 'varchar' THEN longest + 4 ELSE -1 END AS atttypmod,
+    NOT nullable AS attnotnull, false AS atthasdef, '' AS attidentity, '' AS attgenerated, false AS attisdropped,
+    long_name || CASE kind WHEN 'decimal' THEN concat('(', digits, ',', decimals, ')') WHEN 'varchar' THEN concat('(', longest, ')') ELSE '' END AS atttypname
+FROM system.attributes JOIN system.types USING (kind);
+
+CREATE VIEW pg_catalog.pg_type AS
+SELECT oid, short_name AS typname, 11 AS typnamespace, bytes AS typlen, 'b' AS typtype, category AS typcategory, ',' AS typdelim,
+    0 AS typrelid, 0 AS typelem, 0 AS typarray, short_name || 'in' AS typinput, false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod
+FROM system.types;
+
+CREATE VIEW pg_catalog.pg_tables AS
+SELECT schema_name AS schemaname, relation_name AS tablename, 'tideline' AS tableowner FROM system.relations WHERE NOT is_view;
+
+CREATE VIEW pg_catalog.pg_views AS
+SELECT 'public' AS schemaname, view_name AS viewname, 'tideline' AS viewowner, definition FROM system.views;
+
+-- Only the settings that never change. SHOW has the rest.
+CREATE VIEW pg_catalog.pg_settings AS
+SELECT * FROM (VALUES ('default_transaction_isolation', 'read committed'), ('max_index_keys', '0')) s (name, setting);
+
+-- Nor are there constraints, defaults, comments or enums.
+CREATE VIEW pg_catalog.pg_constraint AS SELECT 0 AS oid, '' AS conname, 0::bigint AS conrelid, '' AS contype WHERE false;
+
+CREATE VIEW pg_catalog.pg_attrdef AS SELECT 0::bigint AS adrelid, 0 AS adnum, '' AS adbin WHERE false;
+
+CREATE VIEW pg_catalog.pg_description AS SELECT 0::bigint AS objoid, 0::bigint AS classoid, 0 AS objsubid, '' AS description WHERE false;
+
+CREATE VIEW pg_catalog.pg_enum AS SELECT 0 AS oid, 0 AS enumtypid, '' AS enumlabel WHERE false;
