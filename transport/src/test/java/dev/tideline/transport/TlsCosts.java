@@ -1,6 +1,5 @@
 package dev.tideline.transport;
 
-import java.util.concurrent.TimeUnit;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.transport.tls.Credentials;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The processor time that TLS costs a node that has just started and has many peers. Not a test: journal/tls-on-one-core.md has the commands.
@@ -52,11 +52,17 @@ final class TlsCosts {
         hub.listen(CHANNEL, (_, _) -> replies.release());
         // The network thread's own time between two ticks is how long it kept everything else waiting.
         long[] lastAndLongest = new long[2];
-        var ticks = hub.loop().scheduleWithFixedDelay(() -> {
-            long now = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-            lastAndLongest[1] = Math.max(lastAndLongest[1], lastAndLongest[0] == 0 ? 0 : now - lastAndLongest[0]);
-            lastAndLongest[0] = now;
-        }, 0, 1, TimeUnit.MILLISECONDS);
+        var ticks = hub.loop()
+                .scheduleWithFixedDelay(
+                        () -> {
+                            long now = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+                            lastAndLongest[1] =
+                                    Math.max(lastAndLongest[1], lastAndLongest[0] == 0 ? 0 : now - lastAndLongest[0]);
+                            lastAndLongest[0] = now;
+                        },
+                        0,
+                        1,
+                        TimeUnit.MILLISECONDS);
         long residentBefore = residentKilobytes();
         long start = cpuNanos();
         for (int node = 1; node <= PEERS; node++) {
@@ -69,7 +75,9 @@ final class TlsCosts {
                 (cpuNanos() - start) / 1e6, (residentKilobytes() - residentBefore) / PEERS);
 
         ticks.cancel(false);
-        System.out.printf("longest stall %.0f ms; ", hub.loop().submit(() -> lastAndLongest[1]).get() / 1e6);
+        System.out.printf(
+                "longest stall %.0f ms; ",
+                hub.loop().submit(() -> lastAndLongest[1]).get() / 1e6);
 
         for (int trip = -TRIPS; trip < TRIPS; trip++) {
             start = trip == 0 ? cpuNanos() : start;

@@ -75,7 +75,8 @@ record Aggregates(Dice dice, Scalars scalars, List<Term> scope) {
                         ? distinct("sum", kind)
                         : "(%s(%s %%%% 50)%%1$s + 0.000012347)::numeric(12,2)"
                                 .formatted(
-                                        dice.pick("var_pop", "variance", "stddev", "stddev_pop"), argument(dice.pick(List.of(Kind.SMALL, Kind.DECIMAL))));
+                                        dice.pick("var_pop", "variance", "stddev", "stddev_pop"),
+                                        argument(dice.pick(List.of(Kind.SMALL, Kind.DECIMAL))));
             case WHOLE, WIDE, REAL, TRUTH, DAY, TIME, SPAN -> plain(kind);
         };
     }

@@ -33,7 +33,10 @@ record Relation(String sql, List<Term> columns, double rows) {
     }
 
     Term column(String name) {
-        return columns.stream().filter(column -> column.name().equals(name)).findFirst().orElseThrow();
+        return columns.stream()
+                .filter(column -> column.name().equals(name))
+                .findFirst()
+                .orElseThrow();
     }
 
     List<Kind> kinds() {

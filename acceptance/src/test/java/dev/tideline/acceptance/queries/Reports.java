@@ -26,12 +26,26 @@ record Reports(Dice dice, Selects selects, Scalars scalars, Sources sources, Wor
         String match = left.column(key).sql() + " = " + right.column(key).sql();
         List<Kind> kinds = dice.some(2, () -> dice.oneIn(3) ? Kind.TEXT : Kind.any(dice));
         return switch (dice.below(5)) {
-            case 0 -> grouped(List.of(left.column(dice.pick("id", "k", "u"))), totals(left), left.sql() + where(left), "");
-            case 1 -> query(
-                    List.of(scalars.column(left.columns())),
-                    "%s WHERE %s (SELECT 1 FROM %s WHERE %s AND %s)".formatted(left.sql(), dice.pick("EXISTS", "NOT EXISTS"), right.sql(), match, scalars.condition(right.columns())));
+            case 0 ->
+                grouped(List.of(left.column(dice.pick("id", "k", "u"))), totals(left), left.sql() + where(left), "");
+            case 1 ->
+                query(
+                        List.of(scalars.column(left.columns())),
+                        "%s WHERE %s (SELECT 1 FROM %s WHERE %s AND %s)"
+                                .formatted(
+                                        left.sql(),
+                                        dice.pick("EXISTS", "NOT EXISTS"),
+                                        right.sql(),
+                                        match,
+                                        scalars.condition(right.columns())));
             case 2 -> selects.select(kinds, left, List.of(), 0);
-            default -> selects.select(kinds, Sources.joined(left, dice.pick(" JOIN ", " LEFT JOIN ", " FULL JOIN "), right, " ON " + match, 1), List.of(), 0);
+            default ->
+                selects.select(
+                        kinds,
+                        Sources.joined(
+                                left, dice.pick(" JOIN ", " LEFT JOIN ", " FULL JOIN "), right, " ON " + match, 1),
+                        List.of(),
+                        0);
         };
     }
 

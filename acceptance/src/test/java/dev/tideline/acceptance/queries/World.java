@@ -1,11 +1,11 @@
 package dev.tideline.acceptance.queries;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Random tables and views. Each table draws its partitioning, and each of its columns a distribution. */
 final class World {
@@ -65,7 +65,9 @@ final class World {
     }
 
     String tableNames() {
-        return Stream.concat(tables.stream(), Stream.of(large)).map(Relation::sql).collect(Collectors.joining(", "));
+        return Stream.concat(tables.stream(), Stream.of(large))
+                .map(Relation::sql)
+                .collect(Collectors.joining(", "));
     }
 
     private void table(String name, int rows) {

@@ -1,6 +1,5 @@
 package dev.tideline.bench.control;
 
-import java.lang.management.ManagementFactory;
 import dev.tideline.bench.workload.Freight;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
@@ -18,6 +17,7 @@ import dev.tideline.plan.rewrite.Rewriter;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
+import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,12 +82,12 @@ final class HugeTable {
     String planningMicros(int query) {
         long[] micros = new long[101];
         long[] processorMicros = new long[micros.length];
-int left = 0;
+        int left = 0;
         for (int run = 0; run < micros.length; run++) {
             commit(1);
             long startNanos = System.nanoTime();
             long startProcessorNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-Snapshot snapshot = catalog.snapshot();
+            Snapshot snapshot = catalog.snapshot();
             var context = new Planner.Context(
                     name -> Optional.of(snapshot.tables().get(name).table()), List.of(), Instant.now());
             Plan plan = Rewriter.rewrite(
@@ -95,11 +95,12 @@ Snapshot snapshot = catalog.snapshot();
                     snapshot);
             Certifier.certify(plan, snapshot, false);
             left = prune(plan, Expression.TRUE, snapshot.tables().get(NAME));
-            processorMicros[run] = (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startProcessorNanos) / 1000;
-micros[run] = (System.nanoTime() - startNanos) / 1000;
+            processorMicros[run] =
+                    (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startProcessorNanos) / 1000;
+            micros[run] = (System.nanoTime() - startNanos) / 1000;
         }
         Arrays.sort(micros);
-Arrays.sort(processorMicros);
+        Arrays.sort(processorMicros);
         return micros[micros.length / 2] + " " + processorMicros[micros.length / 2] + " " + left;
     }
 

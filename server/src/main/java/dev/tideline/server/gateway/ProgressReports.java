@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import java.util.function.Supplier;
 import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.protocol.Delay;
@@ -9,6 +8,7 @@ import dev.tideline.server.session.Database.Caller;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 

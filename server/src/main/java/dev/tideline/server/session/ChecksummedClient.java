@@ -42,6 +42,11 @@ record ChecksummedClient(Client client, LongConsumer atEnd) implements Client {
     }
 
     @Override
+    public void progress(String sentence) {
+        client.progress(sentence);
+    }
+
+    @Override
     public boolean hasGone() {
         return client.hasGone();
     }

@@ -1,8 +1,8 @@
 package dev.tideline.transport.tls;
 
-import io.netty.channel.ChannelPipeline;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
@@ -51,7 +51,8 @@ public final class Handshakes {
     }
 
     public void addTo(ChannelPipeline pipeline, boolean dials) {
-        SslHandler handler = (dials ? dialling : accepting).newHandler(pipeline.channel().alloc(), executor);
+        SslHandler handler =
+                (dials ? dialling : accepting).newHandler(pipeline.channel().alloc(), executor);
         handler.setHandshakeTimeoutMillis(LIMIT.toMillis());
         handler.setCloseNotifyFlushTimeoutMillis(GOODBYE.toMillis());
         pipeline.addLast(turnstile.gate(handler.handshakeFuture()), handler);
