@@ -14,8 +14,8 @@ public interface Client {
     /** Tells the client something that is not an error. */
     void notice(String message);
 
-    /** Tells it at once how far its query has got. */
-    void progress(String sentence);
+    /** Tells it at once how far its query has got. A client with a view of its own may ignore that. */
+    default void progress(String sentence) {}
 
     /** May take a millisecond. */
     boolean hasGone();

@@ -111,9 +111,6 @@ class LoadIdTest implements Database, Client {
     public void notice(String message) {}
 
     @Override
-    public void progress(String sentence) {}
-
-    @Override
     public boolean hasGone() {
         return false;
     }
