@@ -11,3 +11,5 @@ SELECT sum(r::real) FROM (VALUES (-16777218), (-0.5), (-0.5), (1e-20)) v (r)
 SELECT sum(r::real) FROM (VALUES ('3e38'), ('3e38')) v (r)
 -- A GROUP BY key with a constant in it was not recognised as a member of an IN list.
 SELECT 3 IN (1, k + '2'::int) FROM a GROUP BY k + '2'::int
+-- Correlated aggregates that are computed apart were paired for all outer rows: 150 to the fourth power here.
+SELECT id, (SELECT count(DISTINCT i) + count(DISTINCT s) + count(DISTINCT t) + count(*) FROM c WHERE c.id < x.id) FROM x

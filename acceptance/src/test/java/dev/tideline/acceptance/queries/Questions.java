@@ -27,13 +27,20 @@ final class Questions {
         if (dice.oneIn(50)) {
             return failing();
         }
+        if (dice.oneIn(25)) {
+            return ask("", reports.listing(), true);
+        }
         String with = dice.oneIn(14) ? recursion() : dice.oneIn(12) ? with() : "";
         Relation query = with.isEmpty() && dice.oneIn(3)
                 ? reports.any()
                 : selects.unsorted(
                         dice.some(4, () -> Kind.any(dice)), List.of(), dice.pick(List.of(0, 0, 1, 1, 1, 2)), BUDGET);
+        return ask(with, query, dice.oneIn(4));
+    }
+
+    private Question ask(String with, Relation query, boolean sorted) {
         List<Kind> kinds = query.kinds();
-        List<Integer> order = dice.oneIn(4)
+        List<Integer> order = sorted
                 ? dice.shuffled(Selects.positions(kinds)).subList(0, 1 + dice.below(kinds.size()))
                 : List.of();
         String orderBy = order.isEmpty()

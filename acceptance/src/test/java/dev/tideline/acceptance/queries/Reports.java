@@ -15,7 +15,7 @@ record Reports(Dice dice, Selects selects, Scalars scalars, Sources sources, Wor
             case 2 -> atExtreme();
             case 3 -> extremes();
             case 4 -> totalsPastThreshold();
-            default -> selects.ofOneTable(dice.some(3, () -> Kind.any(dice)), 3000);
+            default -> selects.ofOneTable(dice.some(3, () -> Kind.any(dice)), oftenEvents());
         };
     }
 
@@ -102,21 +102,31 @@ record Reports(Dice dice, Selects selects, Scalars scalars, Sources sources, Wor
     }
 
     private Relation extremes() {
-        Relation table = sources.table(3000);
+        Relation table = oftenEvents();
         List<Term> keys = dice.oneIn(4) ? List.of() : List.of(scalars.key(table.columns()));
         return grouped(keys, dice.some(2, () -> extreme(dice.pick(table.columns()))), table.sql() + where(table), "");
     }
 
     private Relation totalsPastThreshold() {
-        Relation table = sources.table(3000);
+        Relation table = oftenEvents();
         List<Term> summable = table.columns().stream()
-                .filter(column -> column.name().matches("id|k|g|n|d|w|f|x|r"))
+                .filter(column -> column.name().matches("k|g|n|d|w|f|x"))
                 .toList();
         List<String> tests = dice.some(2, () -> dice.pick(summable)).stream()
-                .map(column -> beyondSomeValue(new Term("sum(" + column.sql() + ")", column.kind())))
+                .map(column -> beyondSomeValue(new Term("sum(" + column.sql() + ")", column.kind())) + dice.pick("", " * 3", " * 15"))
                 .toList();
         String having = " HAVING " + String.join(dice.pick(" AND ", " OR "), tests);
         return grouped(List.of(scalars.key(table.columns())), List.of(), table.sql() + where(table), having);
+    }
+
+    /** Stored columns, for an ORDER BY that their bounds can serve. */
+    Relation listing() {
+        Relation table = oftenEvents();
+        return query(dice.shuffled(table.columns()).subList(0, 3), table.sql() + where(table));
+    }
+
+    private Relation oftenEvents() {
+        return dice.oneIn(3) ? sources.table(3000) : sources.aliased(world.events);
     }
 
     private String beyondSomeValue(Term value) {

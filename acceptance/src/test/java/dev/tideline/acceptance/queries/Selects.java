@@ -79,8 +79,7 @@ final class Selects {
         return dice.pick("(", "(", "(NOT ") + inside + ")";
     }
 
-    Relation ofOneTable(List<Kind> kinds, double budget) {
-        Relation table = sources.table(budget);
+    Relation ofOneTable(List<Kind> kinds, Relation table) {
         return dice.oneIn(2) ? grouped(kinds, table, " FROM " + table.sql(), true) : select(kinds, table, List.of(), 0);
     }
 

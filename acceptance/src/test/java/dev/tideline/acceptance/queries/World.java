@@ -44,6 +44,8 @@ final class World {
 
     /** 72,000 rows, for the operators' ways with many keys. Its id is unique, and its u nearly so. */
     final Relation large;
+    /** All its columns move with its partition key, so that even compacted segments have different bounds. */
+    final Relation events;
 
     private final Dice dice;
     private final int partitions;
@@ -53,8 +55,9 @@ final class World {
         key = dice.oneIn(3) ? dice.pick(COLUMNS).name() : dice.pick("k", "k", "id", "g", "t", "ts");
         partitions = 2 + dice.below(7);
         for (int rows : TABLE_ROWS) {
-            table("w%d_%c".formatted(number, 'a' + tables.size()), rows);
+            tables.add(table("w%d_%c".formatted(number, 'a' + tables.size()), rows, partitioning(), false));
         }
+        events = table("w%d_events".formatted(number), 400, " PARTITION BY HASH (g) PARTITIONS 24", true);
         large = multiplied(tables.getFirst(), "w%d_large".formatted(number));
         for (int count = 0; count < 4; count++) {
             String name = "w%d_view%d".formatted(number, count);
@@ -65,18 +68,16 @@ final class World {
     }
 
     String tableNames() {
-        return Stream.concat(tables.stream(), Stream.of(large))
-                .map(Relation::sql)
-                .collect(Collectors.joining(", "));
+        return Stream.concat(tables.stream(), Stream.of(large, events)).map(Relation::sql).collect(Collectors.joining(", "));
     }
 
-    private void table(String name, int rows) {
+    private Relation table(String name, int rows, String partitioning, boolean clustered) {
         String create = COLUMNS.stream()
                 .map(column -> column.name() + " " + dice.pick(column.types().split("\\|")))
                 .collect(Collectors.joining(", ", "CREATE TABLE " + name + " (", ")"));
-        statements.add(new Spelling(create + partitioning(), create));
+        statements.add(new Spelling(create + partitioning, create));
         List<IntFunction<String>> columns =
-                COLUMNS.stream().map(column -> distribution(column, rows)).toList();
+                COLUMNS.stream().map(column -> distribution(column, rows, clustered)).toList();
         int loads = Math.min(rows, 1 + dice.below(MOST_LOADS));
         for (int load : dice.shuffled(IntStream.range(0, loads).boxed().toList())) {
             statements.add(Spelling.of(IntStream.range(rows * load / loads, rows * (load + 1) / loads)
@@ -86,12 +87,12 @@ final class World {
                             .collect(Collectors.joining(",", "(", ")")))
                     .collect(Collectors.joining(",", "INSERT INTO " + name + " VALUES ", ""))));
         }
-        tables.add(new Relation(
+        return new Relation(
                 name,
                 COLUMNS.stream()
                         .map(column -> new Term(column.name(), column.kind()))
                         .toList(),
-                rows));
+                rows);
     }
 
     private Relation multiplied(Relation table, String name) {
@@ -120,14 +121,14 @@ final class World {
     }
 
     /** The value in each row. Loads are runs of rows, so a column that rises with the row gives them different bounds. */
-    private IntFunction<String> distribution(Column column, int rows) {
+    private IntFunction<String> distribution(Column column, int rows, boolean clustered) {
         if (column.name().equals("id")) {
             return Integer::toString;
         }
         List<String> values = domain(column, rows);
         List<String> byOdds = dice.shuffled(values);
         int count = values.size();
-        IntFunction<String> value = switch (dice.below(column.name().matches("g|ts") ? 3 : 7)) {
+        IntFunction<String> value = switch (dice.below(clustered || column.name().matches("g|ts") ? 3 : 7)) {
             case 0 -> row -> values.get(row * count / rows);
             case 1 -> row -> values.get(Math.clamp(count - 1 - row * count / rows + dice.below(3) - 1, 0, count - 1));
             case 2 -> row -> values.get(dice.oneIn(30) ? dice.below(count) : row * count / rows);
@@ -135,7 +136,7 @@ final class World {
             case 4 -> _ -> dice.oneIn(2) ? byOdds.getFirst() : dice.pick(values);
             default -> _ -> byOdds.get(dice.skewedBelow(count));
         };
-        return switch (dice.below(10)) {
+        return switch (clustered && !dice.oneIn(3) ? 0 : dice.below(10)) {
             case 0, 1, 2 -> value;
             case 3 -> row -> dice.oneIn(4) ? value.apply(row) : null;
             case 4 -> row -> row < rows / 2 ? null : value.apply(row);

@@ -85,6 +85,29 @@ final class Decorrelation {
                         || equality(correlation, relation).isPresent());
     }
 
+    /** Columns of two relations that equal one outer value equal each other. Unless told so, their join is a product. */
+    static List<Expression> impliedBetween(Relation left, Relation right) {
+        List<Expression> implied = new ArrayList<>();
+        for (List<Expression> one : tiedColumns(left)) {
+            for (List<Expression> other : tiedColumns(right)) {
+                if (one.getLast().equals(other.getLast())
+                        && one.getFirst().type().equals(other.getFirst().type())) {
+                    implied.add(Expressions.test(Function.NOT_DISTINCT, one.getFirst(), other.getFirst()));
+                }
+            }
+        }
+        return implied;
+    }
+
+    /** Pairs of a column and the outer value that it equals. */
+    private static List<List<Expression>> tiedColumns(Relation relation) {
+        return relation.correlations().stream()
+                .flatMap(correlation -> equality(correlation, relation).stream())
+                .map(equality -> ((Call) equality).arguments())
+                .filter(sides -> sides.getFirst() instanceof Reference)
+                .toList();
+    }
+
     static boolean isOuter(Expression expression, Relation relation) {
         return variables(List.of(expression), relation::has).isEmpty();
     }

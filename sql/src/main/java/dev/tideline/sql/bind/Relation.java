@@ -144,6 +144,7 @@ record Relation(Binding binding, Plan plan, List<Reference> variables, List<Expr
         conjuncts.addAll(Expressions.conjuncts(condition));
         Relation pairs = pairedWith(right);
         if (kind == JoinKind.INNER) {
+            conjuncts.addAll(Decorrelation.impliedBetween(this, right));
             return pairs.filter(Expressions.and(conjuncts));
         }
         Expression whole = Expressions.and(conjuncts);
