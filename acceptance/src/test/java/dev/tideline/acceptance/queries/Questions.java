@@ -40,9 +40,8 @@ final class Questions {
 
     private Question ask(String with, Relation query, boolean sorted) {
         List<Kind> kinds = query.kinds();
-        List<Integer> order = sorted
-                ? dice.shuffled(Selects.positions(kinds)).subList(0, 1 + dice.below(kinds.size()))
-                : List.of();
+        List<Integer> order =
+                sorted ? dice.shuffled(Selects.positions(kinds)).subList(0, 1 + dice.below(kinds.size())) : List.of();
         String orderBy = order.isEmpty()
                 ? ""
                 : order.stream()

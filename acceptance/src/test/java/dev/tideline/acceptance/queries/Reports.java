@@ -113,7 +113,8 @@ record Reports(Dice dice, Selects selects, Scalars scalars, Sources sources, Wor
                 .filter(column -> column.name().matches("k|g|n|d|w|f|x"))
                 .toList();
         List<String> tests = dice.some(2, () -> dice.pick(summable)).stream()
-                .map(column -> beyondSomeValue(new Term("sum(" + column.sql() + ")", column.kind())) + dice.pick("", " * 3", " * 15"))
+                .map(column -> beyondSomeValue(new Term("sum(" + column.sql() + ")", column.kind()))
+                        + dice.pick("", " * 3", " * 15"))
                 .toList();
         String having = " HAVING " + String.join(dice.pick(" AND ", " OR "), tests);
         return grouped(List.of(scalars.key(table.columns())), List.of(), table.sql() + where(table), having);

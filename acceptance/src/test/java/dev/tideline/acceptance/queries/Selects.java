@@ -135,6 +135,10 @@ final class Selects {
                 keys.add(scalars.column(fitting));
             }
         }
+        if (sets) {
+            // PostgreSQL 15 thinks that WHERE k = 0 still holds after ROLLUP (k), and sorts and drops rows wrongly.
+            keys.replaceAll(key -> new Term("«%1$s¦coalesce(%1$s)»".formatted(key.sql()), key.kind()));
+        }
         List<Term> unshown = new ArrayList<>(keys);
         List<Term> values = new ArrayList<>();
         for (Kind kind : kinds) {

@@ -68,7 +68,9 @@ final class World {
     }
 
     String tableNames() {
-        return Stream.concat(tables.stream(), Stream.of(large, events)).map(Relation::sql).collect(Collectors.joining(", "));
+        return Stream.concat(tables.stream(), Stream.of(large, events))
+                .map(Relation::sql)
+                .collect(Collectors.joining(", "));
     }
 
     private Relation table(String name, int rows, String partitioning, boolean clustered) {
@@ -76,8 +78,9 @@ final class World {
                 .map(column -> column.name() + " " + dice.pick(column.types().split("\\|")))
                 .collect(Collectors.joining(", ", "CREATE TABLE " + name + " (", ")"));
         statements.add(new Spelling(create + partitioning, create));
-        List<IntFunction<String>> columns =
-                COLUMNS.stream().map(column -> distribution(column, rows, clustered)).toList();
+        List<IntFunction<String>> columns = COLUMNS.stream()
+                .map(column -> distribution(column, rows, clustered))
+                .toList();
         int loads = Math.min(rows, 1 + dice.below(MOST_LOADS));
         for (int load : dice.shuffled(IntStream.range(0, loads).boxed().toList())) {
             statements.add(Spelling.of(IntStream.range(rows * load / loads, rows * (load + 1) / loads)
@@ -128,7 +131,8 @@ final class World {
         List<String> values = domain(column, rows);
         List<String> byOdds = dice.shuffled(values);
         int count = values.size();
-        IntFunction<String> value = switch (dice.below(clustered || column.name().matches("g|ts") ? 3 : 7)) {
+        IntFunction<String> value = switch (dice.below(
+                clustered || column.name().matches("g|ts") ? 3 : 7)) {
             case 0 -> row -> values.get(row * count / rows);
             case 1 -> row -> values.get(Math.clamp(count - 1 - row * count / rows + dice.below(3) - 1, 0, count - 1));
             case 2 -> row -> values.get(dice.oneIn(30) ? dice.below(count) : row * count / rows);
