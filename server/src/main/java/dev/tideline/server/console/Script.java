@@ -147,6 +147,7 @@ final class Script {
 
     private void fail(SqlException error) {
         browser.report();
-        browser.send("error", Map.of("code", error.state().code(), "message", error.getMessage()));
+        String place = error.position() > 0 ? " (character " + error.position() + ")" : "";
+        browser.send("error", Map.of("code", error.state().code(), "message", error.getMessage() + place));
     }
 }
