@@ -95,3 +95,9 @@ SELECT 1 IN (SELECT 1) = true, NOT 1 IN (2) IS NULL, NOT EXISTS (SELECT 1) IS NU
 SELECT EXISTS (SELECT 1) IS NULL, EXISTS (SELECT 1) IN (false), EXISTS (SELECT 1) BETWEEN false AND false
 SELECT sum(i) FILTER (WHERE p)::text, 1 + sum(i) FILTER (WHERE p) * 2, - sum(i) FILTER (WHERE p) FROM c
 SELECT id FROM c ORDER BY p IS NULL DESC, i + 1 DESC NULLS LAST, NOT p, - id
+
+-- Minus zero equals zero, and yet can be told from it.
+SELECT id, (SELECT count(*) FROM c i WHERE atan2(o.z, -1) < i.id) FROM (SELECT id, (id % 3 - 1)::float8 * 0 AS z FROM c) o
+SELECT id, (SELECT min(i.id || ' ' || o.z::text) FROM c i) FROM (SELECT id, ((id % 3 - 1)::float8 * (id % 2))::real AS z FROM c) o
+SELECT id, (SELECT count(*) FROM c i WHERE i.id = o.z + 1) FROM (SELECT id, nullif(id % 4 - 1, 2)::float8 * 0 AS z FROM c) o
+SELECT id, (SELECT max((SELECT min(j.id || o.z::text) FROM c j WHERE j.id > i.id)) FROM c i) FROM (SELECT id, (id % 3 - 1)::float8 * 0 AS z FROM c) o

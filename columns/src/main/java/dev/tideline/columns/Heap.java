@@ -1,5 +1,6 @@
 package dev.tideline.columns;
 
+import java.lang.management.ManagementFactory;
 import java.lang.ref.SoftReference;
 import java.util.concurrent.TimeUnit;
 
@@ -19,6 +20,10 @@ public final class Heap {
     private static final Runtime RUNTIME = Runtime.getRuntime();
 
     private static volatile SoftReference<byte[]> reserve;
+
+    /** The runtime counts a survivor space as free, though nothing can be allocated there. */
+    private static volatile long survivorBytes;
+
     private static boolean isShort;
     private static long collectAt;
 
@@ -26,6 +31,10 @@ public final class Heap {
 
     /** For a node's process, once. */
     public static void guard() {
+        survivorBytes = ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getName().contains("Survivor"))
+                .mapToLong(pool -> pool.getUsage().getCommitted())
+                .sum();
         setReserveAside();
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
             haltIfOutOfMemory(failure);
@@ -44,7 +53,8 @@ public final class Heap {
 
     /** For work that can be thrown away whole: the error for its client, unless other threads may have been hit too. */
     public static SqlException survive(OutOfMemoryError failure) {
-        if (freeBytes() < ROOM_FOR_OTHERS) {
+        // Nothing may be allocated before this look, or a collection would hide how full the heap was.
+        if (freeBytes() - survivorBytes < ROOM_FOR_OTHERS) {
             haltIfOutOfMemory(failure);
         }
         return shortage();

@@ -20,6 +20,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.function.ToIntFunction;
 
 /**
  * One seed's cluster, faults and three concurrent queries. At most two nodes are lost for good, so every
@@ -35,7 +37,7 @@ final class Scenario {
     private final List<String> queries;
     private final SplittableRandom random;
     private final int nodeCount;
-    private final Workload workload;
+    private final Subject workload;
     private final Snapshot snapshot;
     private final SimulatedCluster cluster;
     private final int gateway;
@@ -46,11 +48,31 @@ final class Scenario {
     }
 
     Scenario(long seed, Memory memory, List<String> queries) {
+        this(
+                seed,
+                memory,
+                queries,
+                random -> seed % 200 == 0
+                        ? 1000
+                        : seed % 50 == 0 ? 200 : List.of(5, 5, 8, 16, 33, 70).get(random.nextInt(6)),
+                (nodeCount, random) -> nodeCount >= 200 ? WIDE : SMALL.get(random.nextInt(SMALL.size())));
+    }
+
+    Scenario(long seed, Memory memory, List<String> queries, int nodeCount, Subject subject) {
+        this(seed, memory, queries, _ -> nodeCount, (_, _) -> subject);
+    }
+
+    private Scenario(
+            long seed,
+            Memory memory,
+            List<String> queries,
+            ToIntFunction<SplittableRandom> nodes,
+            BiFunction<Integer, SplittableRandom, Subject> subject) {
         this.queries = queries;
         this.seed = seed;
         this.random = new SplittableRandom(seed);
-        this.nodeCount = seed % 200 == 0 ? 1000 : seed % 50 == 0 ? 200 : oneOf(5, 5, 8, 16, 33, 70);
-        this.workload = nodeCount >= 200 ? WIDE : SMALL.get(random.nextInt(SMALL.size()));
+        this.nodeCount = nodes.applyAsInt(random);
+        this.workload = subject.apply(nodeCount, random);
         this.snapshot = workload.place(seed, nodeCount, random.nextBoolean());
         Sizes sizes = new Sizes(
                 oneOf(1, 20, 1000),
@@ -64,7 +86,7 @@ final class Scenario {
         Network network = random.nextInt(3) == 0
                 ? Network.RELIABLE
                 : new Network(oneOf(0.0, 0.01, 0.05), oneOf(0.0, 0.1), oneOf(0.0, 0.05));
-        this.cluster = new SimulatedCluster(seed, nodeCount, workload.dataset, snapshot, sizes.with(memory), network);
+        this.cluster = new SimulatedCluster(seed, nodeCount, workload.dataset(), snapshot, sizes.with(memory), network);
         this.gateway = random.nextInt(nodeCount);
     }
 
@@ -156,6 +178,9 @@ final class Scenario {
             assertThat(client.error()).as(what).isNull();
             assertThat(client.isFinal()).as("never ended: " + what).isTrue();
             assertThat(bag(client.rows())).as("wrong rows: " + what).isEqualTo(answer);
+            if (workload.isOrdered(run.sql())) {
+                assertThat(client.rows()).as("wrong order: " + what).isEqualTo(workload.answer(run.sql()));
+            }
         }
     }
 

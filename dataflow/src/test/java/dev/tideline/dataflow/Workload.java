@@ -2,7 +2,6 @@ package dev.tideline.dataflow;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.table.Cells;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.simulation.Dataset;
@@ -31,7 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Small, skewed tables with NULLs; a query for every way of laying out a plan; and DuckDB's answers. */
-final class Workload {
+final class Workload implements Subject {
     private static final String REACH = """
             WITH RECURSIVE reach(n) AS (SELECT CAST(1 AS BIGINT) UNION SELECT dst FROM reach JOIN edges ON src = n)
             """;
@@ -148,23 +147,18 @@ final class Workload {
         load(table(3, "edges", partitions, "src", "dst"), 160, row -> List.of(row / 2L, random.nextLong(85)));
     }
 
-    /** Three replicas in one cell. The same partition always has the same ones, unless it is sharded. */
-    Snapshot place(long seed, int nodeCount, boolean sharded) {
-        return dataset.place(segment -> {
-            SplittableRandom random = new SplittableRandom(
-                    seed * 100_003 + (sharded && segment.partition() % 4 == 0 ? -segment.id() : segment.partition()));
-            int cell = Cells.of(random.nextInt(nodeCount), nodeCount);
-            int first = cell * Cells.NODES_PER_CELL;
-            int end = cell == Cells.count(nodeCount) - 1 ? nodeCount : first + Cells.NODES_PER_CELL;
-            return random.ints(first, end).distinct().limit(3).boxed().toList();
-        });
+    @Override
+    public Dataset dataset() {
+        return dataset;
     }
 
-    Certificate certify(String sql, Snapshot snapshot, boolean allBarriers) {
+    @Override
+    public Certificate certify(String sql, Snapshot snapshot, boolean allBarriers) {
         return Certifier.certify(Rewriter.rewrite(plan(sql), snapshot), snapshot, allBarriers);
     }
 
-    synchronized List<List<Object>> answer(String sql) {
+    @Override
+    public synchronized List<List<Object>> answer(String sql) {
         if (answers.isEmpty()) {
             answers.putAll(evaluate(rows));
         }

@@ -1,5 +1,6 @@
 package dev.tideline.storage;
 
+import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,7 +56,10 @@ final class Background implements AutoCloseable {
             }
         } catch (SqlException expected) {
             LOG.debug("Postponed {}: {}", name, expected.getMessage());
-        } catch (Exception | OutOfMemoryError failure) {
+        } catch (OutOfMemoryError failure) {
+            // In a full heap even the warning could fail, and that would end this thread's beats for good.
+            LOG.warn("Postponed {}", name, Heap.survive(failure));
+        } catch (Exception failure) {
             if (!closed) {
                 LOG.warn("Postponed {}", name, failure);
             }

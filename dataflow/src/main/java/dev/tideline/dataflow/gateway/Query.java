@@ -3,6 +3,7 @@ package dev.tideline.dataflow.gateway;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Sizes;
@@ -38,6 +39,7 @@ public final class Query {
     private final Strand strand;
     private final RunningQuery results;
     private final Queue<Spill> spills = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> fallbacks = new ConcurrentLinkedQueue<>();
     private final List<Stage> newStages = new ArrayList<>();
     private final List<Coordinator> coordinators = new ArrayList<>();
     private final AtomicLong unmergedBytes = new AtomicLong();
@@ -91,6 +93,11 @@ public final class Query {
             startOther.run();
             throw new Superseded();
         }
+    }
+
+    /** Call while wiring. If some node finds no room for the query, this may start it over before it fails. */
+    public void ifOutOfRoom(Runnable fallback) {
+        fallbacks.add(fallback);
     }
 
     /** A file that is deleted with the query, if not before. */
@@ -239,7 +246,12 @@ public final class Query {
 
     /** Fails once the pieces already accepted have given their rows. */
     void fail(SqlException error) {
-        later(() -> failNow(error));
+        later(() -> {
+            if (error.state() == SqlState.RESOURCE_LIMIT) {
+                fallbacks.forEach(Runnable::run);
+            }
+            failNow(error);
+        });
     }
 
     private synchronized List<Stage> wire(Runnable wiring) {

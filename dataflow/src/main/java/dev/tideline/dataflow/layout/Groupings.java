@@ -62,8 +62,10 @@ record Groupings(Layout layout) {
         if (grouped.keys().isEmpty() || !input.isAllSpread()) {
             return Placed.onGateway(onGateway(grouped, input, atOnce, List.of()));
         }
-        Optional<Pipeline> local = early ? Optional.empty() : new WholePartitions(layout).group(grouped, input);
+        Optional<Pipeline> local =
+                early || large ? Optional.empty() : new WholePartitions(layout).group(grouped, input);
         if (local.isPresent()) {
+            layout.surprises.doubt(List.of(grouped));
             return Placed.spread(local.get());
         }
         if (atOnce && !large) {

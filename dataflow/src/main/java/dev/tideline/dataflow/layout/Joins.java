@@ -43,7 +43,7 @@ record Joins(Layout layout) {
         Optional<Plan.Sort> witness = Witness.best(join);
         Placed right =
                 witness.map(best -> records(best, wholeRight, bothStream)).orElse(wholeRight);
-        Optional<Pipeline> local = new WholePartitions(layout).join(join, left, right);
+        Optional<Pipeline> local = new WholePartitions(layout).join(join, left, right, early);
         if (local.isPresent()) {
             layout.query.note(Tactic.CO_PARTITIONED_JOIN);
             return Placed.spread(local.get());
@@ -72,6 +72,10 @@ record Joins(Layout layout) {
         if (shuffles && (join.kind() == JoinKind.FULL || tooLarge)) {
             // A full join pads right rows, so it can take its left input in parts only if it puts the padding off.
             return shuffled(join, left, right, join.kind() == JoinKind.FULL ? bothStream : early, bothStream);
+        }
+        if (shuffles && join.right().types().contains(Type.TEXT)) {
+            // No estimate knows how long a text is, and the first pieces alone may be too much.
+            layout.surprises.doubt(join.inputs());
         }
         Feed rows = gather(right, bothStream);
         return broadcast(join, left, mayShuffle ? rows.through(sink -> measured(join, sink)) : rows, bothStream);

@@ -35,6 +35,11 @@ public record Surprises(Query query, Set<Plan> large, Consumer<Set<Plan>> startO
         }
     }
 
+    /** For steps whose bytes the gateway cannot watch in time: if some node has no room, they are taken to be large. */
+    void doubt(List<Plan> steps) {
+        query.ifOutOfRoom(() -> startOverOnce(steps));
+    }
+
     /** If it is news that these steps are large, and the client has had no row, starts over and does not return. */
     private void startOverOnce(List<Plan> steps) {
         if (large.containsAll(steps)) {

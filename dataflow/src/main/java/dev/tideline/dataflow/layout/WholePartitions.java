@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -44,14 +45,28 @@ record WholePartitions(Layout layout) {
                                 pipeline.inputs())));
     }
 
-    Optional<Pipeline> join(Plan.Join join, Placed left, Placed right) {
-        if (join.kind() == JoinKind.FULL || join.kind() == JoinKind.NOT_IN) {
+    /** @param early rows may have left before a partition proves too large, so that there is no starting over */
+    Optional<Pipeline> join(Plan.Join join, Placed left, Placed right, boolean early) {
+        if (join.kind() == JoinKind.FULL
+                || join.kind() == JoinKind.NOT_IN
+                || join.inputs().stream().allMatch(layout.surprises::isLarge)) {
             return Optional.empty();
         }
-        return only(left, true)
+        Optional<Pipeline> local = only(left, true)
                 .flatMap(probe -> only(right, false)
                         .filter(build -> linesUp(join, probe, build))
-                        .flatMap(build -> join(join, probe, build)));
+                        .flatMap(build -> join(join, probe, build)))
+                .filter(pipeline -> !early || resultFits(join, pipeline.scanUnits()));
+        local.ifPresent(_ -> layout.surprises.doubt(join.inputs()));
+        return local;
+    }
+
+    /** Whether the largest partition's share of the joined rows can be one piece, by the estimates. */
+    private boolean resultFits(Plan.Join join, List<Unit> units) {
+        LongSummaryStatistics weights =
+                units.stream().mapToLong(unit -> unit.work().weight()).summaryStatistics();
+        double rows = units.isEmpty() ? 0 : layout.estimates.rows(join) * weights.getMax() / weights.getSum();
+        return fits(rows * Long.BYTES * Plans.width(join));
     }
 
     /** The right pipeline becomes a neighbour of the left, and its own inputs get the next free numbers. */

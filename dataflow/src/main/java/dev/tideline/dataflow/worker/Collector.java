@@ -26,6 +26,9 @@ sealed interface Collector {
     List<Batch> drain();
 
     static Collector of(Output output, MemoryBudget budget) {
+        if (output.form() instanceof Output.Form.Rows(long limit) && output.route() instanceof Output.Route.Hold) {
+            return new Rows(limit, Rows.HELD_COPIES, budget);
+        }
         return output.form() instanceof Output.Form.Partials(var grouping)
                         && output.route() instanceof Output.Route.Hold
                 ? new Partials(PartialGrouping.beforeShuffle(grouping, budget), false)
@@ -34,7 +37,7 @@ sealed interface Collector {
 
     static Collector of(Output.Form form, MemoryBudget budget) {
         return switch (form) {
-            case Output.Form.Rows(long limit) -> new Rows(limit, budget);
+            case Output.Form.Rows(long limit) -> new Rows(limit, Rows.COPIES, budget);
             case Output.Form.Partials(var grouping) -> new Partials(new PartialGrouping(grouping, budget), false);
             case Output.Form.States(var grouping) -> new Partials(new PartialGrouping(grouping, budget), true);
             case Output.Form.Top(var sort) -> new Top(sort, budget);
@@ -45,12 +48,17 @@ sealed interface Collector {
         /** On their way out, rows are put together and then encoded. */
         static final int COPIES = 3;
 
+        /** Rows for a shuffle are only dealt into their buckets. */
+        static final int HELD_COPIES = 2;
+
         private final List<Batch> batches = new ArrayList<>();
         private final long limit;
+        private final int copies;
         private final MemoryBudget budget;
         private long rows;
 
-        Rows(long limit, MemoryBudget budget) {
+        Rows(long limit, int copies, MemoryBudget budget) {
+            this.copies = copies;
             this.budget = budget;
             this.limit = limit;
         }
@@ -61,7 +69,7 @@ sealed interface Collector {
             if (wanted > 0) {
                 batches.add(wanted == batch.size() ? batch : Batches.slice(batch, 0, wanted));
                 rows += wanted;
-                budget.reserve(COPIES * Batches.bytes(batches.getLast()));
+                budget.reserve(copies * Batches.bytes(batches.getLast()));
             }
         }
 
@@ -73,7 +81,7 @@ sealed interface Collector {
         @Override
         public List<Batch> drain() {
             boolean fragmented = batches.size() > 1 && rows / batches.size() < Batch.USUAL_ROWS / 4;
-            return fragmented ? List.of(Batches.concatenate(batches)) : batches;
+            return fragmented && copies > HELD_COPIES ? List.of(Batches.concatenate(batches)) : batches;
         }
 
         @Override
@@ -118,7 +126,7 @@ sealed interface Collector {
         private long seen;
 
         Top(Plan.Sort sort, MemoryBudget budget) {
-            this.best = new Rows(Long.MAX_VALUE, budget);
+            this.best = new Rows(Long.MAX_VALUE, Rows.COPIES, budget);
             this.sorter = new Sorter(sort, budget, best);
             this.limit = sort.limit();
         }

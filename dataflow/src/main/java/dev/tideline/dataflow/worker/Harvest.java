@@ -61,6 +61,10 @@ final class Harvest {
     }
 
     void pourInto(Collector collector) {
+        if (collector instanceof Collector.Rows && combined == null) {
+            // It keeps these very batches, and charges for them itself.
+            budget.reserve(-looseBytes);
+        }
         loose.forEach(collector::add);
         if (combined != null) {
             combined.drain().forEach(collector::merge);

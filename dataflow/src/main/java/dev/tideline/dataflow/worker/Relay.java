@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Snapshot;
@@ -234,7 +235,10 @@ final class Relay implements Coordinator.Client {
                     .toArray();
             Readings readings = pieces.stream().map(Piece::readings).reduce(Readings.NONE, Readings::plus);
             return List.of(new Piece(units, new Piece.Sent(collector.drain()), readings));
-        } catch (RuntimeException | OutOfMemoryError _) {
+        } catch (RuntimeException _) {
+            return pieces;
+        } catch (OutOfMemoryError failure) {
+            Heap.survive(failure);
             return pieces;
         }
     }

@@ -19,6 +19,7 @@ final class DistinctRightSide {
         if (!(plan instanceof Plan.Join join)
                 || join.kind().keepsRightColumns()
                 || Plans.readsFound(join.right())
+                || Regrouping.splitsGroups(join.residual())
                 || Witness.best(join).isPresent()) {
             return plan;
         }

@@ -31,8 +31,8 @@ final class Regrouping {
     }
 
     /**
-     * Whether an expression over a group's keys may differ between its rows. A double's two zeros are one key,
-     * yet as text, for one, they differ.
+     * Whether an expression over a group's keys may differ between its rows. The two zeros of a REAL or a
+     * double are one key, yet as text, for one, they differ.
      */
     static boolean splitsGroups(Expression expression) {
         if (!(expression instanceof Expression.Call call)) {

@@ -3,10 +3,12 @@ package dev.tideline.sql.bind;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
+import dev.tideline.sql.typing.Literals;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Gets a subquery's correlations past the steps that they cannot simply be lifted over. Equalities
@@ -137,7 +140,7 @@ final class Decorrelation {
     }
 
     /** Every combination of values that some outer variables can take, under stand-in variables. */
-    private record Domain(Relation relation, Map<Reference, Expression> standIns) {
+    private record Domain(Relation relation, Map<Reference, Expression> standIns, List<Expression> ties) {
         static Domain of(Binding binding, Set<Reference> outer) {
             Map<Block, List<Expression>> byOwner = new LinkedHashMap<>();
             for (Reference variable : outer) {
@@ -146,29 +149,51 @@ final class Decorrelation {
             }
             Relation product = null;
             Map<Reference, Expression> standIns = new LinkedHashMap<>();
+            List<Expression> ties = new ArrayList<>();
             for (Map.Entry<Block, List<Expression>> owner : byOwner.entrySet()) {
                 List<Expression> variables = owner.getValue();
-                Relation.With values = Aggregation.of(
-                        owner.getKey().share(variables).withCorrelations(List.of()), variables, List.of());
-                for (int index = 0; index < variables.size(); index++) {
-                    standIns.put(
-                            (Reference) variables.get(index), values.values().get(index));
-                }
+                List<Expression> keys = new ArrayList<>(variables);
+                variables.stream()
+                        .filter(Domain::hasTwoZeros)
+                        .map(Domain::isMinusZero)
+                        .forEach(keys::add);
+                Relation.With values =
+                        Aggregation.of(owner.getKey().share(variables).withCorrelations(List.of()), keys, List.of());
+                UnaryOperator<Expression> valueOf = key -> values.values().get(keys.indexOf(key));
+                keys.forEach(key -> ties.add(Expressions.test(Function.NOT_DISTINCT, valueOf.apply(key), key)));
+                variables.forEach(variable -> standIns.put((Reference) variable, standIn(variable, valueOf)));
                 product = product == null
                         ? values.relation()
                         : product.join(JoinKind.INNER, values.relation(), Expression.TRUE);
             }
-            return new Domain(product, standIns);
+            return new Domain(product, standIns, ties);
         }
 
         Expression inside(Expression expression) {
             return Expressions.replace(expression, variable -> standIns.getOrDefault(variable, variable));
         }
 
-        List<Expression> ties() {
-            List<Expression> ties = new ArrayList<>();
-            standIns.forEach((outer, standIn) -> ties.add(Expressions.test(Function.NOT_DISTINCT, standIn, outer)));
-            return ties;
+        private static Expression standIn(Expression variable, UnaryOperator<Expression> valueOf) {
+            if (!hasTwoZeros(variable)) {
+                return valueOf.apply(variable);
+            }
+            Expression minusZero = new Literal(-0.0, variable.type());
+            return new Call(
+                    Function.CASE,
+                    List.of(valueOf.apply(isMinusZero(variable)), minusZero, valueOf.apply(variable)),
+                    variable.type());
+        }
+
+        /** They are one key, but a subquery can tell them apart, so the sign is a key too. */
+        private static boolean hasTwoZeros(Expression variable) {
+            return variable.type().layout() == Type.Layout.DOUBLE;
+        }
+
+        private static Expression isMinusZero(Expression number) {
+            Expression text = new Call(Function.CAST, List.of(number), Type.TEXT);
+            return Expressions.and(List.of(
+                    Expressions.test(Function.EQUAL, number, new Literal(0.0, number.type())),
+                    Expressions.test(Function.EQUAL, text, Literals.text("-0"))));
         }
     }
 }
