@@ -7,6 +7,7 @@ import dev.tideline.server.session.Client;
 import dev.tideline.server.session.Database.Caller;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -55,26 +56,35 @@ final class ProgressReports {
         String partitions = all == 0 ? "" : String.format(Locale.ROOT, "%,d/%,d partitions", counted, all);
         String waiting = !delays.isEmpty()
                 ? "waiting" + owed(reads) + " on " + whoIsLate(delays)
-                : !hedged.isEmpty() ? "not waiting for " + whoIsLate(hedged) : "";
+                : standIns(hedged).isEmpty() ? "" : "not waiting for " + whoIsLate(hedged);
         return Stream.of(partitions, waiting).filter(part -> !part.isEmpty()).collect(Collectors.joining(" | "));
     }
 
-    /** Several replicas may owe the same partition. Work on a shuffle belongs to none. */
+    /** Several replicas may owe the same partition. It may have come in since the delay was noted. Work on a shuffle belongs to none. */
     private static String owed(List<Progress.Read> reads) {
         long partitions = reads.stream()
-                .mapToLong(read -> gather(read.delays(), Delay::partitions).size())
+                .mapToLong(read -> gather(read.delays(), Delay::partitions).stream()
+                        .filter(partition ->
+                                partition < read.units().length && read.counted()[partition] < read.units()[partition])
+                        .count())
                 .sum();
         return partitions == 0 ? "" : String.format(Locale.ROOT, " for %,d", partitions);
     }
 
     private static String whoIsLate(List<Delay> delays) {
         List<Integer> late = delays.stream().map(Delay::node).distinct().toList();
-        List<Integer> others = gather(delays, Delay::alsoAsked).stream()
-                .filter(node -> !late.contains(node))
-                .toList();
+        List<Integer> others = standIns(delays);
         return nodes(late)
                 + (delays.stream().allMatch(Delay::down) ? " (down)" : "")
                 + (others.isEmpty() ? "" : ", also asked " + nodes(others));
+    }
+
+    /** On a busy cluster everyone is asked for everyone else's work, which is no news. */
+    private static List<Integer> standIns(List<Delay> delays) {
+        Set<Integer> late = delays.stream().map(Delay::node).collect(Collectors.toSet());
+        return gather(delays, Delay::alsoAsked).stream()
+                .filter(node -> !late.contains(node))
+                .toList();
     }
 
     private static String nodes(List<Integer> numbers) {

@@ -28,6 +28,14 @@ class ProgressReportsTest {
                 .isEqualTo("2/4 partitions | waiting for 1 on nodes 0, 1, 2 and 47 more (down)");
     }
 
+    @Test
+    void staleNewsIsLeftOut() {
+        assertThat(sentence(List.of(new Delay(7, false, List.of(0, 1), List.of())), List.of()))
+                .isEqualTo("2/4 partitions | waiting for 1 on node 7");
+        assertThat(sentence(List.of(), List.of(SLOW, new Delay(40, false, List.of(1), List.of(12)))))
+                .isEqualTo("2/4 partitions");
+    }
+
     private static String sentence(List<Delay> delays, List<Delay> hedged) {
         return ProgressReports.sentence(new Progress(
                 List.of(new Progress.Read("t", new int[] {1, 2, 1, 0}, new int[] {1, 1, 0, 0}, delays, hedged))));
