@@ -38,7 +38,7 @@ class ExplainTest extends SharedCluster {
             assertThat(answer.at("/actual/retries").asLong()).isPositive();
 
             assertThat(String.join("\n", TestCluster.query(connection, "EXPLAIN ANALYZE " + query)))
-                    .containsPattern("Scan weighed .*\n += 20,000 rows, busy .* waited .* retries, .* hedges");
+                    .containsPattern("Scan weighed .*\n += 20,000 rows, busy .* waited .* retr(y|ies), .* hedge");
         }
     }
 

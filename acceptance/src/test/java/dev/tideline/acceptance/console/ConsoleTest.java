@@ -13,11 +13,15 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 
 /** A real browser, logged in to a secured cluster as a reader. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ConsoleTest {
     private static final String SOME = "SELECT id FROM parcels WHERE id % 200 = 0";
     private static final String PATIENTLY = "SET tideline.partition_deadline = '4min'; ";
@@ -137,14 +141,14 @@ class ConsoleTest {
                 GROUP BY depot ORDER BY 2""");
         page.click("#analyze");
         page.await("#state", "Analyzed");
-        assertThat(page.text("#plan .streams")).contains("Scan parcels", "20,000 rows");
-        assertThat(page.text("#plan .sealed")).contains("avg(kilos)", "sealed: ");
-        assertThat(page.text("#plan .barrier")).contains("by depot", "barrier: ");
+        assertThat(page.text("#explained .streams")).contains("Scan parcels", "20,000");
+        assertThat(page.text("#explained .sealed")).contains("avg(kilos)", "sealed: ");
+        assertThat(page.text("#explained .barrier")).contains("by depot", "barrier: ");
         page.photograph("analyzed");
 
         page.type("#sql", SOME + " ORDER BY kilos % 5");
         page.click("#explain");
-        page.await("#plan .hint", "Without ORDER BY, this query would stream.");
+        page.await("#explained .hint", "Without ORDER BY, this query would stream.");
     }
 
     @Test
@@ -186,6 +190,25 @@ class ConsoleTest {
         assertThat(page.script("try { document.body.innerHTML = '<b>' } catch (refusal) { return refusal.name }"))
                 .isEqualTo("TypeError");
         assertThat(page.complaints()).isNotEmpty();
+    }
+
+    @Test
+    void anErrorPointsAtItsPlace() {
+        page.run("SELECT 1;\nSELECT id, weight FROM parcels");
+        page.await("#messages", "SELECT id, weight FROM parcels\n           ^");
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void aGatewayThatDiesLeavesTheResultIncomplete() {
+        cluster.pause(holders);
+        page.run(PATIENTLY + SOME);
+        page.await("#summary", "rows so far");
+        cluster.kill(gateway);
+        page.await("#state", "Failed");
+        assertThat(page.text("#summary")).contains("not the whole answer");
+        assertThat(page.text("#messages")).contains("connection");
+        assertThat(page.complaints()).allMatch(complaint -> complaint.contains("net::ERR_"));
     }
 
     private static void awaitLogged(String ending, String state) throws SQLException {

@@ -21,18 +21,16 @@ public record Figures(
         long hedges) {
 
     String text() {
-        return String.format(
-                Locale.ROOT,
-                "%,d %s%s, busy %s ms, waited %s ms, done at %s ms; %,d tasks, %,d retries, %,d hedges",
-                rows,
-                rows == 1 ? "row" : "rows",
-                passes == 1 ? "" : " in " + passes + " passes",
-                millis(busyNanos),
-                millis(waitedNanos),
-                millis(doneNanos),
-                tasks,
-                retries,
-                hedges);
+        String attempts = "; %s, %s, %s"
+                .formatted(
+                        count(tasks, "task", "tasks"),
+                        count(retries, "retry", "retries"),
+                        count(hedges, "hedge", "hedges"));
+        return count(rows, "row", "rows")
+                + (passes == 1 ? "" : " in " + passes + " passes")
+                + ", busy %s ms, waited %s ms, done at %s ms"
+                        .formatted(millis(busyNanos), millis(waitedNanos), millis(doneNanos))
+                + (tasks == 0 ? "" : attempts);
     }
 
     String json() {
@@ -47,6 +45,10 @@ public record Figures(
                         tasks,
                         retries,
                         hedges);
+    }
+
+    private static String count(long number, String one, String many) {
+        return String.format(Locale.ROOT, "%,d %s", number, number == 1 ? one : many);
     }
 
     private static String millis(long nanos) {

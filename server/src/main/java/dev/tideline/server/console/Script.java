@@ -40,6 +40,9 @@ final class Script {
 
     private final Browser browser;
     private final Mode mode;
+    /** Where the statement at hand begins in the editor's text. */
+    private int offset;
+
     private int rowsLeft;
     private int charactersLeft;
 
@@ -51,11 +54,12 @@ final class Script {
     void run(String sql, Database database, Account account) throws IOException {
         try (Session session = new Session(database, account, browser, Map.of())) {
             // As on the SQL port, a syntax error anywhere means that nothing runs.
-            List<Request> requests =
-                    Statements.split(sql).stream().map(this::parse).toList();
+            List<Statements.Part> parts = Statements.locate(sql);
+            List<Request> requests = parts.stream().map(this::parse).toList();
             String tag = "";
-            for (Request request : requests) {
-                tag = run(request, session);
+            for (int index = 0; index < parts.size(); index++) {
+                offset = parts.get(index).offset();
+                tag = run(requests.get(index), session);
                 session.interruption().stopClock();
             }
             browser.report();
@@ -67,7 +71,9 @@ final class Script {
         }
     }
 
-    private Request parse(String text) {
+    private Request parse(Statements.Part part) {
+        offset = part.offset();
+        String text = part.text();
         Statement statement = Statements.parse(text);
         if (mode == Mode.RUN || statement instanceof Statement.SetSetting) {
             return new Request(text, statement, List.of());
@@ -147,7 +153,7 @@ final class Script {
 
     private void fail(SqlException error) {
         browser.report();
-        String place = error.position() > 0 ? " (character " + error.position() + ")" : "";
-        browser.send("error", Map.of("code", error.state().code(), "message", error.getMessage() + place));
+        int at = error.position() > 0 ? offset + error.position() - 1 : -1;
+        browser.send("error", Map.of("code", error.state().code(), "message", error.getMessage(), "offset", at));
     }
 }

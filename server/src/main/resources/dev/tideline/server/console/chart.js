@@ -44,7 +44,7 @@ function plot(all, across, width) {
     .filter(point => Number.isFinite(point.x))
     .sort((a, b) => a.x - b.x);
   if (points.length === 0) return [empty('There is nothing to draw.')];
-  const x = scale(points.map(point => point.x), 60, width - 40);
+  const x = scale(points.map(point => point.x), 60, width - 50);
   const y = scale([0, ...points.map(point => point.y)], 370, 16);
   const isSeries = isTime(across) && new Set(points.map(point => point.x)).size === points.length;
   const labels = isTime(across)
@@ -53,7 +53,7 @@ function plot(all, across, width) {
     : roundTicks(x).map(tick => [tick, compact(tick)]);
   return [svg('svg', { viewBox: `0 0 ${width} 400` },
     roundTicks(y).flatMap(tick => [
-      svg('line', { x1: 60, x2: width - 40, y1: y(tick), y2: y(tick) }),
+      svg('line', { x1: 60, x2: width - 50, y1: y(tick), y2: y(tick) }),
       svg('text', { x: 52, y: y(tick) + 4, 'text-anchor': 'end' }, compact(tick))]),
     labels.map(([at, label]) => svg('text', { x: x(at), y: 392, 'text-anchor': 'middle' }, label)),
     isSeries && svg('polyline', { points: points.map(point => `${x(point.x)},${y(point.y)}`).join(' ') }),

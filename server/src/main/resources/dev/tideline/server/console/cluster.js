@@ -30,7 +30,7 @@ function drawTotals() {
 function drawRacks() {
   const roomy = nodes.length <= 64;
   const square = node => html('i', {
-    class: `cell ${STATES[stateOf(node)]} ${node.voter ? 'hedged' : ''}`,
+    class: `cell ${STATES[stateOf(node)]} ${node.voter ? 'voter' : ''}`,
     title: `Node ${node.node}, ${addressOf(node)}: ${stateOf(node)} ${roleOf(node)}`,
     click: () => { byId('node-filter').value = addressOf(node); drawList(); },
   }, roomy && node.node);

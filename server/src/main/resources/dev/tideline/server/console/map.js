@@ -7,8 +7,7 @@ const map = byId('map');
 let drawn;
 
 function nodes(numbers) {
-  const more = numbers.length > 4 ? ` and ${numbers.length - 4} more` : '';
-  return `node${numbers.length > 1 ? 's' : ''} ${numbers.slice(0, 4).join(', ')}${more}`;
+  return numbers.length > 4 ? count(numbers.length, 'node') : `node${numbers.length > 1 ? 's' : ''} ${numbers.join(', ')}`;
 }
 
 function lines(read) {
@@ -27,12 +26,14 @@ function lines(read) {
 
 const byPartition = delays => new Map(delays.flatMap(delay => delay.partitions.map(partition => [partition, delay])));
 
-function paint(cells, read) {
+function paint(cells, read, isCrowded) {
   const owed = byPartition(read.delays);
   const hedged = byPartition([...read.hedged, ...read.delays.filter(delay => delay.alsoAsked.length > 0)]);
   while (cells.childElementCount > read.units.length) cells.lastChild.remove();
   cells.append(...read.units.slice(cells.childElementCount).map(() => html('i')));
-  cells.style.setProperty('--side', read.units.length > 1600 ? '6px' : read.units.length > 200 ? '10px' : '18px');
+  const columns = Math.max(read.units.length <= 200 ? 25 : isCrowded ? 50 : 40, Math.ceil(Math.sqrt(2 * read.units.length)));
+  cells.style.setProperty('--columns', columns);
+  cells.classList.toggle('dense', columns > 40);
   read.units.forEach((units, partition) => {
     const cell = cells.children[partition];
     const delay = owed.get(partition);
@@ -43,13 +44,21 @@ function paint(cells, read) {
   });
 }
 
-function drawRead(panel, read) {
+/** Delays are looked for only now and then, so some of what they name may have come since. */
+function stillOwed(read) {
+  const delays = read.delays
+    .map(delay => ({ ...delay, partitions: delay.partitions.filter(partition => read.counted[partition] < read.units[partition]) }))
+    .filter(delay => delay.partitions.length > 0 || !read.table);
+  return { ...read, delays };
+}
+
+function drawRead(panel, read, isCrowded) {
   const [heading, cells, list] = panel.children;
   const whole = read.units.filter((units, partition) => read.counted[partition] === units).length;
   heading.replaceChildren(
     html('b', {}, read.table || 'Shuffle'),
     html('span', {}, read.table && `${number(whole)} of ${count(read.units.length, 'partition')}`));
-  paint(cells, read);
+  paint(cells, read, isCrowded);
   list.replaceChildren(...lines(read));
 }
 
@@ -60,7 +69,7 @@ export function drawMap(progress) {
   const old = map.querySelectorAll('.read');
   const panels = (progress?.reads ?? []).map((read, index) => {
     const panel = old[index] ?? html('div', { class: 'read' }, html('p'), html('div', { class: 'cells' }), html('ul'));
-    drawRead(panel, read);
+    drawRead(panel, stillOwed(read), progress.reads.length > 1);
     return panel;
   });
   [...map.children].filter(child => !panels.includes(child)).forEach(child => child.remove());

@@ -9,6 +9,13 @@ async function request(path, options) {
 
 export const get = async name => (await request(`${name}.json`)).json();
 
+/** The line of an error, and a caret under its place. */
+function pointTo(sql, offset) {
+  if (offset < 0) return '';
+  const before = sql.slice(0, offset).split('\n').at(-1).slice(-60);
+  return `\n\n${before}${sql.slice(offset, offset + 30).split('\n')[0]}\n${before.replace(/[^\t]/g, ' ')}^`;
+}
+
 /** Calls the handler named by each line of news. Returns only if the node said "final", and then its command tag. */
 export async function runSql(sql, mode = 'run', handlers = {}, signal) {
   const response = await request(`sql?${mode}`, { method: 'POST', body: sql, signal });
@@ -20,7 +27,7 @@ export async function runSql(sql, mode = 'run', handlers = {}, signal) {
     for (const line of lines) {
       const [[kind, news]] = Object.entries(JSON.parse(line));
       if (kind === 'final') return news;
-      if (kind === 'error') throw new Error(`${news.code}: ${news.message}`);
+      if (kind === 'error') throw new Error(`${news.code}: ${news.message}${pointTo(sql, news.offset)}`);
       handlers[kind]?.(news);
     }
   }

@@ -32,12 +32,15 @@ function setStatus(state, label, summary) {
 const elapsed = () => duration(performance.now() - result.startedAt);
 const total = () => Math.max(result.total, result.rows.length);
 const shown = () => (total() > result.rows.length ? ` (the first ${number(result.rows.length)} are here)` : '');
-const soFar = () => (total() === 0 ? 'no row is certain yet' : `${count(total(), 'row')} so far${shown()}, all certain`);
+const soFar = () => (!result.columns ? 'working, or in the queue'
+  : total() === 0 ? 'no row is certain yet' : `${count(total(), 'row')} so far${shown()}, all certain`);
 const say = (kind, text) => byId('messages').append(html('p', { class: kind }, text));
 
+const showPlan = plan => drawPlan(byId(byId('explained').hidden ? 'plan' : 'explained'), plan);
+
 const handlers = {
-  start: () => { result = newResult(); drawPlan(null); redraw(); },
-  plan: plan => { result.plan = plan; drawPlan(plan); },
+  start: () => { result = newResult(); showPlan(null); redraw(); },
+  plan: plan => { result.plan = plan; showPlan(plan); },
   columns: columns => { result.columns = columns; },
   rows: rows => { result.firstRow ??= elapsed(); result.rows.push(...rows); redraw(); },
   progress: progress => { result.progress = progress; result.total = progress.rows; redraw(); },
@@ -47,7 +50,7 @@ const handlers = {
 function succeed(mode, tag) {
   const actual = result.plan?.actual;
   if (actual) {
-    setStatus('', 'Analyzed', `${count(actual.rows, 'row')}, final after ${duration(actual.final_ms)}. The plan has each step's figures.`);
+    setStatus('', 'Analyzed', `${count(actual.rows, 'row')} · planned after ${duration(actual.planning_ms)} · final after ${duration(actual.final_ms)}`);
   } else if (mode !== 'run') {
     setStatus('', 'Explained', 'The query was not run.');
   } else if (result.columns) {
@@ -75,6 +78,8 @@ function setRunning(controller) {
 async function run(mode) {
   if (cancel) return;
   byId('messages').replaceChildren();
+  byId('explained').hidden = mode === 'run';
+  byId('editor-page').classList.toggle('explaining', mode !== 'run');
   handlers.start();
   setRunning(new AbortController());
   const clock = setInterval(redraw, 100);
@@ -101,5 +106,5 @@ BUTTONS.forEach(mode => byId(mode).addEventListener('click', () => run(mode)));
 byId('cancel').addEventListener('click', () => cancel.abort());
 byId('table').addEventListener('scroll', redraw);
 byId('sql').addEventListener('keydown', event => event.key === 'Enter' && (event.ctrlKey || event.metaKey) && run('run'));
-drawPlan(null);
+showPlan(null);
 draw();
