@@ -105,6 +105,6 @@ public final class Gauges {
         for (int place = 0; place < nanos.length; place++) {
             nanos[place] = stopwatch.nanos(place);
         }
-        return new Readings(rows, nanos);
+        return new Readings.Taken(rows, nanos);
     }
 }

@@ -34,8 +34,8 @@ public final class JobMeter {
 
     /** Only for pieces that the ledger has counted. */
     public void accepted(Readings readings) {
-        if (readings.rows().length > 0) {
-            note(() -> book(readings, analysis.now()));
+        if (readings instanceof Readings.Taken taken) {
+            note(() -> book(taken, analysis.now()));
         }
     }
 
@@ -59,7 +59,7 @@ public final class JobMeter {
         });
     }
 
-    private void book(Readings readings, long now) {
+    private void book(Readings.Taken readings, long now) {
         for (int place = 0; place < operators.size(); place++) {
             List<Account> given = operators.get(place);
             for (Account step : given) {

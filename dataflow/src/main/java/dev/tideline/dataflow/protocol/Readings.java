@@ -1,11 +1,19 @@
 package dev.tideline.dataflow.protocol;
 
-/** For EXPLAIN ANALYZE: the rows that each of a job's operators gave for some units, and the time that it took. */
-public record Readings(long[] rows, long[] nanos) {
-    public static final Readings NONE = new Readings(new long[0], new long[0]);
+/** What a piece says for EXPLAIN ANALYZE. An ordinary query's pieces say nothing, in one byte. */
+public sealed interface Readings {
+    Readings NONE = new None();
 
-    public Readings plus(Readings other) {
-        return rows.length == 0 ? other : new Readings(sum(rows, other.rows), sum(nanos, other.nanos));
+    record None() implements Readings {}
+
+    /** The rows that each of a job's operators gave for the piece's units, and the time that it took. */
+    record Taken(long[] rows, long[] nanos) implements Readings {}
+
+    default Readings plus(Readings other) {
+        if (this instanceof Taken these && other instanceof Taken those) {
+            return new Taken(sum(these.rows(), those.rows()), sum(these.nanos(), those.nanos()));
+        }
+        return this instanceof Taken ? this : other;
     }
 
     private static long[] sum(long[] left, long[] right) {
