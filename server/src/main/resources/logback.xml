@@ -6,6 +6,7 @@
     </encoder>
   </appender>
   <logger name="dev.tideline" level="${tideline.log:-INFO}"/>
+  <logger name="dev.tideline.server.system.QueryLog" level="${tideline.queryLog:-${tideline.log:-INFO}}"/>
   <root level="WARN">
     <appender-ref ref="console"/>
   </root>

@@ -37,11 +37,7 @@ final class DrainCommand implements Callable<Integer> {
             return 0;
         }
         LocalCluster cluster = LocalCluster.existing(directory);
-        drainThrough(cluster.nodes().stream()
-                .filter(other -> other != node && cluster.process(other).isPresent())
-                .map(cluster::url)
-                .findFirst()
-                .orElseThrow(() -> new IllegalStateException("The cluster is not running.")));
+        drainThrough(cluster.urlOfRunningNode(other -> other != node));
         cluster.retire(node);
         System.out.println("Node " + node + " is drained and stopped. You may delete " + cluster.dataDirectory(node));
         return 0;

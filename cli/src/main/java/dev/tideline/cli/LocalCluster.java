@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import javax.net.ssl.HttpsURLConnection;
 
@@ -171,6 +172,14 @@ public final class LocalCluster {
     }
 
     /** Present if the cluster is secured. */
+    String urlOfRunningNode(IntPredicate allowed) {
+        return nodes().stream()
+                .filter(node -> allowed.test(node) && process(node).isPresent())
+                .map(this::url)
+                .findFirst()
+                .orElseThrow(() -> new IllegalStateException("The cluster is not running."));
+    }
+
     public Optional<Path> passwordFile() {
         return secrets.exist() ? Optional.of(secrets.passwordFile()) : Optional.empty();
     }

@@ -16,6 +16,7 @@ import picocli.CommandLine.ScopeType;
             UpCommand.class,
             DownCommand.class,
             RestartCommand.class,
+            StatusCommand.class,
             DrainCommand.class,
             NodeCommand.class,
             LoadCommand.class,

@@ -67,6 +67,11 @@ public enum SqlState {
         this.code = code;
     }
 
+    /** Whether it tells of the cluster's trouble, and not of the statement's: the classes 53, 58 and XX. */
+    public static boolean isTrouble(String code) {
+        return code.startsWith("53") || code.startsWith("58") || code.startsWith("XX");
+    }
+
     public String code() {
         return code;
     }

@@ -51,15 +51,25 @@ public final class Engine {
 
     /** Starts a query, from any thread. The snapshot's files must be kept until it ends. */
     public RunningQuery start(Certificate certificate, Snapshot snapshot, QueryOptions options) {
+        return start(0, certificate, snapshot, options);
+    }
+
+    /** Likewise, under a number by which the nodes' logs name it. */
+    public RunningQuery start(long number, Certificate certificate, Snapshot snapshot, QueryOptions options) {
         RunningQuery results = new RunningQuery(budget.child());
-        run(certificate, snapshot, options, results, Set.of());
+        run(number, certificate, snapshot, options, results, Set.of());
         return results;
     }
 
     /** A query whose steps outgrow the gateway may start over, knowing that they are large. */
     private void run(
-            Certificate certificate, Snapshot snapshot, QueryOptions options, RunningQuery results, Set<Plan> large) {
-        QueryId id = new QueryId(host.self(), host.random());
+            long number,
+            Certificate certificate,
+            Snapshot snapshot,
+            QueryOptions options,
+            RunningQuery results,
+            Set<Plan> large) {
+        QueryId id = new QueryId(host.self(), number, host.random());
         host.control(() -> {
             running.add(id);
             switchboard.open(id);
@@ -70,7 +80,8 @@ public final class Engine {
             running.remove(id);
             forget(id);
         });
-        Surprises surprises = new Surprises(query, large, more -> run(certificate, snapshot, options, results, more));
+        Surprises surprises =
+                new Surprises(query, large, more -> run(number, certificate, snapshot, options, results, more));
         query.start(() -> new Layout(query, snapshot, surprises).connect(certificate));
     }
 

@@ -4,6 +4,7 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.catalog.state.User.Role;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
@@ -23,6 +24,7 @@ import dev.tideline.server.http.HttpPort;
 import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.system.Activity;
+import dev.tideline.server.system.Metrics;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.server.wire.SqlListener;
@@ -109,6 +111,8 @@ public final class Node {
                 options.directory().resolve("spill"));
         QueryQueue queue = new QueryQueue(catalog, transport);
         QueryLog log = new QueryLog(catalog, transport);
+        Metrics metrics = new Metrics(catalog, transport, storage, budget, log, options.directory());
+        http.serve("/metrics", Role.READER, (exchange, _) -> metrics.serve(exchange));
         Thread.ofPlatform().name("warm-up").daemon().start(() -> WarmUp.run(engine));
 
         Thread.ofPlatform().name("scan-warm-up").daemon().start(Chunk::warmUp);

@@ -129,7 +129,10 @@ public final class Storage implements SegmentSource, AutoCloseable {
 
     /** What is left to do for each table, by name. Blocks to read the catalog. */
     public List<TableHealth> health() {
-        CatalogState state = catalog.read();
+        return health(catalog.read());
+    }
+
+    public List<TableHealth> health(CatalogState state) {
         return state.snapshot().tables().values().stream()
                 .map(table -> health(table, state.members()))
                 .sorted(Comparator.comparing(TableHealth::table))

@@ -1,5 +1,8 @@
 package dev.tideline.bench.control;
 
+import dev.tideline.columns.table.SegmentList;
+import dev.tideline.dataflow.roster.ScanUnits;
+import dev.tideline.dataflow.protocol.Listing;
 import dev.tideline.bench.workload.Freight;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
@@ -43,6 +46,7 @@ final class HugeTable {
     private static final long MICROS_PER_LOAD = 6_220_800_000L;
     private static final long SHIPMENTS_PER_LOAD = 300_000_000;
     private static final int FIRST_ABSENT_NODE = 100;
+    private static final int NODES = 200;
     private static final int WRITERS = 8;
 
     private final Catalog catalog;
@@ -78,7 +82,8 @@ final class HugeTable {
         return (content().arrivals() - before) / segments * 1_000_000_000L / (System.nanoTime() - startNanos);
     }
 
-    /** From text to certificate and pruned segments, each time on a new snapshot: median wall and processor time, and the segments left. */
+    /** From text to certificate and numbered units, each time on a new snapshot: median wall and processor time, the
+     * segments left, and the first run's processor time. */
     String planningMicros(int query) {
         long[] micros = new long[101];
         long[] processorMicros = new long[micros.length];
@@ -94,19 +99,22 @@ final class HugeTable {
                     new Planner(Evaluator::fold).plan((Statement.Query) Statements.parse(QUERIES.get(query)), context),
                     snapshot);
             Certifier.certify(plan, snapshot, false);
-            left = prune(plan, Expression.TRUE, snapshot.tables().get(NAME));
+            SegmentList pruned = prune(plan, Expression.TRUE, snapshot.tables().get(NAME));
+            ScanUnits.byMorsel(pruned.slices(), Listing.Cut.AS_ARRIVED, NODES);
+            left = pruned.size();
             processorMicros[run] =
                     (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startProcessorNanos) / 1000;
             micros[run] = (System.nanoTime() - startNanos) / 1000;
         }
+        long first = processorMicros[0];
         Arrays.sort(micros);
         Arrays.sort(processorMicros);
-        return micros[micros.length / 2] + " " + processorMicros[micros.length / 2] + " " + left;
+        return micros[micros.length / 2] + " " + processorMicros[micros.length / 2] + " " + left + " " + first;
     }
 
-    private static int prune(Plan plan, Expression condition, TableSnapshot table) {
+    private static SegmentList prune(Plan plan, Expression condition, TableSnapshot table) {
         return plan instanceof Plan.Scan scan
-                ? Pruning.segments(table, scan, condition).size()
+                ? Pruning.segments(table, scan, condition)
                 : prune(
                         plan.inputs().getFirst(),
                         plan instanceof Plan.Filter filter ? filter.condition() : Expression.TRUE,

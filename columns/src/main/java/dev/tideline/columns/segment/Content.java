@@ -37,7 +37,11 @@ sealed interface Content {
     record InFile(Path path) implements Content {
         @Override
         public long length() throws IOException {
-            return Files.size(path);
+            try {
+                return Files.size(path);
+            } catch (IOException failure) {
+                throw NotReadException.unlessDamage(path, failure);
+            }
         }
 
         @Override
@@ -48,6 +52,8 @@ sealed interface Content {
                 file.seek(offset);
                 file.readFully(bytes);
                 return bytes;
+            } catch (IOException failure) {
+                throw NotReadException.unlessDamage(path, failure);
             }
         }
 

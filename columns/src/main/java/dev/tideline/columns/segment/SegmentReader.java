@@ -41,7 +41,7 @@ public final class SegmentReader {
         }
     }
 
-    /** Runs {@code onDamage} on the reading thread whenever a read fails, other than by hanging. */
+    /** Runs {@code onDamage} on the reading thread whenever a read fails and the file is to blame. */
     public static SegmentReader open(Path file, long checksum, ChunkCache cache, Runnable onDamage) {
         return new SegmentReader(
                 new Content.Watched(new Content.InFile(file)), new ChunkCache.Key(file, checksum), cache, onDamage);
@@ -56,12 +56,22 @@ public final class SegmentReader {
     }
 
     /** Whether every byte of the file is right, whatever is cached. */
-    public static boolean verify(Path file, long checksum) {
-        return verify(new Content.InFile(file), checksum);
+    public static boolean verify(Path file, long checksum) throws NotReadException {
+        Exception flaw = findFlaw(new Content.InFile(file), checksum);
+        if (flaw instanceof NotReadException notRead) {
+            throw notRead;
+        }
+        return flaw == null;
+    }
+
+    /** All of a file's bytes, unverified. */
+    public static byte[] bytesOf(Path file) throws IOException {
+        Content content = new Content.InFile(file);
+        return content.read(0, content.length());
     }
 
     public static boolean verify(byte[] bytes, long checksum) {
-        return verify(new Content.InMemory(bytes), checksum);
+        return findFlaw(new Content.InMemory(bytes), checksum) == null;
     }
 
     public int rows() {
@@ -132,15 +142,15 @@ public final class SegmentReader {
         return batches;
     }
 
-    private static boolean verify(Content content, long checksum) {
+    private static Exception findFlaw(Content content, long checksum) {
         try {
             Directory directory = Directory.read(content, checksum);
             for (int chunk = 0; chunk < directory.chunks(); chunk++) {
                 directory.readBytes(content, chunk);
             }
-            return true;
-        } catch (IOException | MalformedException damaged) {
-            return false;
+            return null;
+        } catch (IOException | MalformedException flaw) {
+            return flaw;
         }
     }
 
@@ -153,7 +163,7 @@ public final class SegmentReader {
     }
 
     private SegmentUnavailableException unavailable(Exception cause) {
-        if (!(cause instanceof DiskWatch.HungException)) {
+        if (!(cause instanceof DiskWatch.HungException || cause instanceof NotReadException)) {
             onDamage.run();
         }
         return new SegmentUnavailableException(content + " cannot be read: " + cause.getMessage(), cause);

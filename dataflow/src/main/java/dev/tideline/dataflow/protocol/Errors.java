@@ -5,6 +5,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Whatever goes wrong inside an operator ends that query, and nothing else. */
 public final class Errors {
@@ -12,19 +13,21 @@ public final class Errors {
 
     private Errors() {}
 
-    public static SqlException forClient(Throwable failure) {
+    public static SqlException forClient(QueryId query, Throwable failure) {
         if (failure instanceof SqlException known) {
             return known;
         }
         if (failure instanceof OutOfMemoryError outOfMemory) {
             return Heap.survive(outOfMemory);
         }
-        LOG.error("A query failed unexpectedly", failure);
+        LOG.error("{} failed unexpectedly", query, failure);
         return new SqlException(SqlState.INTERNAL, "Internal error: " + failure, failure);
     }
 
     public static Message.Failed report(JobId job, Throwable failure) {
-        SqlException error = forClient(failure);
+        SqlException error = forClient(job.query(), failure);
+        LOG.atLevel(SqlState.isTrouble(error.state().code()) ? Level.INFO : Level.DEBUG)
+                .log("{} fails here with {}", job.query(), error.state().code());
         return new Message.Failed(job, error.state(), error.getMessage());
     }
 }

@@ -16,10 +16,13 @@ import dev.tideline.dataflow.protocol.Work;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This node's queue of tasks for one job. The control thread adds to it, and lanes take from it. */
 final class Assignment {
 
+    private static final Logger LOG = LoggerFactory.getLogger(Assignment.class);
     private final Post post;
     private final Host host;
     private final JobId id;
@@ -40,6 +43,7 @@ final class Assignment {
     private long queuedWeight;
     private long reportBelowWeight;
     private long bytesSinceAsked;
+    private volatile boolean lackedCopy;
 
     Assignment(Post post, JobId id, byte[] definition, SegmentSource segments, MemoryBudget budget, Shelf shelf) {
         this.post = post;
@@ -136,6 +140,15 @@ final class Assignment {
 
     void giveBack(int unit, Reason reason) {
         post.reply(new Message.Returned(id, new int[] {unit}, reason));
+    }
+
+    /** Only the first is logged, since a failed disk has thousands. */
+    void lacksCopy(int unit, String why) {
+        if (!lackedCopy) {
+            lackedCopy = true;
+            LOG.info("{} must read from another replica: {}", id.query(), why);
+        }
+        giveBack(unit, Reason.NO_COPY);
     }
 
     void deliver(Draft draft) {

@@ -67,8 +67,8 @@ final class Lane {
             }
         } catch (Drill.Failure _) {
             assignment.giveBack(task.unit(), Reason.FAILED);
-        } catch (SegmentUnavailableException _) {
-            assignment.giveBack(task.unit(), Reason.NO_COPY);
+        } catch (SegmentUnavailableException missing) {
+            assignment.lacksCopy(task.unit(), missing.getMessage());
         }
     }
 

@@ -13,10 +13,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The work that this node does for other nodes' queries. All of it can be redone, so any of it may be forgotten. */
 public final class Worker {
     public static final long INQUIRY_INTERVAL = SECOND;
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
     private static final int MOST_UNANSWERED = 5;
 
     private final class Visit {
@@ -154,6 +157,7 @@ public final class Worker {
 
     private Visit visit(JobId job) {
         return visits.computeIfAbsent(job.query(), query -> {
+            LOG.debug("{} has work here", query);
             inquireLater(query);
             return new Visit();
         });
@@ -166,6 +170,7 @@ public final class Worker {
                 return;
             }
             if (++visit.unanswered > MOST_UNANSWERED) {
+                LOG.info("{} is dropped here, since its gateway is silent", query);
                 whenAbandoned.accept(query);
                 return;
             }

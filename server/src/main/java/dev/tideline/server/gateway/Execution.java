@@ -10,6 +10,7 @@ import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.queue.QueryQueue;
+import dev.tideline.server.queue.QuerySize;
 import dev.tideline.server.queue.Ticket;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
@@ -64,10 +65,10 @@ final class Execution {
     }
 
     /** Returns once the queue lets it start. */
-    void awaitTurn(boolean small) {
+    void awaitTurn(QuerySize size) {
         snapshot = view.taken().version();
         planningMillis = elapsedMillis();
-        ticket = new Ticket(id, account.id(), small, () -> running != null && running.isReady());
+        ticket = new Ticket(id, account.id(), size, () -> running != null && running.isReady());
         queue.join(ticket);
         for (Duration patience = Duration.ZERO; !ticket.await(patience); patience = interruption.beforeWaiting()) {
             queuedMillis = elapsedMillis() - planningMillis;
@@ -80,6 +81,10 @@ final class Execution {
     void follow(List<Column> columns, Certificate certificate, RunningQuery query) {
         running = query;
         rows = new Rows(columns, this::next, () -> end("cancelled", null), new Rows.Running(certificate, query));
+    }
+
+    long id() {
+        return id;
     }
 
     Rows rows() {

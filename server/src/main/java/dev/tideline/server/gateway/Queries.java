@@ -68,8 +68,8 @@ final class Queries {
                     settings.taskFailureRate(),
                     settings.partitionDeadline(),
                     measured);
-            execution.awaitTurn(QuerySize.isSmall(certificate.plan(), view.taken()));
-            execution.follow(plan.columns(), certificate, engine.start(certificate, view.taken(), options));
+            execution.awaitTurn(QuerySize.of(certificate.plan(), view.taken()));
+            execution.follow(plan.columns(), certificate, engine.start(execution.id(), certificate, view.taken(), options));
             return execution;
         } catch (RuntimeException | Error e) {
             execution.fail(e);

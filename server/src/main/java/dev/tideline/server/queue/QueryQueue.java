@@ -29,6 +29,8 @@ public final class QueryQueue {
     private static final long REPORT_NANOS = Usher.MEMORY_NANOS / 4;
     private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
+    private record Lane(long user, QuerySize size) {}
+
     private sealed interface Note {}
 
     private record Report(List<Claim> claims, boolean wantsAnswer) implements Note {}
@@ -98,12 +100,12 @@ public final class QueryQueue {
         }
     }
 
-    /** They wait only for the same user's small queries on this gateway. One that runs long counts as large. */
+    /** They wait only for the same user's queries of the same size on this gateway. One that runs long counts as large. */
     private void admitSmall() {
-        Map<Long, Integer> ahead = new HashMap<>();
+        Map<Lane, Integer> ahead = new HashMap<>();
         for (Ticket ticket : tickets.values()) {
-            if (ticket.small && ticket.counts() && !ticket.isLong()) {
-                int place = ahead.merge(ticket.user, 1, Integer::sum) - SMALL_PER_USER;
+            if (ticket.size != QuerySize.LARGE && ticket.counts() && !ticket.isLong()) {
+                int place = ahead.merge(new Lane(ticket.user, ticket.size), 1, Integer::sum) - SMALL_PER_USER;
                 if (ticket.isWaiting() && (place <= 0 || place > limits().limit(Kind.QUEUED_QUERIES, ticket.user))) {
                     ticket.decide(place <= 0);
                 }
@@ -113,7 +115,7 @@ public final class QueryQueue {
 
     private List<Claim> claims() {
         return tickets.values().stream()
-                .filter(ticket -> ticket.counts() && (!ticket.small || ticket.isLong()))
+                .filter(ticket -> ticket.counts() && (ticket.size == QuerySize.LARGE || ticket.isLong()))
                 .map(ticket -> ticket.claim(catalog.self()))
                 .toList();
     }

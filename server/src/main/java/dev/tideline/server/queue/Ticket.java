@@ -16,7 +16,7 @@ public final class Ticket {
 
     final long query;
     final long user;
-    final boolean small;
+    final QuerySize size;
     final long arrivedNanos = System.nanoTime();
     private final long sinceMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     private final BooleanSupplier waitsForClient;
@@ -26,10 +26,10 @@ public final class Ticket {
     private int idleLooks;
 
     /** @param waitsForClient whether the query has rows, or its end, that the client has not taken */
-    public Ticket(long query, long user, boolean small, BooleanSupplier waitsForClient) {
+    public Ticket(long query, long user, QuerySize size, BooleanSupplier waitsForClient) {
         this.query = query;
         this.user = user;
-        this.small = small;
+        this.size = size;
         this.waitsForClient = waitsForClient;
     }
 

@@ -6,6 +6,7 @@ import dev.tideline.catalog.state.User.Role;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.Codec;
+import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.server.access.Account;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
@@ -19,13 +20,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Each node remembers the queries of its own clients, in memory. Reading the log asks every node that is up. */
 public final class QueryLog {
+    private static final Logger LOG = LoggerFactory.getLogger(QueryLog.class);
     private static final Channel CHANNEL = Channel.bulk(30);
     private static final Channel CANCELS = Channel.urgent(35);
+    private static final int SLOW_MILLIS = 30_000;
     private static final int REMEMBERED = 1000;
     private static final Duration PATIENCE = Duration.ofSeconds(2);
     private static final Codec<Page> CODEC = Codec.of(Page.class);
@@ -46,6 +53,7 @@ public final class QueryLog {
     private final Calls cancels;
     private final Map<Long, Running> running = new HashMap<>();
     private final Deque<QuerySummary> ended = new ArrayDeque<>();
+    private volatile Consumer<QuerySummary> onEnd = _ -> {};
     private long lastId;
 
     public QueryLog(Catalog catalog, Transport transport) {
@@ -75,7 +83,41 @@ public final class QueryLog {
         running.put(id, new Running(progress, cancel));
     }
 
-    public synchronized void ended(QuerySummary summary) {
+    public void ended(QuerySummary summary) {
+        remember(summary);
+        onEnd.accept(summary);
+        boolean notable = summary.elapsedMillis() > SLOW_MILLIS || SqlState.isTrouble(summary.sqlState());
+        LOG.atLevel(notable ? Level.INFO : Level.DEBUG).log(() -> line(summary));
+    }
+
+    void onEnd(Consumer<QuerySummary> listener) {
+        onEnd = listener;
+    }
+
+    synchronized long count(String state) {
+        return running.values().stream()
+                .filter(query -> query.progress().get().state().equals(state))
+                .count();
+    }
+
+    /** One line, whatever the client put in its text. */
+    private static String line(QuerySummary query) {
+        return "%s user=%s state=%s ms=%d queued_ms=%d rows=%d retries=%d hedges=%d%s text=%.200s"
+                .formatted(
+                        QueryId.label(query.node(), query.id()),
+                        query.user(),
+                        query.state(),
+                        Math.round(query.elapsedMillis()),
+                        Math.round(query.queuedMillis()),
+                        query.rows(),
+                        query.counts().retries(),
+                        query.counts().hedges(),
+                        query.error() == null ? "" : " error=%.200s".formatted(query.error()),
+                        query.text())
+                .replaceAll("[\\p{Cntrl}\\v]+", " ");
+    }
+
+    private synchronized void remember(QuerySummary summary) {
         running.remove(summary.id());
         ended.addLast(summary);
         if (ended.size() > REMEMBERED) {

@@ -41,6 +41,11 @@ public record QuerySummary(
                         counts.duplicatesDropped());
     }
 
+    /** Empty unless the client got an error. */
+    String sqlState() {
+        return error == null ? "" : error.substring(0, error.indexOf(':'));
+    }
+
     public String sentence() {
         return String.format(
                 Locale.ROOT,

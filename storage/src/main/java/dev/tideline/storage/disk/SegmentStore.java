@@ -1,11 +1,13 @@
 package dev.tideline.storage.disk;
 
 import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.segment.NotReadException;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -14,6 +16,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,6 +37,7 @@ public final class SegmentStore implements SegmentSource {
     private final Map<Long, Copy> copies = new ConcurrentHashMap<>();
     private final AtomicLong changes = new AtomicLong();
     private final AtomicLong healthChanges = new AtomicLong();
+    private long quietUntilNanos = System.nanoTime();
 
     public SegmentStore(Path directory, ChunkCache cache) {
         this.directory = directory;
@@ -43,6 +47,8 @@ public final class SegmentStore implements SegmentSource {
         }
         try (Stream<Path> files = Files.list(directory)) {
             files.forEach(this::discover);
+        } catch (AccessDeniedException failure) {
+            throw new UncheckedIOException("This user may not read " + directory, failure);
         } catch (IOException | UncheckedIOException failure) {
             LOG.warn("Cannot list {}; its segments count as lost", directory, failure);
         }
@@ -63,26 +69,39 @@ public final class SegmentStore implements SegmentSource {
         return Optional.ofNullable(copies.get(id)).filter(copy -> copy.checksum() == checksum && !copy.damaged);
     }
 
-    /** The whole verified file, read past the cache; empty if this node has no good copy after all. */
+    /** The whole verified file, read past the cache; empty if this node has no good copy after all, or cannot read it now. */
     public Optional<byte[]> read(long id, long checksum) {
         return goodCopy(id, checksum).flatMap(copy -> {
-            Optional<byte[]> bytes = readFile(copy).filter(content -> SegmentReader.verify(content, checksum));
-            if (bytes.isEmpty()) {
+            try {
+                byte[] bytes = SegmentReader.bytesOf(copy.path());
+                if (SegmentReader.verify(bytes, checksum)) {
+                    return Optional.of(bytes);
+                }
+                markDamaged(copy);
+            } catch (NotReadException failure) {
+                warn(copy, failure);
+            } catch (IOException _) {
                 markDamaged(copy);
             }
-            return bytes;
+            return Optional.empty();
         });
     }
 
-    /** Gives a copy that a read failed on a second chance, since a read also fails for want of descriptors. */
+    /** Gives a copy that a read failed on a second chance, since some faults of a disk pass. */
     public boolean holds(long id, long checksum) {
         Copy copy = copies.get(id);
         return copy != null && copy.checksum() == checksum && (!copy.damaged || verify(copy));
     }
 
-    /** Reads the whole file and records the verdict. A good one clears what a passing I/O error caused. */
+    /** Reads the whole file and records the verdict. False, with nothing recorded, if it cannot be read now. */
     public boolean verify(Copy copy) {
-        boolean sound = SegmentReader.verify(copy.path(), copy.checksum());
+        boolean sound;
+        try {
+            sound = SegmentReader.verify(copy.path(), copy.checksum());
+        } catch (NotReadException failure) {
+            warn(copy, failure);
+            return false;
+        }
         if (!sound) {
             markDamaged(copy);
         } else if (copy.damaged) {
@@ -162,11 +181,11 @@ public final class SegmentStore implements SegmentSource {
         }
     }
 
-    private static Optional<byte[]> readFile(Copy copy) {
-        try {
-            return Optional.of(Files.readAllBytes(copy.path()));
-        } catch (IOException _) {
-            return Optional.empty();
+    /** Every file may meet this at once, so it must not fill the log. */
+    private synchronized void warn(Copy copy, NotReadException failure) {
+        if (System.nanoTime() - quietUntilNanos >= 0) {
+            quietUntilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(10);
+            LOG.warn("{} cannot be read now, and is kept: {}", copy.path(), failure.getMessage());
         }
     }
 

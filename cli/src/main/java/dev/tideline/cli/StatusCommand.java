@@ -1,0 +1,113 @@
+package dev.tideline.cli;
+
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "status",
+        sortOptions = false,
+        description = {
+            "Shows a cluster's nodes, data and queries.",
+            "The exit code is 0 only if every node in service is up and all data has three copies."
+        })
+final class StatusCommand implements Callable<Integer> {
+    /** In a larger cluster, only the nodes that vote or need attention are listed. */
+    private static final int MOST_LISTED = 24;
+
+    private record Node(String number, String address, boolean up, String duty, String rack, String vote) {
+        boolean isMissed() {
+            return !up && !duty.equals("drained");
+        }
+
+        boolean isNotable() {
+            return isMissed() || duty.equals("draining") || !vote.isEmpty();
+        }
+    }
+
+    @Option(names = "--url", paramLabel = "URL", description = "Any node. The default is ${DEFAULT-VALUE}.")
+    private String url = Connections.DEFAULT_URL;
+
+    @Option(names = "--dir", paramLabel = "DIR", description = "Instead, a local cluster.")
+    private Path directory;
+
+    private final List<String> troubles = new ArrayList<>();
+
+    @Override
+    public Integer call() throws SQLException {
+        String gateway =
+                directory == null ? url : LocalCluster.existing(directory).urlOfRunningNode(_ -> true);
+        try (StreamingClient client = new StreamingClient(gateway)) {
+            client.run("SET statement_timeout = '5s'");
+            showNodes(client);
+            showData(client);
+            showQueries(client);
+        }
+        System.out.println(troubles.isEmpty() ? "HEALTHY" : "DEGRADED: " + String.join("; ", troubles));
+        return troubles.isEmpty() ? 0 : 1;
+    }
+
+    private void showNodes(StreamingClient client) throws SQLException {
+        List<Node> nodes = new ArrayList<>();
+        client.run(
+                "SELECT node, host, port, state, duty, rack, CASE WHEN leader THEN 'leader' WHEN voter THEN 'voter'"
+                        + " ELSE '' END FROM system.nodes ORDER BY node",
+                row -> nodes.add(new Node(row[0], row[1] + ":" + row[2], row[3].equals("up"), row[4], row[5], row[6])));
+        int width =
+                nodes.stream().mapToInt(node -> node.address().length()).max().orElse(1);
+        String format = "%4s  %-" + width + "s  %-5s  %-8s  %-7s  %s";
+        System.out.println(format.formatted("node", "address", "state", "duty", "catalog", "rack"));
+        nodes.stream()
+                .filter(node -> nodes.size() <= MOST_LISTED || node.isNotable())
+                .map(node -> format.formatted(
+                        node.number(),
+                        node.address(),
+                        node.up() ? "up" : "down",
+                        node.duty(),
+                        node.vote(),
+                        node.rack()))
+                .forEach(line -> System.out.println(line.stripTrailing()));
+        System.out.printf(
+                "%nnodes    %d of %d up%n", nodes.stream().filter(Node::up).count(), nodes.size());
+        List<String> missed =
+                nodes.stream().filter(Node::isMissed).map(Node::number).toList();
+        if (!missed.isEmpty()) {
+            troubles.add("nodes down: " + String.join(", ", missed));
+        }
+    }
+
+    /** The one part that needs the catalog, and so the one that shows whether it works. */
+    private void showData(StreamingClient client) {
+        try {
+            client.run(
+                    "SELECT COUNT(*), COALESCE(SUM(row_count), 0), COALESCE(SUM(bytes), 0) FROM system.tables",
+                    row -> System.out.printf(
+                            "tables   %s, with %,d rows in %,d MB%n",
+                            row[0], Long.parseLong(row[1]), Long.parseLong(row[2]) >> 20));
+            client.run(
+                    "SELECT COALESCE(SUM(segments), 0), COALESCE(SUM(under_replicated), 0), COALESCE(SUM(to_move), 0),"
+                            + " COALESCE(SUM(to_compact), 0) FROM system.storage",
+                    row -> {
+                        System.out.printf(
+                                "segments %s: %s short of copies, %s to move, %s to compact%n", (Object[]) row);
+                        if (!row[1].equals("0")) {
+                            troubles.add(row[1] + " segments have fewer than three copies");
+                        }
+                    });
+        } catch (SQLException e) {
+            troubles.add("the catalog does not answer (" + e.getSQLState() + ")");
+        }
+    }
+
+    private static void showQueries(StreamingClient client) throws SQLException {
+        // Less one, which is this query.
+        client.run(
+                "SELECT COUNT(*) FILTER (WHERE state = 'running') - 1, COUNT(*) FILTER (WHERE state = 'queued')"
+                        + " FROM system.queries",
+                row -> System.out.printf("queries  %s running, %s queued%n", (Object[]) row));
+    }
+}
