@@ -2,6 +2,7 @@ package dev.tideline.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.StandardCopyOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,23 +43,18 @@ class ReleaseTest {
             assertThat(tideline("bench").errors()).contains("needs the sources");
 
             int gateway = 2;
-            TestCluster.assertFails(
-                    "58000",
-                    () -> cluster.execute(
-                            gateway,
-                            "SET tideline.task_failure_rate = 1",
-                            "SET tideline.partition_deadline = '300ms'",
-                            "SELECT x FROM\nt"));
+            TestCluster.assertFails("22012", () -> cluster.execute(gateway, "SELECT x / (x - 1) FROM\nt"));
             String id = cluster.query(gateway, "SELECT query_id FROM system.queries WHERE state = 'failed'")
                     .getFirst();
             assertThat(Files.readString(cluster.local().log(gateway)))
-                    .containsPattern("query=%d/%s user=tideline state=failed .* error=58000.* text=SELECT x FROM t"
+                    .containsPattern("query=%d/%s user=tideline state=failed .* error=22012.* text=SELECT x .* FROM t"
                             .formatted(gateway, id));
+            assertThat(cluster.logs()).contains("Errors: query=%d/%s fails here with 22012".formatted(gateway, id));
             String metrics =
                     "http://127.0.0.1:%d/metrics".formatted(cluster.local().sqlPort(gateway) + 1);
             assertThat(Finished.run("", "curl", "-s", metrics).lines())
                     .contains(
-                            "tideline_queries_total{sqlstate=\"58000\",state=\"failed\"} 1.0", "tideline_nodes_up 5.0")
+                            "tideline_queries_total{sqlstate=\"22012\",state=\"failed\"} 1.0", "tideline_nodes_up 5.0")
                     .anyMatch(line -> line.startsWith("tideline_query_final_seconds_bucket"))
                     .anyMatch(line -> line.startsWith("jvm_gc_collection_seconds"));
 
@@ -85,7 +81,7 @@ class ReleaseTest {
         for (String tool : SYSTEM_TOOLS) {
             Path found = Path.of(
                     Finished.run("", "sh", "-c", "command -v " + tool).output().strip());
-            Files.createSymbolicLink(tools.resolve(tool), found);
+            Files.copy(found, tools.resolve(tool), StandardCopyOption.COPY_ATTRIBUTES);
         }
     }
 
@@ -100,6 +96,7 @@ class ReleaseTest {
                 "env",
                 "-i",
                 "PATH=" + folder.resolve("bin"),
+                "TIDELINE_JAVA_OPTIONS=-Dtideline.log=DEBUG",
                 "JAVA_HOME=" + System.getProperty("java.home"),
                 home.resolve("tideline").toString()));
         command.addAll(List.of(arguments));
