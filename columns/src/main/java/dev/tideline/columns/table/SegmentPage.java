@@ -36,6 +36,7 @@ public final class SegmentPage {
     private final int[] holders;
     private final boolean together;
     private final Summary[] summaries;
+    private final Marks[] marks;
     private volatile long digest;
 
     private SegmentPage(byte[] packed) {
@@ -72,6 +73,7 @@ public final class SegmentPage {
         holders = nodes.build().sorted().distinct().toArray();
         together = fewestReplicas == holders.length;
         summaries = size < FEWEST_TO_SUMMARISE ? null : new Summary[columns];
+        marks = summaries == null ? null : new Marks[columns];
         if (summaries != null) {
             Arrays.setAll(summaries, column -> Summary.of(column(column)));
         }
@@ -153,6 +155,17 @@ public final class SegmentPage {
     /** As {@link TableSnapshot#overlap}. */
     public ColumnStatistics overlap(int column) {
         return summary(column).overlap();
+    }
+
+    /** Made when a query first filters on the column, and then kept, at four bytes a segment. */
+    public synchronized Marks marks(int column) {
+        if (marks == null || column == columns) {
+            return Marks.NONE;
+        }
+        if (marks[column] == null) {
+            marks[column] = Marks.of(statistics(column), column(column));
+        }
+        return marks[column];
     }
 
     /** How many rows each segment has. */

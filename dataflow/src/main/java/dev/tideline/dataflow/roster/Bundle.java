@@ -37,9 +37,7 @@ final class Bundle {
 
     Bundle(int first, Slice slice, List<Integer> replicas, boolean whole, int unitRows) {
         this.first = first;
-        this.size = whole
-                ? 1
-                : slice.rowCounts().map(rows -> Math.ceilDiv(rows, unitRows)).sum();
+        this.size = whole ? 1 : slice.pieces(unitRows);
         this.lead = lead(replicas);
         this.slice = slice;
         this.whole = whole;

@@ -41,7 +41,11 @@ public final class ScanUnits extends AbstractList<Unit> {
 
     /** A unit for each morsel, or for a few if there are very many. */
     public static ScanUnits byMorsel(List<Slice> slices, int order, int nodeCount) {
-        long rows = slices.stream().mapToLong(Slice::rows).sum();
+        // An estimate will do, and unpacks no page.
+        long rows = slices.stream()
+                .mapToLong(slice ->
+                        slice.page().rows() * slice.size() / slice.page().size())
+                .sum();
         int morsels = Math.clamp(rows / nodeCount / MORSEL_ROWS / MOST_UNITS_PER_NODE, 1, MOST_MORSELS_PER_UNIT);
         return new ScanUnits(new Listing.Cut(morsels * MORSEL_ROWS, order), slices, false, List.of());
     }

@@ -1,6 +1,7 @@
 package dev.tideline.plan.estimate;
 
 import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Marks;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.plan.Comparison;
@@ -31,7 +32,7 @@ final class Sieve {
         this.constant = simple == null ? null : Range.exactly(simple.constant());
     }
 
-    /** A page is unpacked only if its summaries leave the matter open, and then only the columns in question. */
+    /** A page is unpacked only if its summaries and marks leave the matter open, and then only the columns in question. */
     static Slice sift(SegmentPage page, List<Sieve> sieves) {
         for (Sieve sieve : sieves) {
             if (!sieve.passes(page::statistics)) {
@@ -66,6 +67,13 @@ final class Sieve {
     }
 
     private void strikeOff(SegmentPage page, BitSet chosen) {
+        if (simple != null) {
+            Marks marks = page.marks(used.nextSetBit(0));
+            if ((!simple.boundsBelow() || marks.strikeOff(simple.constant(), true, chosen))
+                    && (!simple.boundsAbove() || marks.strikeOff(simple.constant(), false, chosen))) {
+                return;
+            }
+        }
         ColumnStatistics[][] columns = new ColumnStatistics[used.length()][];
         used.stream().forEach(ordinal -> columns[ordinal] = page.column(ordinal));
         for (int index = 0; index < page.size(); index++) {
