@@ -263,7 +263,7 @@ public final class Query {
 
     private void failNow(Throwable failure) {
         if (!superseded) {
-            SqlException error = Errors.forClient(id, failure);
+            SqlException error = Errors.forClient(id.toString(), failure);
             Spill full = spills.stream().filter(Spill::hasRefused).findFirst().orElse(null);
             results.fail(full == null ? error : full.explain(error));
             end();

@@ -13,7 +13,8 @@ public final class Errors {
 
     private Errors() {}
 
-    public static SqlException forClient(QueryId query, Throwable failure) {
+    /** @param query how the log should name it */
+    public static SqlException forClient(String query, Throwable failure) {
         if (failure instanceof SqlException known) {
             return known;
         }
@@ -25,7 +26,7 @@ public final class Errors {
     }
 
     public static Message.Failed report(JobId job, Throwable failure) {
-        SqlException error = forClient(job.query(), failure);
+        SqlException error = forClient(job.query().toString(), failure);
         LOG.atLevel(SqlState.isTrouble(error.state().code()) ? Level.INFO : Level.DEBUG)
                 .log("{} fails here with {}", job.query(), error.state().code());
         return new Message.Failed(job, error.state(), error.getMessage());

@@ -67,7 +67,7 @@ final class Script {
         } catch (StackOverflowError tooDeep) {
             fail(new SqlException(SqlState.RESOURCE_LIMIT, "The statement is nested too deeply."));
         } catch (RuntimeException | AssertionError | OutOfMemoryError failure) {
-            fail(Errors.forClient(failure));
+            fail(Errors.forClient("A statement from the console", failure));
         }
     }
 

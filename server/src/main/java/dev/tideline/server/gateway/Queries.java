@@ -69,7 +69,8 @@ final class Queries {
                     settings.partitionDeadline(),
                     measured);
             execution.awaitTurn(QuerySize.of(certificate.plan(), view.taken()));
-            execution.follow(plan.columns(), certificate, engine.start(execution.id(), certificate, view.taken(), options));
+            execution.follow(
+                    plan.columns(), certificate, engine.start(execution.id(), certificate, view.taken(), options));
             return execution;
         } catch (RuntimeException | Error e) {
             execution.fail(e);
