@@ -57,6 +57,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Netty, not gRPC](netty-not-grpc.md): one transport for everything, Raft included.
 
 ## SQL and clients
+- [A queue without a keeper](a-queue-without-a-keeper.md): fair seats for 400 clients, with no coordinator to wait for.
 - [How much of Calcite](how-much-of-calcite.md): it parses, and our own binder does the rest.
 - [Testing against PostgreSQL](testing-sql-against-postgresql.md): a real server as the oracle, for written and random queries.
 - [The corners of the grammar](corners-of-the-grammar.md): where queries were misread without an error.

@@ -35,6 +35,11 @@ blocks of 256 ids instead, at 12 bytes a segment, and a changed block takes in i
 segment of a page that its summaries left open: 58 ms for one week of 90 days, and 94 ms for a condition that opens every
 page, against 21 ms for a full scan (on a very busy machine). `Sieve` now compares a column's bounds with a constant directly.
 
+That still unpacked a column of every open page. Now a page keeps, for each numeric column that a query has filtered on, every segment's bounds as 16-bit marks on a
+ruler (`Marks`), and is unpacked only when a mark ties with the constant's. That costs 4 MB a column for a million segments, on gateways alone. It halved the processor time of
+both pruned queries. We also tried keeping each page's row counts unpacked, expecting them to be most of the cost of numbering a full scan's units. It saved only
+about 5 ms of 46, and was not kept.
+
 ## What it costs
 
 - A `Segment` is made when it is asked for. Listing a million of them is slow, so the hot paths go by pages. A table of up to 16,384 keeps its list.
