@@ -1,15 +1,18 @@
--- Margins.
-SELECT ward FROM visits GROUP BY ward HAVING sum(dose) > 20.1
-SELECT ward FROM visits GROUP BY ward HAVING sum(ratio) >= 20.1
-SELECT ward FROM visits GROUP BY ward HAVING NOT (sum(fee) <= 60) OR count(*) > 100
-SELECT ward FROM visits GROUP BY ward HAVING sum(debt) > 3e22 AND sum(fee) - count(*) * -1 > 10
-SELECT ward FROM visits GROUP BY ward HAVING sum(DISTINCT fee) > 40
-SELECT ward FROM visits GROUP BY ward HAVING sum(fee) FILTER (WHERE NOT late) > 60
-SELECT ward FROM visits GROUP BY ward HAVING sum(stay) > INTERVAL '200 days'
-SELECT ward FROM visits WHERE level BETWEEN -5 AND 10 GROUP BY ward HAVING sum(level) > 3
-SELECT lab FROM samples GROUP BY lab HAVING sum(x) < -20
-SELECT w.floor, a.lab FROM (SELECT lab FROM samples GROUP BY lab HAVING sum(x) < -20) a LEFT JOIN wards w ON w.ward = a.lab
-SELECT patient FROM visits WHERE ward IN (SELECT ward FROM visits GROUP BY ward HAVING sum(fee) > 90) AND late
+-- Margins. The keys are remainders, or their ranges in these small segments would be used instead.
+SELECT ward % 40 AS ward FROM visits GROUP BY 1 HAVING sum(dose) > 20.1
+SELECT ward % 40 AS ward FROM visits GROUP BY 1 HAVING sum(ratio) >= 20.1
+SELECT ward % 40 AS ward FROM visits GROUP BY 1 HAVING NOT (sum(fee) <= 60) OR count(*) > 100
+SELECT ward % 40 AS ward FROM visits GROUP BY 1 HAVING sum(debt) > 3e22 AND sum(fee) - count(*) * -1 > 10
+SELECT ward % 40 AS ward FROM visits GROUP BY 1 HAVING sum(DISTINCT fee) > 40
+SELECT ward % 40 AS ward FROM visits GROUP BY 1 HAVING sum(fee) FILTER (WHERE NOT late) > 60
+SELECT ward % 40 AS ward FROM visits GROUP BY 1 HAVING sum(stay) > INTERVAL '200 days'
+SELECT ward % 40 AS ward FROM visits WHERE level BETWEEN -5 AND 10 GROUP BY 1 HAVING sum(level) > 3
+SELECT lab % 40 AS lab FROM samples GROUP BY 1 HAVING sum(x) < -20
+SELECT w.floor, a.lab FROM (SELECT lab % 40 AS lab FROM samples GROUP BY 1 HAVING sum(x) < -20) a LEFT JOIN wards w ON w.ward = a.lab
+SELECT patient FROM visits WHERE ward IN (SELECT ward % 40 AS ward FROM visits GROUP BY 1 HAVING sum(fee) > 90) AND late
+SELECT ward FROM visits GROUP BY ward HAVING max(ratio) > 2.5 AND min(ratio) < 0
+SELECT n FROM reals GROUP BY n HAVING max(k) > 7.5 AND count(*) > 130
+SELECT day, sum(ratio) FROM visits GROUP BY day, CAST(ratio AS DOUBLE PRECISION)
 -- Ranges and bounds.
 SELECT CASE WHEN level = 0 THEN 0 ELSE level END, count(*) FROM visits GROUP BY level
 SELECT level + 1, count(*), sum(fee) FROM visits GROUP BY 1
@@ -22,11 +25,11 @@ SELECT CAST(seen AS DATE), count(DISTINCT patient) FROM visits GROUP BY 1
 SELECT day / 2, max(level), min(code) FROM visits GROUP BY 1
 SELECT day, string_agg(CAST(ward AS TEXT), ',' ORDER BY ward) FROM visits GROUP BY day
 SELECT stay, day, count(*) FROM visits GROUP BY stay, day
-SELECT ward, min(code), min(seen) FROM visits GROUP BY ward
-SELECT ward, max(level) FROM visits GROUP BY ward
-SELECT ward, min(level) FROM visits WHERE level >= 0 GROUP BY ward
-SELECT ward, min(note), bool_or(late) FROM visits GROUP BY ward
-SELECT ward FROM visits GROUP BY ward HAVING min(day) = 0 AND min(level) < -5
+SELECT ward % 40 AS ward, min(code), min(seen) FROM visits GROUP BY 1
+SELECT ward % 40 AS ward, max(level) FROM visits GROUP BY 1
+SELECT ward % 40 AS ward, min(level) FROM visits WHERE level >= 0 GROUP BY 1
+SELECT ward % 40 AS ward, min(note), bool_or(late) FROM visits GROUP BY 1
+SELECT ward % 40 AS ward FROM visits GROUP BY 1 HAVING min(day) = 0 AND min(level) < -5
 SELECT min(seen), bool_or(late) FROM visits WHERE ward = 7
 SELECT a.seen, a.n, w.floor FROM (SELECT seen, count(*) AS n FROM visits GROUP BY seen) a FULL JOIN wards w ON w.ward = a.n
 SELECT a.seen, b.seen FROM (SELECT seen, min(ward) AS w FROM visits GROUP BY seen) a JOIN (SELECT seen, count(*) AS n FROM visits GROUP BY seen) b ON a.w = b.n

@@ -18,7 +18,9 @@ public final class Casts {
         }
         Type from = call.arguments().getFirst().type();
         Type to = call.type();
-        return (isExact(from) && (isExact(to) || to.kind() == Type.Kind.DOUBLE)) || (isTime(from) && isTime(to));
+        return (isExact(from) && (isExact(to) || to.kind() == Type.Kind.DOUBLE))
+                || (from.equals(Type.REAL) && to.equals(Type.DOUBLE))
+                || (isTime(from) && isTime(to));
     }
 
     private static boolean isTime(Type type) {

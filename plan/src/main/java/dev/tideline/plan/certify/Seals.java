@@ -117,10 +117,13 @@ final class Seals {
         if (span(table.overlap(ordinal)) >= whole * WIDEST_USEFUL_SHARE) {
             return false;
         }
+        // One inserted row is a segment that is narrow in every column, and must not displace a better rule.
+        long leastRows = table.rows() / Math.max(1, table.segments().size()) / StoredColumns.NEGLIGIBLE;
         return table.pages()
                 .filter(page -> !(span(page.overlap(ordinal)) >= whole * WIDEST_USEFUL_SHARE))
-                .anyMatch(page ->
-                        Arrays.stream(page.column(ordinal)).anyMatch(own -> span(own) < whole * WIDEST_USEFUL_SHARE));
+                .limit(StoredColumns.PAGES_SAMPLED)
+                .flatMap(page -> Arrays.stream(page.column(ordinal)))
+                .anyMatch(own -> own.rows() > leastRows && span(own) < whole * WIDEST_USEFUL_SHARE);
     }
 
     private static double span(ColumnStatistics statistics) {

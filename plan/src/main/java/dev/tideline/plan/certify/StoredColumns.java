@@ -11,10 +11,10 @@ import java.util.Optional;
 
 /** Looks through filters and projections to the table, whose segments' statistics then bound a step's input. */
 final class StoredColumns {
-    private static final int PAGES_SAMPLED = 64;
+    static final int PAGES_SAMPLED = 64;
 
     /** A segment that is this many times smaller than the largest says nothing about how the table is ordered. */
-    private static final int NEGLIGIBLE = 64;
+    static final int NEGLIGIBLE = 64;
 
     private StoredColumns() {}
 

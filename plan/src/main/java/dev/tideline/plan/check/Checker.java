@@ -95,6 +95,9 @@ public final class Checker {
     static boolean orderedCast(Call cast) {
         Expression from = cast.arguments().getFirst();
         Set<Type> times = Set.of(Type.DATE, Type.TIMESTAMP);
+        if (from.type().equals(Type.REAL)) {
+            return cast.type().equals(Type.DOUBLE);
+        }
         return exact(from)
                 ? exact(cast) || cast.type().equals(Type.DOUBLE)
                 : times.contains(from.type()) && times.contains(cast.type());
