@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -145,7 +146,11 @@ final class BenchCommand implements Callable<Integer> {
             System.out.printf("Query seed %d.%n", querySeed);
             Files.createDirectories(out);
             try (Reference reference = new Reference(
-                    workload, venue.directory().resolve("reference-%d-%d.duckdb".formatted(rows, seed)))) {
+                    workload,
+                    venue.directory()
+                            .resolve("reference-%s-%d-%d.duckdb"
+                                    .formatted(schema, rows, seed)
+                                    .toLowerCase(Locale.ROOT)))) {
                 Random random = new Random(querySeed);
                 Runner runner = new Runner(venue, reference, new Runner.Severity(victims, failureRate), random);
                 runner.prepare(workload);

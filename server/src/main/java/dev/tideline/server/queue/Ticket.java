@@ -17,7 +17,6 @@ public final class Ticket {
     final long query;
     final long user;
     final QuerySize size;
-    final long arrivedNanos = System.nanoTime();
     private final long sinceMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     private final BooleanSupplier waitsForClient;
     private final CountDownLatch decided = new CountDownLatch(1);
