@@ -3,7 +3,7 @@ package dev.tideline.acceptance;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
 import java.sql.SQLException;

@@ -5,7 +5,7 @@ import static dev.tideline.acceptance.TestCluster.query;
 import static dev.tideline.acceptance.TestCluster.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.cli.Connections;
+import dev.tideline.cli.client.Connections;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.ParameterMetaData;

@@ -4,7 +4,7 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.cli.Loader;
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Type;
 import java.io.IOException;

@@ -1,6 +1,7 @@
 package dev.tideline.acceptance;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -38,6 +39,11 @@ class ModuleOrderTest {
                             .map(ModuleOrderTest::module)
                             .toArray(String[]::new));
         }
+    }
+
+    @Test
+    void noPackagesFormACircle() {
+        slices().matching("dev.tideline.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test

@@ -3,7 +3,7 @@ package dev.tideline.acceptance;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.StreamingClient;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;

@@ -3,7 +3,7 @@ package dev.tideline.acceptance;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.cli.Connections;
+import dev.tideline.cli.client.Connections;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

@@ -4,7 +4,7 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.bench.run.Slowdown;
-import dev.tideline.cli.RoamingClient;
+import dev.tideline.cli.client.RoamingClient;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

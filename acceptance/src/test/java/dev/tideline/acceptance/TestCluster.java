@@ -3,8 +3,8 @@ package dev.tideline.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import dev.tideline.cli.Connections;
 import dev.tideline.cli.LocalCluster;
+import dev.tideline.cli.client.Connections;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

@@ -1,5 +1,7 @@
 package dev.tideline.cli;
 
+import dev.tideline.cli.client.Connections;
+import dev.tideline.cli.client.StreamingClient;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;

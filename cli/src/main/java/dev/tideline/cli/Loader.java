@@ -1,5 +1,6 @@
 package dev.tideline.cli;
 
+import dev.tideline.cli.client.Connections;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;

@@ -1,5 +1,6 @@
 package dev.tideline.cli;
 
+import dev.tideline.cli.client.ClientSockets;
 import dev.tideline.server.NodeOptions;
 import dev.tideline.server.access.Protection;
 import dev.tideline.server.system.Ports;

@@ -1,6 +1,7 @@
 package dev.tideline.cli;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.tideline.cli.client.Connections;
 import dev.tideline.server.NodeOptions;
 import dev.tideline.server.access.Protection;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package dev.tideline.cli;
 
+import dev.tideline.cli.client.Connections;
 import java.util.List;
 import picocli.CommandLine.Option;
 

@@ -1,5 +1,7 @@
 package dev.tideline.cli;
 
+import dev.tideline.cli.client.Connections;
+import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.server.access.Protection;
 import java.net.URI;
 import java.sql.SQLException;

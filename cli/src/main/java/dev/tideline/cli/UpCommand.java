@@ -3,6 +3,7 @@ package dev.tideline.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tideline.cli.LocalCluster.Settings;
+import dev.tideline.cli.client.Connections;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;

@@ -1,5 +1,6 @@
 package dev.tideline.cli;
 
+import dev.tideline.cli.client.StreamingClient;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;

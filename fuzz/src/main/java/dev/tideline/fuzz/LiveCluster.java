@@ -2,7 +2,7 @@ package dev.tideline.fuzz;
 
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.cli.LocalCluster;
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.server.Node;
 import dev.tideline.server.NodeOptions;
 import dev.tideline.server.access.Protection;

@@ -1,6 +1,6 @@
 package dev.tideline.plan;
 
-import dev.tideline.columns.ValueText;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;

@@ -2,7 +2,7 @@ package dev.tideline.sql;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.ValueText;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
 

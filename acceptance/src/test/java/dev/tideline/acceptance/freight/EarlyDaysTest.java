@@ -8,7 +8,7 @@ import dev.tideline.bench.run.Loading;
 import dev.tideline.bench.workload.GeneratedTable;
 import dev.tideline.bench.workload.Generator;
 import dev.tideline.bench.workload.Workload;
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.StreamingClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

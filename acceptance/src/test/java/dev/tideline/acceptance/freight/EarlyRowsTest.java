@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.workload.Template;
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
 import java.sql.Connection;

@@ -9,7 +9,7 @@ import dev.tideline.bench.run.Loading;
 import dev.tideline.bench.workload.Freight;
 import dev.tideline.bench.workload.Template;
 import dev.tideline.bench.workload.Workload;
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.StreamingClient;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;

@@ -5,7 +5,7 @@ import static dev.tideline.acceptance.limits.Tables.list;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.TestCluster;
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.StreamingClient;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,6 +1,6 @@
 package dev.tideline.acceptance.queries;
 
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.StreamingClient;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.Set;

@@ -2,8 +2,8 @@ package dev.tideline.acceptance.security;
 
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
-import dev.tideline.cli.Connections;
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.Connections;
+import dev.tideline.cli.client.StreamingClient;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;

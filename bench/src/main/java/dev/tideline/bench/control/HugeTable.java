@@ -1,16 +1,16 @@
 package dev.tideline.bench.control;
 
-import dev.tideline.columns.table.SegmentList;
-import dev.tideline.dataflow.roster.ScanUnits;
-import dev.tideline.dataflow.protocol.Listing;
 import dev.tideline.bench.workload.Freight;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Upload;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SegmentList;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.dataflow.protocol.Listing;
+import dev.tideline.dataflow.roster.ScanUnits;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;

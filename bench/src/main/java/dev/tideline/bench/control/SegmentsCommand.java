@@ -34,10 +34,16 @@ public final class SegmentsCommand implements Callable<Integer> {
             System.out.printf("Committed %,d segments, 800 at a time, in %.1f s.%n", filled, secondsSince(startNanos));
             printHeaps("Full", fleet);
 
-            Table plans = new Table("query", "median planning ms", "of the processor", "segments left", "the first time");
+            Table plans =
+                    new Table("query", "median planning ms", "of the processor", "segments left", "the first time");
             for (int query = 0; query < HugeTable.QUERIES.size(); query++) {
                 long[] answer = fleet.ask(GATEWAY, "plan", query);
-                plans.add(HugeTable.QUERIES.get(query), answer[0] / 1000.0, answer[1] / 1000.0, answer[2], answer[3] / 1000.0);
+                plans.add(
+                        HugeTable.QUERIES.get(query),
+                        answer[0] / 1000.0,
+                        answer[1] / 1000.0,
+                        answer[2],
+                        answer[3] / 1000.0);
             }
             System.out.print(plans);
             restart(fleet, "a voter", VOTER);

@@ -2,7 +2,7 @@ package dev.tideline.bench.demo;
 
 import dev.tideline.bench.check.Digest;
 import dev.tideline.bench.demo.Screen.Style;
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.StreamingClient;
 import java.sql.SQLException;
 import java.util.BitSet;
 

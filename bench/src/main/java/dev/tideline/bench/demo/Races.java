@@ -8,7 +8,7 @@ import dev.tideline.bench.run.Timing;
 import dev.tideline.bench.run.Timings;
 import dev.tideline.bench.workload.Template;
 import dev.tideline.bench.workload.Workload;
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.StreamingClient;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.tideline.bench.run;
 
 import dev.tideline.bench.workload.Template;
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.StreamingClient;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.tideline.bench.run;
 import dev.tideline.bench.workload.GeneratedTable;
 import dev.tideline.bench.workload.Workload;
 import dev.tideline.cli.Loader;
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.StreamingClient;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.workload.GeneratedTable;
 import dev.tideline.bench.workload.Template;
 import dev.tideline.bench.workload.Workload;
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.StreamingClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,7 +5,7 @@ import dev.tideline.bench.run.Runner;
 import dev.tideline.bench.run.Timing;
 import dev.tideline.bench.scale.Attempt.Outcome;
 import dev.tideline.bench.workload.Template;
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.StreamingClient;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;

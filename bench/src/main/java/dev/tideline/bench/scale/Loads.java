@@ -5,7 +5,7 @@ import dev.tideline.bench.run.Runner;
 import dev.tideline.bench.workload.GeneratedTable;
 import dev.tideline.bench.workload.Workload;
 import dev.tideline.cli.Loader;
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.StreamingClient;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.tideline.bench.scale;
 
-import dev.tideline.cli.Connections;
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.Connections;
+import dev.tideline.cli.client.StreamingClient;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;

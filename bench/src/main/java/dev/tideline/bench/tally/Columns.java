@@ -5,7 +5,7 @@ import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.ValueText;
+import dev.tideline.columns.text.ValueText;
 import java.util.Arrays;
 import java.util.function.ToIntFunction;
 

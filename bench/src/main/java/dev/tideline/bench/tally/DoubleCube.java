@@ -1,7 +1,7 @@
 package dev.tideline.bench.tally;
 
 import dev.tideline.columns.Type;
-import dev.tideline.columns.ValueText;
+import dev.tideline.columns.text.ValueText;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;

@@ -6,7 +6,7 @@ import dev.tideline.bench.run.Meters;
 import dev.tideline.bench.run.Run;
 import dev.tideline.bench.run.Runner;
 import dev.tideline.bench.run.Venue;
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.StreamingClient;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;

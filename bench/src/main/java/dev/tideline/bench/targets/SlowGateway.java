@@ -6,7 +6,7 @@ import dev.tideline.bench.run.Timing;
 import dev.tideline.bench.run.Timings;
 import dev.tideline.bench.run.Venue;
 import dev.tideline.bench.workload.Template;
-import dev.tideline.cli.RoamingClient;
+import dev.tideline.cli.client.RoamingClient;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -10,7 +10,7 @@ import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.StructBuilder;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.ValueText;
+import dev.tideline.columns.text.ValueText;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;

@@ -1,6 +1,6 @@
 package dev.tideline.cli.shell;
 
-import dev.tideline.cli.RoamingClient;
+import dev.tideline.cli.client.RoamingClient;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.tideline.cli.shell;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.cli.output.Format;
 import dev.tideline.cli.output.LiveLine;
 import dev.tideline.cli.output.RowWriter;

@@ -1,6 +1,6 @@
 package dev.tideline.cli.shell;
 
-import dev.tideline.cli.RoamingClient;
+import dev.tideline.cli.client.RoamingClient;
 import dev.tideline.cli.output.Format;
 import dev.tideline.cli.output.LiveLine;
 import dev.tideline.columns.SqlException;

@@ -1,6 +1,6 @@
 package dev.tideline.cli.shell;
 
-import dev.tideline.cli.Connections;
+import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.output.Format;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,9 +2,9 @@ package dev.tideline.dataflow.soundness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.columns.ValueText;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Dataset;
 import dev.tideline.operators.expression.Evaluator;

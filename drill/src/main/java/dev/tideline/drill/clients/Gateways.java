@@ -1,7 +1,7 @@
 package dev.tideline.drill.clients;
 
-import dev.tideline.cli.Connections;
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.Connections;
+import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.drill.history.Call;
 import dev.tideline.drill.history.Recorder;
 import java.io.IOException;

@@ -3,8 +3,8 @@ package dev.tideline.drill.soak;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import dev.tideline.cli.Connections;
-import dev.tideline.cli.StreamingClient;
+import dev.tideline.cli.client.Connections;
+import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.drill.model.Load;
 import dev.tideline.drill.model.Query;
 import dev.tideline.drill.model.Row;

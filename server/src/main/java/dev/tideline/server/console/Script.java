@@ -5,7 +5,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.ValueText;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.plan.explain.Explain;

@@ -3,7 +3,7 @@ package dev.tideline.server.wire;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.ValueText;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.sql.Planner.Parameter;
 import java.math.BigDecimal;
 

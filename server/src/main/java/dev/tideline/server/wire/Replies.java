@@ -2,7 +2,7 @@ package dev.tideline.server.wire;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
-import dev.tideline.columns.ValueText;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.server.copy.RecordWriter;
 import dev.tideline.server.session.Client;
 import dev.tideline.server.session.Interruption;

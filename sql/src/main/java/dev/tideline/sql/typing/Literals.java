@@ -2,7 +2,7 @@ package dev.tideline.sql.typing;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.ValueText;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.plan.Expression.Literal;
 import java.math.BigDecimal;
 import java.math.BigInteger;

@@ -1,7 +1,7 @@
 package dev.tideline.sql.typing;
 
 import dev.tideline.columns.Type;
-import dev.tideline.columns.ValueText;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
 import java.util.function.Consumer;

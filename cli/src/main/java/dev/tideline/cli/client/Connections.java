@@ -1,4 +1,4 @@
-package dev.tideline.cli;
+package dev.tideline.cli.client;
 
 import dev.tideline.server.access.Protection;
 import java.net.URI;
@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /** JDBC connections from Tideline's URLs. A password comes from the URL or from TIDELINE_PASSWORD. */
 public final class Connections {
     public static final int DEFAULT_PORT = 5439;
-    static final String DEFAULT_URL = "postgresql://tideline@127.0.0.1:" + DEFAULT_PORT + "/tideline";
+    public static final String DEFAULT_URL = "postgresql://tideline@127.0.0.1:" + DEFAULT_PORT + "/tideline";
     private static final List<String> SSL_MODES = List.of("disable", "prefer", "require", "verify-ca", "verify-full");
 
     private Connections() {}
@@ -36,7 +36,7 @@ public final class Connections {
         return url.replaceFirst("(://[^:/@]*):[^/]*@", "$1@");
     }
 
-    static String address(String url) {
+    public static String address(String url) {
         URI uri = parse(url);
         return uri.getHost() + ":" + port(uri);
     }
@@ -65,7 +65,7 @@ public final class Connections {
                 .findFirst();
     }
 
-    static URI parse(String url) {
+    public static URI parse(String url) {
         URI uri = URI.create(url);
         if (uri.getHost() == null || uri.getScheme() == null || !uri.getScheme().startsWith("postgres")) {
             throw new IllegalArgumentException("Write the URL like " + DEFAULT_URL + ".");
@@ -73,7 +73,7 @@ public final class Connections {
         return uri;
     }
 
-    static int port(URI uri) {
+    public static int port(URI uri) {
         return uri.getPort() < 0 ? DEFAULT_PORT : uri.getPort();
     }
 

@@ -1,4 +1,4 @@
-package dev.tideline.cli;
+package dev.tideline.cli.client;
 
 import dev.tideline.server.wire.MessageWriter;
 import dev.tideline.transport.tls.Credentials;
@@ -16,7 +16,7 @@ import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 
 /** The client's end of TLS, by the URL's {@code sslmode} and {@code sslrootcert}, which mean what they do in psql. */
-final class ClientSockets {
+public final class ClientSockets {
     private static final int TLS_REQUEST = 80877103;
 
     private ClientSockets() {}
@@ -26,7 +26,7 @@ final class ClientSockets {
         static final SSLSocketFactory SOCKETS = trusting(Trust.anyone());
     }
 
-    static SSLSocketFactory unverified() {
+    public static SSLSocketFactory unverified() {
         return Unverified.SOCKETS;
     }
 

@@ -1,10 +1,12 @@
-package dev.tideline.columns;
+package dev.tideline.columns.text;
 
-import dev.tideline.columns.text.DoubleText;
-import dev.tideline.columns.text.IntervalText;
-import dev.tideline.columns.text.NumberText;
-import dev.tideline.columns.text.TimeText;
-import dev.tideline.columns.text.Utf8;
+import dev.tideline.columns.Interval;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.TextVector;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.VectorBuilder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Locale;

@@ -1,4 +1,4 @@
-package dev.tideline.cli;
+package dev.tideline.cli.client;
 
 import dev.tideline.columns.Column;
 import dev.tideline.sql.Statements;

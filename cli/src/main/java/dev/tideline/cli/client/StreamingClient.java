@@ -1,4 +1,4 @@
-package dev.tideline.cli;
+package dev.tideline.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
