@@ -11,6 +11,7 @@ import java.util.List;
  * @param directory the catalog's own folder
  * @param address this node's transport address; its index among the seeds is its number, and if it is not there it joins
  * @param seeds the same list on every node; the first five are the first voters
+ * @param holdsData whether this node has files that some catalog lists, so that founding a new one would orphan them
  * @param trustDisk the operator's override: vote without hearing from three other voters first (docs/restarts.md)
  * @param replaceVoterAfter how long a voter may be useless before another node takes its place
  * @param snapshotEvery log entries between snapshots
@@ -19,6 +20,7 @@ public record CatalogSettings(
         Path directory,
         Address address,
         List<Address> seeds,
+        boolean holdsData,
         boolean trustDisk,
         Duration replaceVoterAfter,
         int snapshotEvery) {
@@ -30,12 +32,12 @@ public record CatalogSettings(
         }
     }
 
-    public CatalogSettings(Path directory, Address address, List<Address> seeds, boolean trustDisk) {
-        this(directory, address, seeds, trustDisk, Duration.ofSeconds(30), 8192);
+    public CatalogSettings(Path directory, Address address, List<Address> seeds, boolean holdsData, boolean trustDisk) {
+        this(directory, address, seeds, holdsData, trustDisk, Duration.ofSeconds(30), 8192);
     }
 
     public CatalogSettings(Path directory, Address address, List<Address> seeds) {
-        this(directory, address, seeds, false);
+        this(directory, address, seeds, false, false);
     }
 
     List<Address> founders() {

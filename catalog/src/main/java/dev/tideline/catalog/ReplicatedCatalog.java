@@ -24,6 +24,7 @@ import dev.tideline.transport.Address;
 import dev.tideline.transport.Transport;
 import dev.tideline.transport.tls.Credentials;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -100,6 +102,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 settings.directory(),
                 settings.founders(),
                 seeds,
+                settings.holdsData(),
                 settings.trustDisk(),
                 settings.replaceVoterAfter(),
                 settings.snapshotEvery());
@@ -119,6 +122,11 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
 
     /** Blocks until this node has caught up, however long that takes. From then on others see it as up. */
     public void awaitReady() throws InterruptedException {
+        awaitReady(_ -> {});
+    }
+
+    /** The check may throw, to refuse the catalog before this node has done anything on its word. */
+    public void awaitReady(Consumer<CatalogState> check) throws InterruptedException {
         CatalogState state = null;
         while (state == null) {
             state = tryReadUnhurried();
@@ -129,6 +137,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
             throw new IllegalStateException("the cluster was not founded with " + settings.address() + " as seed "
                     + self() + "; start this node with the cluster's first list of seeds, and it will join");
         }
+        check.accept(state);
         while (copy.state().voters().contains(self()) && !(reads.vouches() && voter.hasSettled())) {
             Thread.sleep(10);
             checkOpen();
@@ -153,6 +162,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         if (closed) {
             throw new InterruptedException("the catalog has closed");
         }
+        voter.checkReadable();
     }
 
     @Override
@@ -327,10 +337,12 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
 
     private Command founding() {
         List<Address> seeds = settings.seeds();
-        return new Command.Found(IntStream.range(0, seeds.size())
-                .mapToObj(node ->
-                        new Member(node, seeds.get(node).host(), seeds.get(node).port(), FOUNDERS.contains(node)))
-                .toList());
+        return new Command.Found(
+                new SecureRandom().nextLong(),
+                IntStream.range(0, seeds.size())
+                        .mapToObj(node -> new Member(
+                                node, seeds.get(node).host(), seeds.get(node).port(), FOUNDERS.contains(node)))
+                        .toList());
     }
 
     @Override

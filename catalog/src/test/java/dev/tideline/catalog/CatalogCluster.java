@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,7 @@ final class CatalogCluster implements AutoCloseable {
     private final List<Address> addresses = new ArrayList<>();
     private final Map<Integer, ReplicatedCatalog> running = new ConcurrentHashMap<>();
     private final Set<List<Integer>> cuts = ConcurrentHashMap.newKeySet();
+    final Set<Integer> holdingData = new HashSet<>();
     Duration replaceVoterAfter = Duration.ofHours(1);
     int snapshotEvery = 8192;
 
@@ -56,6 +58,7 @@ final class CatalogCluster implements AutoCloseable {
                     disk(node),
                     addresses.get(node),
                     addresses.subList(0, seeds),
+                    holdingData.contains(node),
                     trustDisk,
                     replaceVoterAfter,
                     snapshotEvery));

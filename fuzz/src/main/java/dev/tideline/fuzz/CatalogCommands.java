@@ -13,6 +13,7 @@ import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -30,9 +31,11 @@ final class CatalogCommands implements Target {
     private History history = History.EMPTY;
 
     CatalogCommands() {
-        run(new Command.Found(IntStream.range(0, 5)
-                .mapToObj(node -> new Member(node, "host", node, true))
-                .toList()));
+        run(new Command.Found(
+                1,
+                IntStream.range(0, 5)
+                        .mapToObj(node -> new Member(node, "host", node, true))
+                        .toList()));
         long table = run(TABLE);
         long first = run(new Command.BeginUpload(0));
         Segment saved = segment(first);
@@ -68,7 +71,13 @@ final class CatalogCommands implements Target {
     @Override
     public void take(byte[] input) {
         try (var _ = new Allocation()) {
-            History after = history.apply(new Entry("fuzzed", history.version(), 0, 1, input, 0));
+            Entry entry = new Entry("fuzzed", history.version(), 0, 1, input, 0);
+            try {
+                history.requireReadable(entry);
+            } catch (MalformedException neverLogged) {
+                return;
+            }
+            History after = history.apply(entry);
             History restored = History.decode(after.encode());
             int nodes = restored.state().members().size();
             for (TableSnapshot table : restored.state().snapshot().tables().values()) {

@@ -86,16 +86,19 @@ public final class Node {
             Pem.write(file, keys.credentials().get().authorities());
         }
 
+        Path storageFolder = options.directory().resolve("storage");
+        Provenance provenance = new Provenance(options.directory(), Storage.holdsSegments(storageFolder));
         ReplicatedCatalog catalog = ReplicatedCatalog.start(
                 new CatalogSettings(
                         options.directory().resolve("catalog"),
                         options.transportAddress(),
                         options.seedTransportAddresses(),
+                        provenance.holdsSegments(),
                         options.trustDisk()),
                 keys.credentials());
         Transport transport = catalog.transport();
         Storage storage = new Storage(
-                options.directory().resolve("storage"),
+                storageFolder,
                 transport,
                 catalog,
                 new ChunkCache(options.cacheBytes()),
@@ -117,7 +120,7 @@ public final class Node {
 
         Thread.ofPlatform().name("scan-warm-up").daemon().start(Chunk::warmUp);
         LOG.info("Node {} is catching up with its cluster", catalog.self());
-        catalog.awaitReady();
+        catalog.awaitReady(provenance::check);
         catalog.nameRack(options.rack());
         try {
             storage.reconcile();

@@ -42,6 +42,7 @@ import java.util.Optional;
  * {@link Sweeper} deletes what nothing can need again.
  */
 public final class Storage implements SegmentSource, AutoCloseable {
+    private static final String SEGMENTS = "segments";
     private static final int DISK_THREADS = 4;
     private static final int SYNC_THREADS = 8;
 
@@ -63,7 +64,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         this.catalog = catalog;
         scratch = directory.resolve("scratch");
         background = new Background(options.beat());
-        store = new SegmentStore(directory.resolve("segments"), cache);
+        store = new SegmentStore(directory.resolve(SEGMENTS), cache);
         memory = new LoadMemory(options.bufferBytes(), options.segmentBytes());
         peers = new Peers(catalog);
         pins = new Pins(transport, catalog, peers);
@@ -87,6 +88,12 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("sweep", whenServing(sweeper::sweep), pins::pollIfWanted);
         background.everyBeat("drains", whenServing(new Drains(catalog, pins)::finish));
         background.everyBeat("steward", whenServing(steward::tend));
+    }
+
+    /** Whether there are segment files in a folder, before a storage is started on it. */
+    public static boolean holdsSegments(Path directory) {
+        String[] names = directory.resolve(SEGMENTS).toFile().list();
+        return names != null && names.length > 0;
     }
 
     /**

@@ -56,9 +56,11 @@ final class StorageCluster implements AutoCloseable {
         addresses = new Address[size];
         transports = new Transport[size];
         nodes = new Storage[size];
-        catalog.apply(new Command.Found(IntStream.range(0, size)
-                .mapToObj(node -> new Member(node, "127.0.0.1", node, node < 5))
-                .toList()));
+        catalog.apply(new Command.Found(
+                1,
+                IntStream.range(0, size)
+                        .mapToObj(node -> new Member(node, "127.0.0.1", node, node < 5))
+                        .toList()));
         IntStream.range(0, size).forEach(this::start);
     }
 

@@ -6,6 +6,7 @@ import com.tngtech.archunit.core.domain.JavaField;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.tideline.columns.wire.Codec;
+import dev.tideline.columns.wire.Shapes;
 import dev.tideline.columns.wire.Versions;
 import java.io.IOException;
 import java.lang.reflect.ParameterizedType;

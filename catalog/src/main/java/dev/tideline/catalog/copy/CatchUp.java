@@ -3,6 +3,7 @@ package dev.tideline.catalog.copy;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.columns.wire.Codec;
+import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
@@ -130,6 +131,9 @@ public final class CatchUp implements AutoCloseable {
             if (reply != null) {
                 use(reply);
             }
+        } catch (MalformedException e) {
+            LOG.error("This build cannot read the catalog that node {} has: {}", reply.node(), e.getMessage());
+            versions.remove(reply.node());
         } catch (ExecutionException | RuntimeException e) {
             LOG.info("Could not catch up from node {}: {}", reply.node(), e.toString());
             versions.remove(reply.node());

@@ -26,6 +26,11 @@ final class Canvass {
     /** The floor may name an entry that was never committed, and has since died with its only holder. */
     private static final Duration FLOOR_LIFE = Duration.ofSeconds(10);
 
+    private static final String TOO_FEW = "will not vote until three other voters answer and three disks look whole,"
+            + " or, for a new cluster, all five answer";
+    private static final String NOT_NEW =
+            "will not found a new catalog: no voter has a log, but a seed remembers a cluster or holds its segments";
+
     private final RaftRun run;
     private final Transport transport;
     private final Copy copy;
@@ -54,13 +59,11 @@ final class Canvass {
         Report own = run.report();
         Map<Integer, Report> heard = Map.copyOf(reports);
         Floor.Evidence evidence = Floor.weigh(transport.self(), own, heard);
-        // Five empty founders are not a new cluster if other nodes remember an old one.
-        if (evidence != Floor.Evidence.TOO_LITTLE && Floor.isFounding(own, heard) && oldClusters.anySeedKnowsOne()) {
-            evidence = Floor.Evidence.TOO_LITTLE;
-        }
         if (evidence == Floor.Evidence.TOO_LITTLE && !override) {
-            insufficientNanos = System.nanoTime();
-            nag(heard);
+            holdBack(TOO_FEW, heard);
+        } else if (Floor.freshest(own, heard).last().index() <= 0 && oldClusters.anySeedKnowsOne()) {
+            // Empty logs are not a new cluster if a seed remembers an old one, or holds its data.
+            holdBack(NOT_NEW, heard);
         } else if (evidence == Floor.Evidence.ALL_THERE_CAN_BE || passed(insufficientNanos, WAIT_FOR_MORE)) {
             Floor floor = Floor.of(own, heard);
             if (evidence == Floor.Evidence.TOO_LITTLE) {
@@ -93,13 +96,14 @@ final class Canvass {
         }
     }
 
-    private void nag(Map<Integer, Report> heard) {
+    private void holdBack(String why, Map<Integer, Report> heard) {
+        insufficientNanos = System.nanoTime();
         if (run.fence.floor() == null && passed(naggedNanos, NAG_EVERY)) {
             naggedNanos = System.nanoTime();
             LOG.warn(
-                    "Voter {} will not vote until three other voters answer and three disks look whole, or, for a"
-                            + " new cluster, all five answer. See docs/restarts.md. Heard so far: {}",
+                    "Voter {} {}. See docs/restarts.md. Heard so far: {}",
                     transport.self(),
+                    why,
                     heard.entrySet().stream()
                             .map(report ->
                                     report.getKey() + " " + report.getValue().standing())

@@ -3,6 +3,7 @@ package dev.tideline.catalog.raft;
 import dev.tideline.catalog.copy.Copy;
 import dev.tideline.catalog.copy.Deltas;
 import dev.tideline.catalog.state.History;
+import dev.tideline.columns.wire.MalformedException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -89,7 +90,13 @@ final class CatalogMachine extends BaseStateMachine {
     public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
         byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
-        target.apply(new Deltas(version++, List.of(bytes)));
+        try {
+            target.apply(new Deltas(version, List.of(bytes)));
+        } catch (MalformedException unreadable) {
+            onFailure.accept(unreadable);
+            throw unreadable;
+        }
+        version++;
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(Message.valueOf(Long.toString(version)));
     }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -15,7 +16,7 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
-/** The leader's end of a proposal: stamps it with the catalog's clock and hands it to Ratis. Network thread only. */
+/** The leader's end of a proposal: stamps it with the catalog's clock, checks it and hands it to Ratis. Network thread only. */
 final class Leading {
     private record Key(long term, String id, int part) {}
 
@@ -58,6 +59,15 @@ final class Leading {
                 .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(bytes)))
                 .setType(RaftClientRequest.writeRequestType())
                 .build();
+        // A command of many parts takes too long to read on this thread.
+        Executor reader = entry.parts() == 1
+                ? Runnable::run
+                : Thread.ofPlatform().name("catalog-check").daemon()::start;
+        return CompletableFuture.runAsync(() -> copy.history().requireReadable(entry), reader)
+                .thenCompose(_ -> log(run, request));
+    }
+
+    private static CompletableFuture<Long> log(RaftRun run, RaftClientRequest request) {
         try {
             return run.server().submitClientRequestAsync(request).thenApply(Leading::version);
         } catch (IOException e) {

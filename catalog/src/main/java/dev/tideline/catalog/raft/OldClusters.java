@@ -7,22 +7,24 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Asks every seed whether it knows of a cluster, by way of the tree. A silent seed's children are asked in its place. */
+/** Asks every seed whether it knows of a cluster or holds the data of one, by way of the tree. A silent seed's children are asked in its place. */
 final class OldClusters {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final byte[] QUESTION = RaftMessage.CODEC.encode(new RaftMessage.AskForCluster());
 
     private final Calls calls;
     private final Tree seeds;
+    private final boolean holdsData;
 
     OldClusters(Calls calls, VoterSettings settings) {
         this.calls = calls;
+        this.holdsData = settings.holdsData();
         this.seeds =
                 new Tree(IntStream.range(0, settings.founders().size()).boxed().toList(), settings.seeds());
     }
 
     boolean anySeedKnowsOne() {
-        return anyKnowsOne(seeds.near()).join();
+        return holdsData || anyKnowsOne(seeds.near()).join();
     }
 
     CompletableFuture<Boolean> oneIsKnownBelow(int node) {

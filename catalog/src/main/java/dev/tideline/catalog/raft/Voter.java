@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps Ratis running on this node for as long as it is a voter, or other voters treat it as one.
  * Whatever goes wrong, the cure is the same: start again behind the fence, with no files if need be.
+ * The exception is whole files that this build cannot read. They are left as they are, and the voter stops for good.
  */
 public final class Voter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
@@ -40,6 +41,7 @@ public final class Voter implements AutoCloseable {
     private volatile RaftRun run;
     private volatile long wantedNanos;
     private volatile boolean diskFailing;
+    private volatile Throwable unreadable;
     private boolean override;
     private boolean knownDamaged;
 
@@ -63,6 +65,15 @@ public final class Voter implements AutoCloseable {
     /** Whether this node takes its full part in Raft, or cannot because its disk takes no writes. */
     public boolean hasSettled() {
         return diskFailing || (run instanceof RaftRun running && running.fence.hasCaughtUp());
+    }
+
+    /** Throws if this voter has stopped for good. */
+    public void checkReadable() {
+        if (unreadable != null) {
+            throw new IllegalStateException(
+                    "Node %d cannot read what its catalog has committed: %s. Use the build that wrote %s; see docs/restarts.md."
+                            .formatted(transport.self(), unreadable.getMessage(), settings.directory()));
+        }
     }
 
     /** Null unless Ratis is running here. */
@@ -91,7 +102,8 @@ public final class Voter implements AutoCloseable {
     }
 
     private boolean knowsACluster() {
-        return copy.version() > 0
+        return settings.holdsData()
+                || copy.version() > 0
                 || (run instanceof RaftRun running && running.last().index() > 0);
     }
 
@@ -124,6 +136,14 @@ public final class Voter implements AutoCloseable {
                 }
                 pause(TICK_MILLIS);
             } catch (Exception | OutOfMemoryError e) {
+                if (Failures.unreadable(e).orElse(null) instanceof Throwable cause) {
+                    LOG.error(
+                            "Node {} cannot read what its catalog has committed, and stops voting",
+                            transport.self(),
+                            cause);
+                    unreadable = cause;
+                    return;
+                }
                 LOG.warn("Raft has stopped on node {}, and will start again: {}", transport.self(), e.toString());
                 pause(RESTART_MILLIS);
                 awaitWritableDisk();

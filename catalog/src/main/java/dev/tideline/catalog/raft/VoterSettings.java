@@ -20,6 +20,7 @@ public record VoterSettings(
         Path directory,
         List<Address> founders,
         int seeds,
+        boolean holdsData,
         boolean trustDisk,
         Duration replaceVoterAfter,
         int snapshotEvery) {

@@ -14,11 +14,21 @@ import org.pcollections.TreePMap;
 /** The whole catalog after some number of commands. Immutable, and shares most of itself with the state before. */
 public final class CatalogState {
     public static final CatalogState EMPTY = new CatalogState(
-            0, 0, List.of(), Tables.EMPTY, TreePMap.empty(), TreePMap.empty(), LoadIds.EMPTY, Views.EMPTY, Users.NONE);
+            0,
+            0,
+            0,
+            List.of(),
+            Tables.EMPTY,
+            TreePMap.empty(),
+            TreePMap.empty(),
+            LoadIds.EMPTY,
+            Views.EMPTY,
+            Users.NONE);
 
     /** A state, and the outcome of the command that led to it. */
     public record Step(CatalogState state, Outcome outcome) {}
 
+    private final long identity;
     private final long version;
     private final long clockMillis;
     private final List<Member> members;
@@ -33,6 +43,7 @@ public final class CatalogState {
     private volatile Snapshot snapshot;
 
     CatalogState(
+            long identity,
             long version,
             long clockMillis,
             List<Member> members,
@@ -42,6 +53,7 @@ public final class CatalogState {
             LoadIds loads,
             Views views,
             Users users) {
+        this.identity = identity;
         this.version = version;
         this.clockMillis = clockMillis;
         this.members = members;
@@ -57,6 +69,11 @@ public final class CatalogState {
     /** The next version. The same on every node, since it depends on nothing but its arguments. */
     public Step apply(Command command, long clockMillis) {
         return Rules.apply(this, command, clockMillis);
+    }
+
+    /** Drawn at the founding. It tells this catalog from any other that was founded at the same addresses. */
+    public long identity() {
+        return identity;
     }
 
     public long version() {

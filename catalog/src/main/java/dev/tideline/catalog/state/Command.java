@@ -50,8 +50,8 @@ public sealed interface Command {
     /** Saved with the number of the member at that address, new or not. */
     record Join(String host, int port) implements Command {}
 
-    /** The first command of a cluster: its seeds. Later ones change nothing. */
-    record Found(List<Member> members) implements Command {}
+    /** The first command of a cluster: its identity and its seeds. Later ones change nothing. */
+    record Found(long identity, List<Member> members) implements Command {}
 
     /** A change to where a member stands or what it is for. {@link Roster} has the rules. */
     sealed interface Repost extends Command {

@@ -22,7 +22,7 @@ public record Entry(String id, long since, int part, int parts, byte[] bytes, lo
     public static final int PART_BYTES = 256 << 10;
 
     public static final Codec<Entry> CODEC = Codec.stored(Entry.class);
-    static final Codec<Command> COMMANDS = Codec.of(Command.class);
+    static final Codec<Command> COMMANDS = Codec.stored(Command.class);
 
     /** An entry that could not be applied would stop every voter, each time that it replayed its log. */
     public Entry {

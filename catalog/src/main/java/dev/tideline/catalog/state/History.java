@@ -1,6 +1,5 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.MalformedException;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
@@ -52,12 +51,23 @@ public final class History {
         return Optional.ofNullable(outcomes.get(id));
     }
 
+    /** The leader asks this before it logs an entry, since nobody could get past one that cannot be read. */
+    public void requireReadable(Entry entry) {
+        if (entry.part() + 1 == entry.parts() && outcomes.get(entry.id()) == null) {
+            List<byte[]> earlier = earlierParts(unfinished, entry);
+            if (earlier.size() != entry.part()) {
+                throw new MalformedException("A command's first parts are missing");
+            }
+            command(TreePVector.from(earlier).plus(entry.bytes()));
+        }
+    }
+
+    /** Throws {@link MalformedException} if this build cannot read the command. Skipping it would lose a commit. */
     public History apply(Entry entry) {
         long horizon = version() - REMEMBERED_VERSIONS;
         Recent<String, Outcome> remembered = outcomes.forgetBefore(horizon);
         PSortedMap<String, Unfinished> open = unfinishedSince(horizon);
-        List<byte[]> earlier =
-                open.containsKey(entry.id()) ? open.get(entry.id()).parts() : List.of();
+        List<byte[]> earlier = earlierParts(open, entry);
         if (entry.since() < horizon || remembered.get(entry.id()) != null || entry.part() != earlier.size()) {
             return new History(tick(entry), remembered, open);
         }
@@ -65,7 +75,7 @@ public final class History {
         if (parts.size() < entry.parts()) {
             return new History(tick(entry), remembered, open.plus(entry.id(), new Unfinished(entry.since(), parts)));
         }
-        CatalogState.Step step = run(parts, entry);
+        CatalogState.Step step = state.apply(command(parts), entry.clockMillis());
         return new History(
                 step.state(), remembered.plus(entry.id(), step.outcome(), version() + 1), open.minus(entry.id()));
     }
@@ -84,13 +94,13 @@ public final class History {
         return state.apply(new Command.Nothing(), entry.clockMillis()).state();
     }
 
-    private CatalogState.Step run(List<byte[]> parts, Entry last) {
+    private static List<byte[]> earlierParts(PSortedMap<String, Unfinished> open, Entry entry) {
+        return open.containsKey(entry.id()) ? open.get(entry.id()).parts() : List.of();
+    }
+
+    private static Command command(List<byte[]> parts) {
         var whole = new ByteArrayOutputStream();
         parts.forEach(whole::writeBytes);
-        try {
-            return state.apply(Entry.COMMANDS.decode(whole.toByteArray()), last.clockMillis());
-        } catch (MalformedException e) {
-            return new CatalogState.Step(tick(last), new Outcome.Refused(SqlState.INTERNAL, "an unreadable command"));
-        }
+        return Entry.COMMANDS.decode(whole.toByteArray());
     }
 }

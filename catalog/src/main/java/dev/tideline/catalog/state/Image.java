@@ -18,6 +18,7 @@ import org.pcollections.TreePMap;
  * an empty part, and then the tables' pages. Those are the arrays that are in use, so an image takes little memory.
  */
 record Image(
+        long identity,
         long version,
         long clockMillis,
         List<Member> members,
@@ -29,7 +30,7 @@ record Image(
         LoadIds.Saved loads,
         List<Remembered> outcomes,
         Map<String, History.Unfinished> unfinished) {
-    private static final Codec<Image> CODEC = Codec.of(Image.class);
+    private static final Codec<Image> CODEC = Codec.stored(Image.class);
 
     record TableImage(Table table, long arrivals, int pages) {}
 
@@ -69,6 +70,7 @@ record Image(
     private static Image of(History history) {
         CatalogState state = history.state();
         return new Image(
+                state.identity(),
                 state.version(),
                 state.clockMillis(),
                 state.members(),
@@ -102,6 +104,7 @@ record Image(
             remembered = remembered.plus(old.id(), old.outcome(), old.version());
         }
         var state = new CatalogState(
+                identity,
                 version,
                 clockMillis,
                 members,

@@ -37,6 +37,7 @@ final class Rules {
     private final long version;
 
     private final long clockMillis;
+    private long identity;
     private List<Member> members;
     private Tables tables;
     private Views views;
@@ -48,6 +49,7 @@ final class Rules {
     private Rules(CatalogState before, long clockMillis) {
         this.version = before.version() + 1;
         this.clockMillis = Math.max(before.clockMillis(), clockMillis);
+        this.identity = before.identity();
         this.members = before.members();
         this.tables = before.tables;
         this.views = before.views;
@@ -73,7 +75,8 @@ final class Rules {
 
     private CatalogState.Step finish(Outcome outcome) {
         return new CatalogState.Step(
-                new CatalogState(version, clockMillis, members, tables, aggregates, uploads, loads, views, users),
+                new CatalogState(
+                        identity, version, clockMillis, members, tables, aggregates, uploads, loads, views, users),
                 outcome);
     }
 
@@ -91,7 +94,7 @@ final class Rules {
             case MergeSegments merge -> merge(merge);
             case ChangeReplicas change -> changeReplicas(change);
             case Join(String host, int port) -> join(host, port);
-            case Found(List<Member> seeds) -> found(seeds);
+            case Found founding -> found(founding);
             case Command.FinishDrain(int node, long _) when holdsAnything(node) -> saved(node);
             case Command.Repost repost -> {
                 members = new Roster(members, version).after(repost);
@@ -182,7 +185,7 @@ final class Rules {
     }
 
     private Outcome begin(int owner) {
-        uploads = uploads.plus(version, new Upload(version, owner, clockMillis));
+        uploads = uploads.plus(version, new Upload(version, owner));
         return saved(version);
     }
 
@@ -317,9 +320,10 @@ final class Rules {
         return saved(members.size() - 1);
     }
 
-    private Outcome found(List<Member> seeds) {
+    private Outcome found(Found founding) {
         if (members.isEmpty()) {
-            members = List.copyOf(seeds);
+            identity = founding.identity();
+            members = List.copyOf(founding.members());
         }
         return saved(0);
     }

@@ -5,9 +5,8 @@ package dev.tideline.catalog.state;
  * a node can tell from a file's name whether the file may still be committed.
  *
  * @param owner the node that began it
- * @param beganMillis by {@link CatalogState#clockMillis}
  */
-public record Upload(long id, int owner, long beganMillis) {
+public record Upload(long id, int owner) {
     private static final int SEQUENCE_BITS = 24;
 
     /** The id of an upload's segment; sequences run from 0. */

@@ -41,7 +41,7 @@ class QuorumReadsTest {
             nodes.add(new Node(transport, copy, catchUp, new QuorumReads(transport, copy, catchUp, VOTERS)));
         }
         var members = IntStream.range(0, 7).mapToObj(node -> new Member(node, "host", node, node < 5));
-        commit(new Command.Found(members.toList()), 0, 1, 2, 3, 4, 5, 6);
+        commit(new Command.Found(1, members.toList()), 0, 1, 2, 3, 4, 5, 6);
     }
 
     @AfterEach

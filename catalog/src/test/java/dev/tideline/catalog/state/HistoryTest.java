@@ -75,6 +75,20 @@ class HistoryTest {
     }
 
     @Test
+    void anUnreadableCommandIsKeptOutOfTheLogAndNeverSkipped() {
+        Entry garbage = new Entry("id", 0, 0, 1, new byte[] {1, 2, 3}, 0);
+        assertThatThrownBy(() -> history.requireReadable(garbage)).isInstanceOf(MalformedException.class);
+        assertThatThrownBy(() -> history.apply(garbage)).isInstanceOf(MalformedException.class);
+
+        List<Entry> parts = entries(table("x".repeat(Entry.PART_BYTES)));
+        assertThatThrownBy(() -> history.requireReadable(parts.getLast())).isInstanceOf(MalformedException.class);
+        history = history.apply(parts.getFirst());
+        history.requireReadable(parts.getLast());
+        history = history.apply(parts.getLast());
+        history.requireReadable(parts.getLast());
+    }
+
+    @Test
     void aViewNeverOutlivesWhatItNamesOrDependsOnItself() {
         var columns = List.of(new Column("x", Type.INTEGER, true));
         BiFunction<String, String, StoredView> view =

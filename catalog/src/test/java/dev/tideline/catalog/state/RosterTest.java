@@ -18,9 +18,11 @@ class RosterTest {
 
     @BeforeEach
     void foundFiveAndAddOne() {
-        apply(new Command.Found(IntStream.range(0, 5)
-                .mapToObj(node -> new Member(node, "seed", node, true))
-                .toList()));
+        apply(new Command.Found(
+                1,
+                IntStream.range(0, 5)
+                        .mapToObj(node -> new Member(node, "seed", node, true))
+                        .toList()));
         apply(new Command.Join("later", 5));
     }
 

@@ -1,5 +1,7 @@
 package dev.tideline.columns.wire;
 
+import java.util.List;
+
 /**
  * Turns values into bytes and back, by their declared types: records, sealed interfaces, enums,
  * primitives and their boxes, strings, arrays of bytes, ints and longs, lists, sets, maps, optionals,
@@ -19,13 +21,18 @@ public final class Codec<T> {
         return new Codec<>(Formats.of(type));
     }
 
-    /** For what goes to disk: the bytes begin with {@link Versions#DISK}, and those of another version are refused. */
+    /**
+     * For what goes to disk: the bytes begin with {@link Versions#DISK} and a hash of the type's {@link Shapes}, and any
+     * others are refused. Read by position, a record of another shape could pass for a different value.
+     */
     public static <T> Codec<T> stored(Class<T> type) {
         Format plain = Formats.of(type);
+        long shape = Integer.toUnsignedLong(Shapes.of(List.of(type)).hashCode());
         return new Codec<>(Format.of(
                 type,
                 (out, value) -> {
                     out.writeUnsigned(Versions.DISK);
+                    out.writeUnsigned(shape);
                     plain.write(out, value);
                 },
                 in -> {
@@ -33,6 +40,10 @@ public final class Codec<T> {
                     if (version != Versions.DISK) {
                         throw new MalformedException("A stored %s is in format %d, and this build reads only format %d"
                                 .formatted(type.getSimpleName(), version, Versions.DISK));
+                    }
+                    if (in.readUnsigned() != shape) {
+                        throw new MalformedException("A stored %s has another shape than this build gives format %d"
+                                .formatted(type.getSimpleName(), version));
                     }
                     return type.cast(plain.read(in));
                 }));

@@ -77,6 +77,16 @@ class CodecTest {
                 .hasMessageContaining("format 99");
     }
 
+    private record Made(String name) {}
+
+    private record Dropped(String name) {}
+
+    @Test
+    void aStoredValueNeverPassesForOneOfAnotherShape() {
+        byte[] bytes = Codec.stored(Made.class).encode(new Made("t"));
+        assertThatThrownBy(() -> Codec.stored(Dropped.class).decode(bytes)).isInstanceOf(MalformedException.class);
+    }
+
     @Test
     void onlyTheStringsInUseTravel() {
         Vector names = Vector.of(

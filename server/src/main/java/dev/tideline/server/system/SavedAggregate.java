@@ -7,7 +7,7 @@ import java.util.List;
 
 /** An analyst's aggregate as the catalog keeps it: the statement that created it, and what that came to. */
 public record SavedAggregate(String text, Defined function) {
-    private static final Codec<SavedAggregate> CODEC = Codec.of(SavedAggregate.class);
+    private static final Codec<SavedAggregate> CODEC = Codec.stored(SavedAggregate.class);
 
     public static SavedAggregate decode(byte[] bytes) {
         return CODEC.decode(bytes);

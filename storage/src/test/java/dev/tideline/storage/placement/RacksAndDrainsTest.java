@@ -105,9 +105,11 @@ class RacksAndDrainsTest {
     }
 
     private void found(int nodes, IntFunction<String> rack) {
-        apply(new Command.Found(IntStream.range(0, nodes)
-                .mapToObj(node -> new Member(node, "seed", node, node < 5))
-                .toList()));
+        apply(new Command.Found(
+                1,
+                IntStream.range(0, nodes)
+                        .mapToObj(node -> new Member(node, "seed", node, node < 5))
+                        .toList()));
         IntStream.range(0, nodes).forEach(node -> apply(new Command.NameRack(node, rack.apply(node))));
     }
 

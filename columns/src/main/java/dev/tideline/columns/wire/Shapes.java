@@ -1,4 +1,4 @@
-package dev.tideline.acceptance.upkeep;
+package dev.tideline.columns.wire;
 
 import static java.util.stream.Collectors.joining;
 
@@ -13,11 +13,13 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /** Spells out what the positional codec depends on: the order of components, constants and permitted subtypes. */
-final class Shapes {
+public final class Shapes {
     private final Map<String, String> lines = new TreeMap<>();
 
+    private Shapes() {}
+
     /** One line for each type that these lead to. */
-    static List<String> of(Collection<Type> roots) {
+    public static List<String> of(Collection<Type> roots) {
         Shapes shapes = new Shapes();
         roots.forEach(shapes::visit);
         return shapes.lines.entrySet().stream()

@@ -1,0 +1,42 @@
+package dev.tideline.server;
+
+import dev.tideline.catalog.state.CatalogState;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ties a node's segments to the catalog that lists them. Any other would not list them, so the node would delete them.
+ * The catalog's identity is an empty file's name, so no byte can flip.
+ */
+record Provenance(Path folder, boolean holdsSegments) {
+    private static final Logger LOG = LoggerFactory.getLogger(Provenance.class);
+    private static final String PREFIX = "of-catalog-";
+
+    /** Refuses a catalog that the segments here are known not to belong to, and otherwise marks the folder as its. */
+    void check(CatalogState catalog) {
+        String own = PREFIX + Long.toHexString(catalog.identity());
+        List<String> marks = List.of(folder.toFile().list((_, name) -> name.startsWith(PREFIX)));
+        if (marks.contains(own)) {
+            return;
+        }
+        if (holdsSegments && !marks.isEmpty()) {
+            throw new IllegalStateException(
+                    "%s holds segments of another catalog: it has %s, not %s. No segment was changed; see docs/restarts.md."
+                            .formatted(folder, marks.getFirst(), own));
+        }
+        try (FileChannel names = FileChannel.open(folder)) {
+            for (String mark : marks) {
+                Files.delete(folder.resolve(mark));
+            }
+            Files.createFile(folder.resolve(own));
+            names.force(true);
+        } catch (IOException e) {
+            LOG.warn("Could not note which catalog {} belongs to: {}", folder, e.toString());
+        }
+    }
+}
