@@ -61,6 +61,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [A queue without a keeper](a-queue-without-a-keeper.md): fair seats for 400 clients, with no coordinator to wait for.
 - [How much of Calcite](how-much-of-calcite.md): it parses, and our own binder does the rest.
 - [Testing against PostgreSQL](testing-sql-against-postgresql.md): a real server as the oracle, for written and random queries.
+- [Fuzzing queries](fuzzing-queries.md): an exact reference, shrunken nodes, five bugs, and the planted ones that it missed.
 - [The corners of the grammar](corners-of-the-grammar.md): where queries were misread without an error.
 - [Views, intervals and chance](views-intervals-and-chance.md): `random()` that survives retries, and four more features that needed no new operator.
 - [The wire protocol](wire-protocol.md): speaking PostgreSQL without losing "early" or "final".

@@ -8,6 +8,7 @@ DuckDB runs inside the test's JVM, but it differs from PostgreSQL in just the pl
 Recorded answers would need no server, but a fuzzer cannot use them. So `SameAsPostgresTest` starts a throwaway PostgreSQL and a five-node cluster, and compares
 names, rows and SQLSTATEs over the wire. It takes a little over a minute: 300 written cases, TPC-H at scale 0.02, and random queries,
 windows and expressions, with both `barriers` settings and with tasks failing. Doubles and long quotients are compared to twelve digits, all else exactly.
+(The random queries and windows have since given way to [the query fuzzer](fuzzing-queries.md).)
 
 ## What it found
 

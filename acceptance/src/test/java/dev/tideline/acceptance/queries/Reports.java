@@ -11,7 +11,7 @@ record Reports(Dice dice, Selects selects, Scalars scalars, Sources sources, Wor
         }
         return switch (dice.below(6)) {
             case 0 -> star();
-            case 1 -> regrouped();
+            case 1 -> dice.oneIn(3) ? sumsOfSums() : regrouped();
             case 2 -> atExtreme();
             case 3 -> extremes();
             case 4 -> totalsPastThreshold();
@@ -57,6 +57,20 @@ record Reports(Dice dice, Selects selects, Scalars scalars, Sources sources, Wor
         String on = sources.match(facts.columns(), labels.columns(), dice.oneIn(8) ? " IS NOT DISTINCT FROM " : " = ");
         String from = facts.sql() + dice.pick(" JOIN ", " JOIN ", " JOIN ", " LEFT JOIN ") + labels.sql() + " ON " + on;
         return grouped(keys, totals(facts), from + where(facts), "");
+    }
+
+    private Relation sumsOfSums() {
+        Relation table = sources.table(3000);
+        Term value = table.column(dice.pick("n", "d", "w", "f", "f", "x", "r", "v"));
+        List<Term> keys = List.of(scalars.key(table.columns()), scalars.key(table.columns()));
+        Relation parts = grouped(keys, List.of(sum(value)), table.sql() + where(table), "");
+        Relation inner = sources.aliased(parts.spelled("(" + parts.sql() + ")"));
+        return grouped(
+                List.of(inner.columns().getFirst()), List.of(sum(inner.columns().getLast())), inner.sql(), "");
+    }
+
+    private static Term sum(Term value) {
+        return new Term("sum(" + value.sql() + ")", value.kind());
     }
 
     private Relation regrouped() {
@@ -113,8 +127,7 @@ record Reports(Dice dice, Selects selects, Scalars scalars, Sources sources, Wor
                 .filter(column -> column.name().matches("k|g|n|d|w|f|x"))
                 .toList();
         List<String> tests = dice.some(2, () -> dice.pick(summable)).stream()
-                .map(column -> beyondSomeValue(new Term("sum(" + column.sql() + ")", column.kind()))
-                        + dice.pick("", " * 3", " * 15"))
+                .map(column -> beyondSomeValue(sum(column)) + dice.pick("", " * 3", " * 15"))
                 .toList();
         String having = " HAVING " + String.join(dice.pick(" AND ", " OR "), tests);
         return grouped(List.of(scalars.key(table.columns())), List.of(), table.sql() + where(table), having);
