@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Unit;
@@ -20,6 +21,9 @@ final class Backlog {
 
     private static final long LEAST_PORTION_NANOS = 2 * Durations.MILLISECOND;
 
+    /** A cluster of several cells spans a real network, and its relays take longer to answer. */
+    private static final long LEAST_DISTANT_PORTION_NANOS = 6 * Durations.MILLISECOND;
+
     private static final class Share {
         final ArrayDeque<Integer> units = new ArrayDeque<>();
         long weight;
@@ -27,6 +31,7 @@ final class Backlog {
 
     private final List<Unit> units;
     private final long[] weights;
+    private final long leastNanos;
     private final long leastPortion;
     private final long mostPortion;
     private final Map<Integer, Share> shares = new TreeMap<>();
@@ -35,6 +40,7 @@ final class Backlog {
     Backlog(List<Unit> units, long[] weights, Host host) {
         this.units = units;
         this.weights = weights;
+        this.leastNanos = Cells.count(host.nodeCount()) > 1 ? LEAST_DISTANT_PORTION_NANOS : LEAST_PORTION_NANOS;
         this.leastPortion = host.sizes().leastPortionRows();
         this.mostPortion = host.sizes().mostPortionRows() * host.cores();
     }
@@ -106,7 +112,7 @@ final class Backlog {
 
     /** A portion must outlast the round trip for the next, or the node would run dry and deliver in scraps. */
     private long least(Assignee taker) {
-        return Math.clamp((long) (LEAST_PORTION_NANOS / taker.nanosPerWeight()), leastPortion, mostPortion);
+        return Math.clamp((long) (leastNanos / taker.nanosPerWeight()), leastPortion, mostPortion);
     }
 
     private List<Integer> take(Share share, long weight) {

@@ -47,6 +47,10 @@ public final class Scheduler implements Coordinator {
     private final Backlog backlog;
     private final Reachability reachability;
     private final Stragglers stragglers;
+
+    /** In a tree, a small relay or gateway has its hands full, and whatever it scanned would hold up everyone. */
+    private final boolean sparesCoordinators;
+
     private final Stalls stalls;
     private final AwakeClock clock;
     private final TreeMap<Integer, Assignee> assignees = new TreeMap<>();
@@ -75,6 +79,9 @@ public final class Scheduler implements Coordinator {
         this.backlog = new Backlog(this.units, weights, switchboard.host());
         this.reachability = new Reachability(switchboard, job);
         this.stragglers = new Stragglers(switchboard);
+        this.sparesCoordinators = id.coordinator() != query.gateway()
+                && switchboard.host().cores() <= 2
+                && job.source() instanceof Job.Source.Table;
         this.stalls = new Stalls(suspicion, job.policy().hedging(), client);
         this.clock = new AwakeClock(switchboard.host());
     }
@@ -379,7 +386,10 @@ public final class Scheduler implements Coordinator {
             return Rank.UNUSABLE;
         }
         boolean slow = job.policy().hedging() && suspicion.isSlow(assignee.node);
-        return slow || client.shunned().contains(assignee.node) ? Rank.LAST_RESORT : Rank.GOOD;
+        boolean spared = sparesCoordinators
+                && (assignee.node == id.coordinator()
+                        || assignee.node == id.query().gateway());
+        return slow || spared || client.shunned().contains(assignee.node) ? Rank.LAST_RESORT : Rank.GOOD;
     }
 
     private void enlistReplicas(Unit unit) {
