@@ -74,8 +74,10 @@ class ConsoleTest {
         assertThat(page.complaints()).isEmpty();
     }
 
-    @Test
-    void rowsAreIncompleteUntilEveryPartitionHasAnswered() throws Exception {
+    /** First, because nodes that are already known to be slow get no work that could be hedged. */
+@Test
+@Order(1)
+void rowsAreIncompleteUntilEveryPartitionHasAnswered() throws Exception {
         cluster.pause(holders);
         page.run(PATIENTLY + SOME);
         page.await("#summary", "rows so far, all certain");
