@@ -37,7 +37,7 @@ It is now given `coalesce(k)` for such keys. Another was the generator's: a chai
 ## Can it fail?
 
 We expected the bugs to be in the newest streaming rules and rewrites. None was, which could also have meant that the fuzzer was blind there.
-In 12,000 queries at `0b2f588` it ran 831 of the 832 lines of `plan.rewrite`, 401 of 408 in `plan.certify` and 1,050 of 1,079 in `dataflow.layout` (JaCoCo).
+In 12,000 queries at about `0b2f588` it ran 831 of the 832 lines of `plan.rewrite`, 401 of 408 in `plan.certify` and 1,050 of 1,079 in `dataflow.layout` (JaCoCo).
 But lines that run are not lines that are tested. We planted bugs, one at a time, and counted mismatches in 3,000 queries, which differed from bug to bug:
 
 | planted bug | at first | with the clustered table |
@@ -48,11 +48,12 @@ But lines that run are not lines that are tested. We planted bugs, one at a time
 | The ledger merges a piece that repeats a unit. | | 39 |
 | Statistics overlook a single NULL. | | 3 |
 | Grouping before a join treats a left join as inner. | | 7 |
-| Tables with different numbers of partitions count as co-partitioned. | 1 | BUG4 |
-| Sums of sums of doubles are fused, and so rounded once too few. | | BUG8 |
+| Tables with different numbers of partitions count as co-partitioned. | 1 | 0, and 6 in 12,000 |
+| Sums of sums of doubles are fused, and so rounded once too few. | | 0 in 12,000; then 3 |
 
-The two misses showed that the seals by bounds seldom had anything to release early: they want a clustered column, the sort's without NULLs, and compaction
-merges a partition's loads. Hence the `events` table, whose columns all move with its partition key. The low counts say that the sample in CI is only a smoke test.
+The first two misses showed that the seals by bounds seldom had anything to release early: they want a clustered column, the sort's without NULLs, and compaction
+merges a partition's loads. Hence the `events` table, whose columns all move with its partition key. The last needed a shape of its own, `sumsOfSums`, which came after the long run.
+The low counts say that the sample in CI is only a smoke test.
 
 ## What it does not reach
 Relays and combiners, which need 32 nodes. A sort that resumes, since no spill file is lost. Parameters, `random()`, and analysts' own aggregates.
