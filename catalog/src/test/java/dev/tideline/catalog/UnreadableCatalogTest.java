@@ -48,16 +48,7 @@ class UnreadableCatalogTest {
     @Test
     void aSnapshotThatThisBuildCannotReadIsNotDamage() throws Exception {
         try (var cluster = new CatalogCluster(directory, 5)) {
-            cluster.snapshotEvery = 16;
-            cluster.startAll();
-            while (filesNamed("snapshot-\\d+").stream()
-                            .map(Path::getParent)
-                            .distinct()
-                            .count()
-                    < VOTERS.length) {
-                cluster.node(0).submit(new Command.Nothing()).orThrow();
-            }
-            cluster.stopAll();
+            runUntilEveryVoterHasASnapshot(cluster);
             for (Path snapshot : filesNamed("snapshot-\\d+")) {
                 byte[] bytes = Files.readAllBytes(snapshot);
                 bytes[Integer.BYTES + 1] ^= 1;
@@ -71,16 +62,7 @@ class UnreadableCatalogTest {
     @Test
     void notEvenTheOverrideFoundsACatalogBesideData() throws Exception {
         try (var cluster = new CatalogCluster(directory, 6)) {
-            cluster.snapshotEvery = 16;
-            cluster.startAll();
-            while (filesNamed("snapshot-\\d+").stream()
-                            .map(Path::getParent)
-                            .distinct()
-                            .count()
-                    < VOTERS.length) {
-                cluster.node(0).submit(new Command.Nothing()).orThrow();
-            }
-            cluster.stopAll();
+            runUntilEveryVoterHasASnapshot(cluster);
             for (Path snapshot : filesNamed("snapshot-\\d+")) {
                 Files.writeString(snapshot, "damaged");
             }
@@ -90,6 +72,19 @@ class UnreadableCatalogTest {
             assertThatThrownBy(() -> cluster.node(0).read(Duration.ofSeconds(7)))
                     .isInstanceOf(SqlException.class);
         }
+    }
+
+    private void runUntilEveryVoterHasASnapshot(CatalogCluster cluster) throws InterruptedException {
+        cluster.snapshotEvery = 16;
+        cluster.startAll();
+        while (filesNamed("snapshot-\\d+").stream()
+                        .map(Path::getParent)
+                        .distinct()
+                        .count()
+                < VOTERS.length) {
+            cluster.node(0).submit(new Command.Nothing()).orThrow();
+        }
+        cluster.stopAll();
     }
 
     private void assertRefusedAndUntouched(CatalogCluster cluster) {

@@ -22,13 +22,17 @@ public final class Batches {
         }
         List<Vector> columns = new ArrayList<>();
         for (int column = 0; column < batches.getFirst().columns().size(); column++) {
-            List<Vector> parts = new ArrayList<>(batches.size());
-            for (Batch batch : batches) {
-                parts.add(batch.column(column));
-            }
-            columns.add(concatenate(parts, size));
+            columns.add(concatenate(column(batches, column), size));
         }
         return new Batch(size, columns);
+    }
+
+    static List<Vector> column(List<Batch> batches, int column) {
+        List<Vector> parts = new ArrayList<>(batches.size());
+        for (Batch batch : batches) {
+            parts.add(batch.column(column));
+        }
+        return parts;
     }
 
     public static Batch slice(Batch batch, int from, int count) {

@@ -22,11 +22,7 @@ public record Dealer(byte[] piles, int[] starts) {
     public Batch deal(List<Batch> batches) {
         List<Vector> columns = new ArrayList<>();
         for (int column = 0; column < batches.getFirst().columns().size(); column++) {
-            List<Vector> parts = new ArrayList<>(batches.size());
-            for (Batch batch : batches) {
-                parts.add(batch.column(column));
-            }
-            columns.add(column(parts));
+            columns.add(column(Batches.column(batches, column)));
         }
         return new Batch(piles.length, columns);
     }

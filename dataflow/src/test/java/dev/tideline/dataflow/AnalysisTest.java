@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.SimulatedCluster;
@@ -53,7 +54,8 @@ class AnalysisTest {
     void everyLayoutGivesFiguresAndTheSameAnswer() {
         Workload workload = new Workload(2, 24);
         Snapshot snapshot = workload.place(1, 8, false);
-        List<Sizes> layouts = List.of(Sizes.USUAL, Trial.BROADCAST, new Sizes(20, 1000, 10, 0, 0, 0, 50, 200));
+        List<Sizes> layouts =
+                List.of(Sizes.USUAL, Trial.BROADCAST, new Sizes(20, 1000, 10, 0, 0, 0, 50, 200, Memory.USUAL));
         layouts.parallelStream()
                 .forEach(sizes -> Workload.all().forEach(sql -> {
                     Plan plan = Plans.unshared(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.SimulatedCluster;
@@ -19,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CutOffRelayTest {
     private static final int NODES = 32;
     private static final Workload WORKLOAD = new Workload(5, 60);
-    private static final Sizes SHUFFLED = new Sizes(20, 1000, 10, 0, 0, 0, 20, 1 << 20);
+    private static final Sizes SHUFFLED = new Sizes(20, 1000, 10, 0, 0, 0, 20, 1 << 20, Memory.USUAL);
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.SimulatedCluster;
@@ -24,8 +25,8 @@ class HeldBackPartitionTest {
     private static final int HELD_BACK = 5;
     private static final Workload WORKLOAD = new Workload(9, 40);
     private static final Map<String, List<List<Object>>> PROVEN = WORKLOAD.answersWithout(HELD_BACK);
-    private static final Sizes ALL_SHUFFLED = new Sizes(20, 1000, 10, 0, 0, 0, 20, 1 << 20);
-    private static final Sizes ALL_BROADCAST = new Sizes(20, 1000, 1000, 0, 0, 1000, 20, 1 << 20);
+    private static final Sizes ALL_SHUFFLED = new Sizes(20, 1000, 10, 0, 0, 0, 20, 1 << 20, Memory.USUAL);
+    private static final Sizes ALL_BROADCAST = new Sizes(20, 1000, 1000, 0, 0, 1000, 20, 1 << 20, Memory.USUAL);
 
     static Stream<Arguments> streaming() {
         return Workload.STREAMING.stream()

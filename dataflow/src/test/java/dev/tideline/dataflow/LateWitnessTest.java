@@ -4,6 +4,7 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import java.time.Duration;
@@ -17,7 +18,7 @@ class LateWitnessTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 1000})
     void eachRowLeavesOnce(long mostBroadcastRows) {
-        Sizes sizes = new Sizes(20, 1000, 1000, 0, 0, mostBroadcastRows, 20, 1 << 16);
+        Sizes sizes = new Sizes(20, 1000, 1000, 0, 0, mostBroadcastRows, 20, 1 << 16, Memory.USUAL);
         Trial trial = new Trial().table("l", 200, 5).table("r", 150, 5).on(sizes);
         List.of(3, 4, 5).forEach(node -> trial.cluster.node(node).pause(3 * SECOND));
         Client client = trial.start("""

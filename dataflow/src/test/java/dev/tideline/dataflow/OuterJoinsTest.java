@@ -8,6 +8,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.Dataset;
@@ -30,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An outer join's matches do not wait for the rest of the right side, wherever the join runs. Its padded rows do. */
 class OuterJoinsTest {
     private static final int LATE_NODE = 4;
-    private static final Sizes SHUFFLED = new Sizes(20, 1000, 1000, 0, 0, 0, 20, 1 << 20);
+    private static final Sizes SHUFFLED = new Sizes(20, 1000, 1000, 0, 0, 0, 20, 1 << 20, Memory.USUAL);
 
     private SimulatedCluster cluster;
 
@@ -38,7 +39,7 @@ class OuterJoinsTest {
         return Stream.of(
                 Arguments.of("LEFT", Sizes.USUAL),
                 Arguments.of("FULL", Sizes.USUAL),
-                Arguments.of("LEFT", new Sizes(20, 1000, 1000, 0, 0, 1000, 20, 1 << 20)),
+                Arguments.of("LEFT", new Sizes(20, 1000, 1000, 0, 0, 1000, 20, 1 << 20, Memory.USUAL)),
                 Arguments.of("LEFT", SHUFFLED),
                 Arguments.of("FULL", SHUFFLED));
     }

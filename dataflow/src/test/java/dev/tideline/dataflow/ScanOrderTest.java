@@ -7,6 +7,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import java.util.Collections;
@@ -18,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ScanOrderTest {
     private static final int DAYS = 100;
     private static final int PARTITIONS = 20;
-    private static final Sizes SMALL_PORTIONS = new Sizes(20, 1000, 1000, DAYS + 1, 0, 0, 20, 1 << 20);
+    private static final Sizes SMALL_PORTIONS = new Sizes(20, 1000, 1000, DAYS + 1, 0, 0, 20, 1 << 20, Memory.USUAL);
 
     /** Daily loads list segments day by day. One large load lists them partition by partition. */
     @ParameterizedTest

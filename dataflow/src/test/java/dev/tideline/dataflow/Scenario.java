@@ -82,7 +82,8 @@ final class Scenario {
                 oneOf(0, 0, 20_000),
                 oneOf(0, 500_000),
                 nodeCount >= 200 ? 200 : oneOf(5, 50, 40_000),
-                oneOf(200, 1 << 20));
+                oneOf(200, 1 << 20),
+                Memory.USUAL);
         Network network = random.nextInt(3) == 0
                 ? Network.RELIABLE
                 : new Network(oneOf(0.0, 0.01, 0.05), oneOf(0.0, 0.1), oneOf(0.0, 0.05));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.Dataset;
@@ -190,7 +191,7 @@ class SpreadRecursionTest {
     }
 
     private static Sizes sizes(long mostBroadcastRows) {
-        return new Sizes(200, 1000, 1000, 8192, 20_000, mostBroadcastRows, 50, 2000);
+        return new Sizes(200, 1000, 1000, 8192, 20_000, mostBroadcastRows, 50, 2000, Memory.USUAL);
     }
 
     private static String from(String step) {

@@ -7,6 +7,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Cells;
 import dev.tideline.columns.table.Table;
+import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.SimulatedNode;
 import dev.tideline.dataflow.simulation.Traffic;
@@ -24,7 +25,7 @@ class TrafficTest {
     private static final int PARTITIONS = 800;
     private static final int ROWS_PER_NODE = 1600;
     private static final int SEGMENT_ROWS = 100;
-    private static final Sizes SIZES = new Sizes(400, 6400, 6400, 200, 20, 500, 100, 4 << 20);
+    private static final Sizes SIZES = new Sizes(400, 6400, 6400, 200, 20, 500, 100, 4 << 20, Memory.USUAL);
 
     private record Busiest(long messages, long peers, long bytes) {}
 

@@ -10,6 +10,7 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.Dataset;
@@ -30,7 +31,7 @@ import java.util.stream.LongStream;
 
 /** Tables of the numbers from zero up, on six simulated nodes. Partition p is on nodes p, p + 1 and p + 2, but never the gateway. */
 final class Trial {
-    static final Sizes BROADCAST = new Sizes(20, 1000, 1000, 0, 0, 1 << 20, 20, 1 << 16);
+    static final Sizes BROADCAST = new Sizes(20, 1000, 1000, 0, 0, 1 << 20, 20, 1 << 16, Memory.USUAL);
     private static final int WORKERS = 5;
 
     final Dataset dataset = new Dataset();

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * Keeps a node off a folder that another version wrote. Each file would refuse to be read too, but the node would take
- * that for damage and replace it. The version is an empty file's name, so no byte can flip.
+ * its segments for damaged and replace them. The version is an empty file's name, so no byte can flip.
  */
 final class FolderVersion {
     private static final String PREFIX = "format-";

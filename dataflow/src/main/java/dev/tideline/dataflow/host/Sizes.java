@@ -26,7 +26,8 @@ public record Sizes(
         long leastReducerRows,
         long mostBytesUnasked,
         Memory memory) {
-    public static final Sizes USUAL = new Sizes(1 << 18, 1 << 22, 1 << 22, 8192, 20_000, 500_000, 40_000, 4 << 20);
+    public static final Sizes USUAL =
+            new Sizes(1 << 18, 1 << 22, 1 << 22, 8192, 20_000, 500_000, 40_000, 4 << 20, Memory.USUAL);
 
     /** A recursion over more edges goes to them. Edges are gathered to one node, so more may be than are broadcast. */
     public long mostGatheredEdges() {
@@ -36,27 +37,6 @@ public record Sizes(
     /** What a recursion that has proved deep will try to gather after all. */
     public long mostShortcutEdges() {
         return 32 * mostBroadcastRows;
-    }
-
-    public Sizes(
-            long leastPortionRows,
-            long mostPortionRows,
-            long mostUnitRows,
-            long mostGatewayGroups,
-            long mostGatewayJoinRows,
-            long mostBroadcastRows,
-            long leastReducerRows,
-            long mostBytesUnasked) {
-        this(
-                leastPortionRows,
-                mostPortionRows,
-                mostUnitRows,
-                mostGatewayGroups,
-                mostGatewayJoinRows,
-                mostBroadcastRows,
-                leastReducerRows,
-                mostBytesUnasked,
-                Memory.USUAL);
     }
 
     /** For tests of real nodes, through the property {@code tideline.sizes}: all twelve numbers in order, with commas. */

@@ -5,6 +5,7 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.Dataset;
@@ -24,8 +25,8 @@ record Arrival(List<List<Object>> early, Client client) {
     /** Thresholds so low that even tiny tables are broadcast, or shuffled, as large ones would be. */
     static final List<Sizes> LAYOUTS = List.of(
             Sizes.USUAL,
-            new Sizes(20, 1000, 1000, 0, 0, 1000, 20, 1 << 20),
-            new Sizes(20, 1000, 2, 0, 0, 0, 20, 1 << 20));
+            new Sizes(20, 1000, 1000, 0, 0, 1000, 20, 1 << 20, Memory.USUAL),
+            new Sizes(20, 1000, 2, 0, 0, 0, 20, 1 << 20, Memory.USUAL));
 
     private static final long TURN = 2 * SECOND;
 
