@@ -75,9 +75,9 @@ class ConsoleTest {
     }
 
     /** First, because nodes that are already known to be slow get no work that could be hedged. */
-@Test
-@Order(1)
-void rowsAreIncompleteUntilEveryPartitionHasAnswered() throws Exception {
+    @Test
+    @Order(1)
+    void rowsAreIncompleteUntilEveryPartitionHasAnswered() throws Exception {
         cluster.pause(holders);
         page.run(PATIENTLY + SOME);
         page.await("#summary", "rows so far, all certain");

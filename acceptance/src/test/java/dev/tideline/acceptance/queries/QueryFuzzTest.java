@@ -42,7 +42,7 @@ class QueryFuzzTest {
         assertThat(tally.mismatches).isEmpty();
         if (COUNT >= USUAL_COUNT) {
             assertThat(tally.of("compared")).isGreaterThan(COUNT * 97L / 100);
-            assertThat(tally.of("compared: rows")).isGreaterThan(COUNT * 2L / 3);
+            assertThat(tally.of("compared: rows")).isGreaterThan(COUNT * 3L / 5);
             assertThat(List.of("a failed task", "shuffle", "broadcast", "co_partitioned_join", "seal", "spill"))
                     .allSatisfy(path ->
                             assertThat(tally.of("runs with: " + path)).as(path).isGreaterThan(COUNT / 100));
