@@ -18,8 +18,6 @@ import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Outcome;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Transport;
 import dev.tideline.transport.tls.Credentials;
@@ -29,11 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -49,14 +43,8 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicatedCatalog.class);
     private static final List<Integer> FOUNDERS =
             IntStream.range(0, CatalogSettings.VOTERS).boxed().toList();
-    private static final Duration READ_PATIENCE = Duration.ofSeconds(10);
-
-    /** Long, since a tree that is slow because all nodes are busy would send them all to the voters at once. */
-    private static final Duration TREE_PATIENCE = Duration.ofSeconds(30);
-
     private static final Duration WRITE_PATIENCE = Duration.ofSeconds(15);
     private static final Duration WRITE_PATIENCE_AMONG_MANY = Duration.ofSeconds(45);
-    private static final long POLL_MILLIS = 100;
     private static final long UPKEEP_MILLIS = 400;
 
     private final CatalogSettings settings;
@@ -64,7 +52,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private final Copy copy = new Copy();
     private final CatchUp catchUp;
     private final QuorumReads reads;
-    private final SharedReads sharedReads;
+    private final PatientReads fresh;
     private final Spread spread;
     private final Liveness liveness;
     private final Voter voter;
@@ -108,7 +96,8 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 settings.snapshotEvery());
         voter = new Voter(forVoter, transport, copy, liveness);
         reads = new QuorumReads(transport, copy, catchUp, FOUNDERS);
-        sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, liveness::isUp);
+        var sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, liveness::isUp);
+        fresh = new PatientReads(self(), copy, reads, sharedReads, this::tree, liveness::isUp, () -> closed);
         spread = new Spread(transport, copy, catchUp, liveness::isUp);
         proposals = new Proposals(transport, copy, catchUp, liveness, voter, this::tree);
         succession = new Succession(voter, copy, liveness, settings.replaceVoterAfter(), this::submit);
@@ -129,7 +118,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     public void awaitReady(Consumer<CatalogState> check) throws InterruptedException {
         CatalogState state = null;
         while (state == null) {
-            state = tryReadUnhurried();
+            state = fresh.tryReadUnhurried();
             checkOpen();
         }
         if (self() >= state.members().size()
@@ -172,45 +161,17 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
 
     @Override
     public CatalogState read() {
-        return read(READ_PATIENCE);
+        return read(PatientReads.READ_PATIENCE);
     }
 
     /** {@link #read()}, giving up after a time of the caller's choosing. */
     public CatalogState read(Duration patience) {
-        return orFail(() -> tryRead(patience));
+        return fresh.read(patience);
     }
 
     @Override
     public CatalogState readUnhurried() {
-        return orFail(this::tryReadUnhurried);
-    }
-
-    private interface Attempt {
-        CatalogState read() throws InterruptedException;
-    }
-
-    private CatalogState orFail(Attempt attempt) {
-        try {
-            if (attempt.read() instanceof CatalogState state) {
-                return state;
-            }
-            throw new SqlException(SqlState.UNREACHABLE, unreachable());
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new SqlException(SqlState.CANCELLED, "cancelled while reading the catalog");
-        }
-    }
-
-    private String unreachable() {
-        return "node " + self() + " cannot reach three of the catalog's voters "
-                + copy.state().voters();
-    }
-
-    /** A far node turns to the voters itself only if the tree is at fault: not while they are still starting. */
-    private CatalogState tryReadUnhurried() throws InterruptedException {
-        boolean votersWereUp = tree().voters().stream().anyMatch(liveness::isUp);
-        CatalogState shared = sharedReads.read(TREE_PATIENCE);
-        return shared != null || (tree().isFar(self()) && !votersWereUp) ? shared : tryRead(READ_PATIENCE);
+        return fresh.readUnhurried();
     }
 
     private Tree tree() {
@@ -218,32 +179,13 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         return state.voters().isEmpty() ? new Tree(FOUNDERS, settings.seeds().size()) : Tree.of(state);
     }
 
-    /** Null if it gave up. It waits in slices, so that a pause of this process costs only one of them. */
-    private CatalogState tryRead(Duration patience) throws InterruptedException {
-        CompletableFuture<CatalogState> read = reads.read();
-        try {
-            for (long waited = 0; waited < patience.toMillis() && !closed; waited += POLL_MILLIS) {
-                try {
-                    return read.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
-                } catch (TimeoutException stillWaiting) {
-                    LOG.trace("Still waiting for three voters");
-                }
-            }
-            return null;
-        } catch (ExecutionException e) {
-            throw new IllegalStateException(e.getCause());
-        } finally {
-            read.cancel(false);
-        }
-    }
-
     /** Reads first, so that a node that is cut off can say "not saved"; and again after, so that later reads see it. */
     @Override
     public Outcome submit(Command command) {
         boolean lastPartSent = false;
         try {
-            if (!(tryReadUnhurried() instanceof CatalogState before)) {
-                return new Outcome.NotSaved(unreachable());
+            if (!(fresh.tryReadUnhurried() instanceof CatalogState before)) {
+                return new Outcome.NotSaved(fresh.unreachable());
             }
             List<Entry> entries = Entry.of(command, before.version());
             for (Entry entry : entries) {
@@ -257,7 +199,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
             if (outcome == null) {
                 return failed(true, "the catalog moved on too far during the write");
             }
-            return tryReadUnhurried() == null ? failed(true, unreachable()) : outcome;
+            return fresh.tryReadUnhurried() == null ? failed(true, fresh.unreachable()) : outcome;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             return failed(lastPartSent, "interrupted while writing to the catalog");

@@ -1,21 +1,13 @@
 package dev.tideline.cli;
 
-import dev.tideline.cli.client.ClientSockets;
 import dev.tideline.server.NodeOptions;
-import dev.tideline.server.access.Protection;
-import dev.tideline.server.system.Ports;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.HttpURLConnection;
 import java.net.InetAddress;
-import java.net.Proxy;
 import java.net.ServerSocket;
-import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +18,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import javax.net.ssl.HttpsURLConnection;
 
 /** Node processes on this machine. They outlive whoever starts them; the folder alone says who they are. */
 public final class LocalCluster {
@@ -34,7 +25,6 @@ public final class LocalCluster {
     public static final int PORTS_PER_NODE = 10;
     public static final int NOT_PINNED = -1;
 
-    private static final String HOST = "127.0.0.1";
     private static final Duration START_LIMIT = Duration.ofMinutes(5);
     private static final Duration STOP_LIMIT = Duration.ofSeconds(70);
     private static final Duration GRACE = Duration.ofSeconds(10);
@@ -154,7 +144,7 @@ public final class LocalCluster {
                 .map(text ->
                         ":" + URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20"))
                 .orElse("");
-        return "postgresql://tideline" + password + "@" + HOST + ":" + sqlPort(node) + "/tideline";
+        return "postgresql://tideline" + password + "@" + LocalNode.HOST + ":" + sqlPort(node) + "/tideline";
     }
 
     /** From now on nodes start with TLS, and ask clients for a password. */
@@ -186,25 +176,16 @@ public final class LocalCluster {
     }
 
     public Path dataDirectory(int node) {
-        return directory.resolve("node-" + node);
+        return local(node).dataDirectory();
     }
 
     public Path log(int node) {
-        return directory.resolve("node-" + node + ".log");
+        return local(node).log();
     }
 
     /** The node's process, if it is running or paused. */
     public Optional<ProcessHandle> process(int node) {
-        String marker = NodeResources.marker(dataDirectory(node)) + " ";
-        try {
-            return ProcessHandle.of(
-                            Long.parseLong(Files.readString(pidFile(node)).strip()))
-                    .filter(process -> process.info().commandLine().orElse("").contains(marker));
-        } catch (NoSuchFileException | NumberFormatException e) {
-            return Optional.empty();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return local(node).process();
     }
 
     /** Starts every node in service that is not running, as {@link #start(List)} does. */
@@ -285,14 +266,10 @@ public final class LocalCluster {
     public void kill(List<Integer> nodes) {
         nodes.forEach(node -> process(node).ifPresent(ProcessHandle::destroyForcibly));
         for (int node : nodes) {
-            try {
-                if (Files.exists(pidFile(node))) {
-                    // A process closes its sockets some time after it loses its name.
-                    await(() -> process(node).isEmpty() && isFree(sqlPort(node)), GRACE);
-                    Files.deleteIfExists(pidFile(node));
-                }
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+            if (local(node).wasLaunched()) {
+                // A process closes its sockets some time after it loses its name.
+                await(() -> process(node).isEmpty() && isFree(sqlPort(node)), GRACE);
+                local(node).forgetProcess();
             }
         }
     }
@@ -307,7 +284,7 @@ public final class LocalCluster {
 
     private Process launch(int node, boolean trustDisk) {
         List<String> addresses = IntStream.range(0, seeds)
-                .mapToObj(seed -> HOST + ":" + sqlPort(seed))
+                .mapToObj(seed -> LocalNode.HOST + ":" + sqlPort(seed))
                 .toList();
         List<String> command = new ArrayList<>();
         if (Files.isExecutable(Path.of("/usr/bin/setsid"))) {
@@ -320,7 +297,7 @@ public final class LocalCluster {
         int afterJava = command.size() + 1;
         command.addAll(resources.command(new NodeOptions(
                 dataDirectory(node),
-                HOST,
+                LocalNode.HOST,
                 sqlPort(node),
                 addresses,
                 resources.cacheBytes(),
@@ -328,18 +305,7 @@ public final class LocalCluster {
                 trustDisk,
                 roster.rack(node))));
         command.addAll(afterJava, javaOptions.apply(node));
-        try {
-            ProcessBuilder builder = new ProcessBuilder(command);
-            builder.environment().remove(Protection.SECRET_VARIABLE);
-            Process process = builder.redirectInput(new File("/dev/null"))
-                    .redirectErrorStream(true)
-                    .redirectOutput(ProcessBuilder.Redirect.appendTo(log(node).toFile()))
-                    .start();
-            Files.writeString(pidFile(node), process.pid() + "\n");
-            return process;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return local(node).launch(command);
     }
 
     private boolean allAnswer(List<Integer> nodes, List<Process> processes, String question) {
@@ -352,30 +318,15 @@ public final class LocalCluster {
     }
 
     private boolean answers(int node, String question) {
-        try {
-            URI uri = URI.create((secrets.exist() ? "https://" : "http://") + HOST + ":"
-                    + (sqlPort(node) + Ports.HTTP_OFFSET) + "/" + question);
-            HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
-            if (connection instanceof HttpsURLConnection secured) {
-                secured.setSSLSocketFactory(ClientSockets.unverified());
-                secured.setHostnameVerifier((_, _) -> true);
-            }
-            connection.setConnectTimeout(1000);
-            connection.setReadTimeout(2000);
-            int status = connection.getResponseCode();
-            connection.disconnect();
-            return status == HttpURLConnection.HTTP_OK;
-        } catch (IOException e) {
-            return false;
-        }
+        return local(node).answers(question, secrets.exist());
+    }
+
+    private LocalNode local(int node) {
+        return new LocalNode(directory, node, sqlPort(node));
     }
 
     private boolean hasData() {
         return nodes().stream().map(this::dataDirectory).anyMatch(Files::exists);
-    }
-
-    private Path pidFile(int node) {
-        return directory.resolve("node-" + node + ".pid");
     }
 
     private static boolean await(BooleanSupplier condition, Duration limit) {

@@ -15,7 +15,6 @@ import dev.tideline.catalog.state.Command.Join;
 import dev.tideline.catalog.state.Command.Merge;
 import dev.tideline.catalog.state.Command.MergeSegments;
 import dev.tideline.catalog.state.Command.Nothing;
-import dev.tideline.catalog.state.Command.ReplicaChange;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
@@ -23,9 +22,7 @@ import dev.tideline.columns.table.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.pcollections.PSortedMap;
 
@@ -218,27 +215,8 @@ final class Rules {
                 command.upload(),
                 command.table(),
                 command.merges().stream().map(Merge::merged).toList());
-        Edits edits = new Edits(tables);
-        for (Merge merge : command.merges()) {
-            if (merge.parts().stream().allMatch(part -> edits.segment(part) != null)
-                    && !anyIsDrained(merge.merged().replicas())) {
-                merge(edits, command.table(), merge.parts(), merge.merged());
-            }
-        }
-        tables = edits.after();
+        tables = new SegmentRules(tables, members).merge(command);
         return saved(command.table());
-    }
-
-    private void merge(Edits edits, long table, List<Long> parts, Segment merged) {
-        requireMembers(merged.replicas());
-        long rows = 0;
-        for (long part : parts) {
-            Segment old = edits.segment(part);
-            require(edits.table(old) == table && old.partition() == merged.partition(), "compaction mixed partitions");
-            rows += old.rows();
-            edits.replace(old, part == parts.getFirst() ? Optional.of(merged) : Optional.empty());
-        }
-        require(rows == merged.rows(), "compaction changed the row count");
     }
 
     private void end(long upload, long table, List<Segment> segments) {
@@ -255,24 +233,10 @@ final class Rules {
         }
     }
 
-    /** Work that was planned before a drain may commit after it. A copy on such a node replaces no other. */
-    private boolean anyIsDrained(List<Integer> nodes) {
-        return nodes.stream()
-                .anyMatch(node ->
-                        node >= 0 && node < members.size() && members.get(node).duty() == Member.Duty.DRAINED);
-    }
-
     private boolean holdsAnything(int node) {
         return tables.byId().values().stream()
                 .flatMap(table -> table.snapshot().pages())
                 .anyMatch(page -> page.isHeldBy(node));
-    }
-
-    /** Saved rows must never be moved to a node that does not exist. */
-    private void requireMembers(List<Integer> nodes) {
-        require(
-                nodes.stream().allMatch(node -> node >= 0 && (node < members.size() || members.isEmpty())),
-                "a replica is not a member");
     }
 
     private void end(long upload) {
@@ -286,23 +250,7 @@ final class Rules {
         if (command.upload() != 0) {
             end(command.upload());
         }
-        Edits edits = new Edits(tables);
-        for (ReplicaChange change : command.changes()) {
-            Segment old = edits.segment(change.segment());
-            if (old == null) {
-                continue;
-            }
-            Set<Integer> replicas = new LinkedHashSet<>(old.replicas());
-            replicas.addAll(change.added());
-            requireMembers(change.added());
-            for (Integer node : anyIsDrained(change.added()) ? List.<Integer>of() : change.removed()) {
-                if (replicas.size() > Math.max(1, change.fewest())) {
-                    replicas.remove(node);
-                }
-            }
-            edits.replace(old, Optional.of(old.withReplicas(List.copyOf(replicas))));
-        }
-        tables = edits.after();
+        tables = new SegmentRules(tables, members).changeReplicas(command);
         return saved(0);
     }
 
@@ -342,7 +290,7 @@ final class Rules {
         return new Outcome.Saved(version, id, false);
     }
 
-    private static void require(boolean condition, String otherwise) {
+    static void require(boolean condition, String otherwise) {
         if (!condition) {
             throw new SqlException(SqlState.INTERNAL, otherwise);
         }

@@ -100,19 +100,6 @@ final class Conversation implements AutoCloseable {
         allowance.release();
     }
 
-    static MessageWriter writeError(MessageWriter out, String severity, SqlException error) {
-        return writeError(out, severity, error, 0);
-    }
-
-    private static MessageWriter writeError(MessageWriter out, String severity, SqlException error, int position) {
-        out.begin('E').int8('S').string(severity).int8('V').string(severity);
-        out.int8('C').string(error.state().code()).int8('M').string(String.valueOf(error.getMessage()));
-        if (position > 0) {
-            out.int8('P').string(String.valueOf(position));
-        }
-        return out.int8(0).end();
-    }
-
     private boolean attempt(Message message) throws IOException {
         SqlException error;
         try {
@@ -137,7 +124,7 @@ final class Conversation implements AutoCloseable {
         closePortals();
         session.statementFailed();
         // The rows before the error are still in the buffer, so they reach the client first.
-        writeError(out, "ERROR", error, current.positionOf(error)).flush();
+        ErrorResponse.write(out, "ERROR", error, current.positionOf(error)).flush();
         return false;
     }
 

@@ -130,9 +130,9 @@ public final class SqlListener implements AutoCloseable {
                     }
                 }
             } catch (SqlException e) {
-                Conversation.writeError(arrival.out(), "FATAL", e).flush();
+                ErrorResponse.write(arrival.out(), "FATAL", e).flush();
             } catch (ProtocolException e) {
-                Conversation.writeError(
+                ErrorResponse.write(
                                 arrival.out(), "FATAL", new SqlException(SqlState.PROTOCOL_VIOLATION, e.getMessage()))
                         .flush();
             }

@@ -32,6 +32,7 @@ public final class Respelling {
     private static final int MOST_PARAMETERS = 65535;
 
     private final Tokens tokens;
+    private final Separators separators;
     private final StringBuilder out = new StringBuilder();
     private final List<Token> lines = new ArrayList<>();
     private final List<Integer> parameters = new ArrayList<>();
@@ -44,6 +45,7 @@ public final class Respelling {
     /** Reads up to the end, or to a closing parenthesis that the query did not open. */
     public Respelling(Tokens tokens) {
         this.tokens = tokens;
+        this.separators = new Separators(tokens, this::write);
         spellUntilClosed("");
         write("");
     }
@@ -68,7 +70,7 @@ public final class Respelling {
 
     private void spellUntilClosed(String function) {
         while (!tokens.atEnd() && !tokens.sees(")")) {
-            if (function.isEmpty() || !spellSeparator(function)) {
+            if (function.isEmpty() || !separators.spell(function)) {
                 spellNext();
             }
         }
@@ -115,43 +117,9 @@ public final class Respelling {
         return token.is("select") || token.is("with") || token.is("values") || token.is("(");
     }
 
-    /** Turns the keywords between a function's arguments into commas. */
-    private boolean spellSeparator(String function) {
-        if (function.equals("cast") && tokens.accept("as")) {
-            write(", " + quote('\'', TypeName.read(tokens).toString()));
-        } else if (function.equals("substring") && tokens.accept("for")) {
-            write(", '" + keyword("for") + "',");
-        } else if (function.equals("position") && tokens.accept("in")
-                || List.of("extract", "substring").contains(function) && tokens.accept("from")) {
-            write(",");
-        } else if (function.equals("trim") && tokens.accept("from")) {
-            write(tokens.peek(-2).is("(") || isTrimSide(tokens.peek(-2)) ? "' '," : ",");
-            write("'" + keyword("from") + "',");
-        } else if (function.equals("trim") && tokens.peek(-1).is("(") && isTrimSide(tokens.peek())) {
-            write("'" + keyword(tokens.next().text()) + "',");
-        } else if (function.equals("string_agg") && tokens.accept("order", "by")) {
-            write(", '" + keyword("order") + "',");
-        } else if (function.equals("string_agg") && tokens.accept("nulls", "first")) {
-            write(", '" + keyword("first") + "'");
-        } else if (function.equals("string_agg") && tokens.accept("nulls", "last")) {
-            write(", '" + keyword("last") + "'");
-        } else if (function.equals("string_agg") && (tokens.sees("asc") || tokens.sees("desc"))) {
-            write(", '" + keyword(tokens.next().text()) + "'");
-        } else if (tokens.sees("order", "by")) {
-            throw SqlException.notSupported("ORDER BY inside a call of " + function);
-        } else {
-            return false;
-        }
-        return true;
-    }
-
     /** The string that stands for a keyword among a call's arguments. No client can send it: it holds a NUL. */
     public static String keyword(String word) {
         return "\0" + word;
-    }
-
-    private static boolean isTrimSide(Token token) {
-        return token.is("both") || token.is("leading") || token.is("trailing");
     }
 
     private void spellNext() {
@@ -359,7 +327,7 @@ public final class Respelling {
                 || !piece.isEmpty() && "\"')]?.0123456789".indexOf(piece.charAt(piece.length() - 1)) >= 0;
     }
 
-    private static String quote(char quote, String text) {
+    static String quote(char quote, String text) {
         String mark = String.valueOf(quote);
         return mark + text.replace(mark, mark + mark) + mark;
     }

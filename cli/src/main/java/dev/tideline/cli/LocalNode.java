@@ -1,0 +1,97 @@
+package dev.tideline.cli;
+
+import dev.tideline.cli.client.ClientSockets;
+import dev.tideline.server.access.Protection;
+import dev.tideline.server.system.Ports;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
+
+/** One node of a {@link LocalCluster}: its files in the cluster's folder, and its process. */
+record LocalNode(Path cluster, int number, int sqlPort) {
+    static final String HOST = "127.0.0.1";
+
+    Path dataDirectory() {
+        return file("");
+    }
+
+    Path log() {
+        return file(".log");
+    }
+
+    Process launch(List<String> command) {
+        try {
+            ProcessBuilder builder = new ProcessBuilder(command);
+            builder.environment().remove(Protection.SECRET_VARIABLE);
+            Process process = builder.redirectInput(new File("/dev/null"))
+                    .redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
+                    .start();
+            Files.writeString(pidFile(), process.pid() + "\n");
+            return process;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Process ids are reused, so the command line must name this node's folder too. */
+    Optional<ProcessHandle> process() {
+        String marker = NodeResources.marker(dataDirectory()) + " ";
+        try {
+            return ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()))
+                    .filter(process -> process.info().commandLine().orElse("").contains(marker));
+        } catch (NoSuchFileException | NumberFormatException e) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    boolean wasLaunched() {
+        return Files.exists(pidFile());
+    }
+
+    void forgetProcess() {
+        try {
+            Files.deleteIfExists(pidFile());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    boolean answers(String question, boolean secure) {
+        try {
+            URI uri = URI.create(
+                    (secure ? "https://" : "http://") + HOST + ":" + (sqlPort + Ports.HTTP_OFFSET) + "/" + question);
+            HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+            if (connection instanceof HttpsURLConnection secured) {
+                secured.setSSLSocketFactory(ClientSockets.unverified());
+                secured.setHostnameVerifier((_, _) -> true);
+            }
+            connection.setConnectTimeout(1000);
+            connection.setReadTimeout(2000);
+            int status = connection.getResponseCode();
+            connection.disconnect();
+            return status == HttpURLConnection.HTTP_OK;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private Path pidFile() {
+        return file(".pid");
+    }
+
+    private Path file(String ending) {
+        return cluster.resolve("node-" + number + ending);
+    }
+}
