@@ -52,7 +52,11 @@ public final class SegmentList extends AbstractList<Segment> implements RandomAc
         }
 
         public List<Segment> segments() {
-            return entries().stream().map(Placed::segment).toList();
+            List<Segment> segments = new ArrayList<>(size());
+            for (Placed entry : entries()) {
+                segments.add(entry.segment());
+            }
+            return segments;
         }
 
         /** Splits it by the nodes, in rising order, that hold the segments. Usually that unpacks nothing. */
@@ -75,7 +79,7 @@ public final class SegmentList extends AbstractList<Segment> implements RandomAc
         }
 
         private List<Placed> entries() {
-            List<Placed> all = page.entries();
+            List<Placed> all = page.keptEntries();
             return chosen == null ? all : chosen.stream().mapToObj(all::get).toList();
         }
     }

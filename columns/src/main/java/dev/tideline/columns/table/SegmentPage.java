@@ -4,6 +4,7 @@ import dev.tideline.columns.RowHash;
 import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.columns.wire.WireReader;
 import dev.tideline.columns.wire.WireWriter;
+import java.lang.ref.SoftReference;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +26,9 @@ public final class SegmentPage {
     /** A segment, and its place in the order in which the table's rows arrived. */
     record Placed(long place, Segment segment) {}
 
+    /** A summary is null until it is wanted. */
+    private record Unpacked(List<Placed> entries, int[] rowCounts, Summary[] summaries) {}
+
     private final byte[] packed;
     private final int partition;
     private final int size;
@@ -33,11 +37,14 @@ public final class SegmentPage {
     private final long bytes;
     private final long lowestId;
     private final long highestId;
-    private final int[] holders;
+    private final List<Integer> holders;
     private final boolean together;
     private final Summary[] summaries;
     private final Marks[] marks;
     private volatile long digest;
+
+    /** A small page as queries last unpacked it. A table has many, and each query would unpack them all again. */
+    private volatile SoftReference<Unpacked> kept;
 
     private SegmentPage(byte[] packed) {
         this.packed = packed;
@@ -70,9 +77,9 @@ public final class SegmentPage {
         bytes = allBytes;
         lowestId = lowest;
         highestId = highest;
-        holders = nodes.build().sorted().distinct().toArray();
-        together = fewestReplicas == holders.length;
-        summaries = size < FEWEST_TO_SUMMARISE ? null : new Summary[columns];
+        holders = nodes.build().sorted().distinct().boxed().toList();
+        together = fewestReplicas == holders.size();
+        summaries = isSmall() ? null : new Summary[columns];
         marks = summaries == null ? null : new Marks[columns];
         if (summaries != null) {
             Arrays.setAll(summaries, column -> Summary.of(column(column)));
@@ -136,7 +143,7 @@ public final class SegmentPage {
 
     /** The nodes that hold any of the segments, in rising order. */
     public List<Integer> holders() {
-        return Arrays.stream(holders).boxed().toList();
+        return holders;
     }
 
     /** Whether each of the holders has all of the segments, as is usual. */
@@ -145,16 +152,16 @@ public final class SegmentPage {
     }
 
     public boolean isHeldBy(int node) {
-        return Arrays.binarySearch(holders, node) >= 0;
+        return holders.contains(node);
     }
 
     public ColumnStatistics statistics(int column) {
-        return summary(column).merged();
+        return keptSummary(column).merged();
     }
 
     /** As {@link TableSnapshot#overlap}. */
     public ColumnStatistics overlap(int column) {
-        return summary(column).overlap();
+        return keptSummary(column).overlap();
     }
 
     /** Made when a query first filters on the column, and then kept, at four bytes a segment. */
@@ -168,9 +175,16 @@ public final class SegmentPage {
         return marks[column];
     }
 
-    /** How many rows each segment has. */
-    public int[] rowCounts() {
-        return afterHeader().readInts(size);
+    /** How many rows each segment has. Perhaps not a copy. */
+    int[] rowCounts() {
+        return isSmall() ? unpacked().rowCounts() : afterHeader().readInts(size);
+    }
+
+    /** As {@link #column}, for queries. Perhaps not a copy. */
+    public ColumnStatistics[] keptColumn(int column) {
+        return isSmall() && column < columns
+                ? ((Statistics) unpacked().entries().getFirst().segment().statistics()).ofAll(column)
+                : column(column);
     }
 
     /** Unpacks each segment's statistics of one column. */
@@ -203,6 +217,11 @@ public final class SegmentPage {
         return summaries == null || column == columns ? Summary.of(column(column)) : summaries[column];
     }
 
+    /** As {@link #entries}, for queries. */
+    List<Placed> keptEntries() {
+        return isSmall() ? unpacked().entries() : entries();
+    }
+
     List<Placed> entries() {
         WireReader in = afterHeader();
         int[] rowCounts = in.readInts(size);
@@ -227,6 +246,32 @@ public final class SegmentPage {
                     place, new Segment(id, checksum, partition, rowCounts[index], fileBytes, statistics, replicas)));
         }
         return entries;
+    }
+
+    private boolean isSmall() {
+        return size < FEWEST_TO_SUMMARISE;
+    }
+
+    private Summary keptSummary(int column) {
+        if (!isSmall() || column == columns) {
+            return summary(column);
+        }
+        // Threads may race here, and each then makes the same immutable summary.
+        Summary[] known = unpacked().summaries();
+        Summary summary = known[column];
+        if (summary == null) {
+            known[column] = summary = summary(column);
+        }
+        return summary;
+    }
+
+    private Unpacked unpacked() {
+        Unpacked unpacked = kept == null ? null : kept.get();
+        if (unpacked == null) {
+            unpacked = new Unpacked(List.copyOf(entries()), afterHeader().readInts(size), new Summary[columns]);
+            kept = new SoftReference<>(unpacked);
+        }
+        return unpacked;
     }
 
     private static byte[] packIdentities(List<Placed> entries) {
@@ -273,10 +318,14 @@ public final class SegmentPage {
 
         @Override
         public ColumnStatistics get(int column) {
+            return ofAll(column)[index];
+        }
+
+        ColumnStatistics[] ofAll(int column) {
             if (unpacked.get(column) == null) {
                 unpacked.set(column, column(column));
             }
-            return unpacked.get(column)[index];
+            return unpacked.get(column);
         }
 
         @Override

@@ -75,7 +75,9 @@ final class Sieve {
             }
         }
         ColumnStatistics[][] columns = new ColumnStatistics[used.length()][];
-        used.stream().forEach(ordinal -> columns[ordinal] = page.column(ordinal));
+        for (int ordinal = used.nextSetBit(0); ordinal >= 0; ordinal = used.nextSetBit(ordinal + 1)) {
+            columns[ordinal] = page.keptColumn(ordinal);
+        }
         for (int index = 0; index < page.size(); index++) {
             int segment = index;
             if (!(simple != null
