@@ -41,7 +41,7 @@ The first runs were on a machine with four to ten times more work than processor
   A new leader keeps the lead for 5 s, since under a burst of writes every leader looks slow.
 - **The herd.** Far nodes used to turn to the voters after 7.5 s without a commit, which is just when the voters are in trouble.
   Being turned away now counts as proof that the tree works. We found this by reading, after `ManyMembersTest` failed once with
-  "no leader within reach" on the overloaded machine; that failure did not come back under tracing, so its cause is not certain.
+  "no leader within reach" on the overloaded machine; that failure did not come back under tracing, so its cause is not certain. [A review](reviewing-how-data-is-kept.md) found a likelier one.
 - **Accusers.** A starved node finds everyone silent. In a large cluster a node is reported down only if a witness agrees and none disagrees.
 - **Compaction.** A table counted as at rest after 2 s, so a load every 2.5 s would set off a commit from every node each time. Above 45 nodes it is 15 s.
 

@@ -16,6 +16,11 @@ interface Feed {
         return sink -> into(operator.apply(sink));
     }
 
+    /** The same rows, for a join that must keep them until the gate opens. Only a {@link Product} cares. */
+    default Feed feeding(Product.Gate gate) {
+        return this;
+    }
+
     /** Holds every row back until the last has come. */
     default Feed behindBarrier(MemoryBudget budget) {
         return through(sink -> {

@@ -20,6 +20,7 @@ import dev.tideline.plan.certificate.Release;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 
 /** Where a join runs: within each partition if it can, on the gateway if it is small, beside the left rows if only the right is, and else shuffled. */
 record Joins(Layout layout) {
@@ -61,8 +62,14 @@ record Joins(Layout layout) {
                 || smallLeft && rightRows <= mostRows
                 || join.kind() == JoinKind.FULL && !shuffles
                 || layout.recursions.readsFound(join)) {
-            return onGateway(
-                    join, gather(left, early), gather(right, bothStream), mayShuffle ? join.inputs() : List.of());
+            List<Plan> movable = mayShuffle ? join.inputs() : List.of();
+            BiFunction<Feed, Feed, Feed> joined = (one, other) -> onGateway(join, one, other, movable);
+            Feed lefts = gather(left, early);
+            Feed rights = gather(right, bothStream);
+            return Placed.onGateway(
+                    early || !join.keys().isEmpty() || layout.recursions.readsFound(join)
+                            ? joined.apply(lefts, rights)
+                            : new Product(lefts, rights, joined, layout.query.budget(), List.of()));
         }
         // A semi join's right side is often far smaller than estimated, and then filters the left scan.
         boolean hopeful = bothStream && join.kind() == JoinKind.SEMI;
@@ -105,13 +112,13 @@ record Joins(Layout layout) {
     }
 
     /** @param movable the inputs, if a shuffle could take the join over */
-    private Placed onGateway(Plan.Join join, Feed left, Feed right, List<Plan> movable) {
-        return Placed.onGateway(sink -> {
+    private Feed onGateway(Plan.Join join, Feed left, Feed right, List<Plan> movable) {
+        return sink -> {
             MemoryBudget kept = layout.query.budget().child();
             StreamingJoin operator = new StreamingJoin(join, kept, sink);
             left.into(layout.surprises.watch(operator.left(), kept, movable));
             right.into(layout.surprises.watch(operator.right(), kept, movable));
-        });
+        };
     }
 
     private Sink measured(Plan.Join join, Sink broadcast) {
@@ -138,7 +145,7 @@ record Joins(Layout layout) {
         }
         // The left rows that are already on the gateway meet the right side there.
         Sink inlet = side.inlet();
-        return spread.plus(onGateway(
+        return spread.plus(Placed.onGateway(onGateway(
                 join,
                 Feed.union(left.feeds()),
                 right.through(local -> Sink.of(
@@ -150,7 +157,7 @@ record Joins(Layout layout) {
                             inlet.finish();
                             local.finish();
                         })),
-                List.of()));
+                List.of())));
     }
 
     private Placed shuffled(Plan.Join join, Placed left, Placed right, boolean leftPiecemeal, boolean rightPiecemeal) {

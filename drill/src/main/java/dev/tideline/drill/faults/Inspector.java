@@ -31,17 +31,30 @@ public record Inspector(LocalCluster cluster, Gateways gateways, List<Integer> n
     private record Copy(long segment, int node) {}
 
     public Event.Inspection damageAndInspect(Random random) throws IOException, InterruptedException {
+        // Damage to a file that is about to be deleted would prove nothing.
+        Event.Inspection before = awaitOrder(0);
+        if (!isInOrder(before)) {
+            return before;
+        }
         int damaged = 0;
         for (int node :
                 random.ints(0, nodes.size()).distinct().limit(2).map(nodes::get).toArray()) {
             damaged +=
                     Disks.flipBytes(new ArrayList<>(segmentFiles(node)), random).size();
         }
+        return awaitOrder(damaged);
+    }
+
+    private static boolean isInOrder(Event.Inspection found) {
+        return found.unsound().isEmpty() && found.leftOver().isEmpty();
+    }
+
+    private Event.Inspection awaitOrder(int damaged) throws IOException, InterruptedException {
         long deadline = System.nanoTime() + LIMIT.toNanos();
         while (true) {
             Thread.sleep(1_000);
             Event.Inspection found = inspect(damaged);
-            if (found.unsound().isEmpty() && found.leftOver().isEmpty() || System.nanoTime() - deadline > 0) {
+            if (isInOrder(found) || System.nanoTime() - deadline > 0) {
                 return found;
             }
         }
