@@ -26,7 +26,8 @@ We refuse the `COPY` with other data because either guess can be wrong: it may b
 - **The soak** was wrong to forbid 53200 to a join that is documented not to fit. But its replacement ran that join every five seconds, where the old one
   had cancelled or dropped it twice a second, and that is what had starved the others. Both are back, and only that join may fail.
   In `./tideline drill --secure --soak 15 --seed 1`, just after bd50f3d, 1,589 such joins ran and no other statement failed. **That run failed all the same**, as did one of five minutes:
-  resident memory was still rising on three nodes, to at most 973,748 KB of their gigabyte, while the live heap was level.
+  resident memory was still rising on three nodes, to at most 973,748 KB of their gigabyte, while the live heap was level. It looks like the heap's pages being touched for the first time:
+  with `-XX:+AlwaysPreTouch`, four minutes were level. The limit is unchanged, and the hour has not been run with this workload.
 
 ## What held
 
