@@ -2,9 +2,9 @@ package dev.tideline.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tideline.server.system.Ports;
 import dev.tideline.cli.LocalCluster.Settings;
 import dev.tideline.cli.client.Connections;
+import dev.tideline.server.system.Ports;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -72,7 +72,8 @@ final class UpCommand implements Runnable {
                     .orElse("");
             System.out.println("Up. Connect with: " + password + "./tideline sql --url "
                     + Connections.withoutPassword(cluster.url(chosen.getFirst())));
-System.out.println("The console is at " + (password.isEmpty() ? "http" : "https") + "://127.0.0.1:" + (cluster.sqlPort(chosen.getFirst()) + Ports.HTTP_OFFSET) + "/console");
+            System.out.println("The console is at " + (password.isEmpty() ? "http" : "https") + "://127.0.0.1:"
+                    + (cluster.sqlPort(chosen.getFirst()) + Ports.HTTP_OFFSET) + "/console");
         } else {
             System.out.println("Started, but waiting for more of the voters (nodes 0 to 4) before it answers.");
         }

@@ -82,9 +82,9 @@ public final class Gateway implements Database {
     private Rows explain(Statement.Explain explain, Request request, View view, Caller caller) {
         Plan plan = queries.filledIn(planner.plan(explain.query(), view.context(request)), view, caller);
         Function<Plan, Certificate> certifier = each -> {
-caller.interruption().check();
-return queries.certify(each, view, caller);
-};
+            caller.interruption().check();
+            return queries.certify(each, view, caller);
+        };
         List<String> hints = Hints.of(plan, certifier);
         List<String> lines = explain.analyze()
                 ? analyze(queries.measure(request.text(), plan, view, caller), hints, explain.json())
