@@ -66,7 +66,20 @@ class ReleaseTest {
             Finished degraded = tideline("status", "--dir", directory);
             assertThat(degraded.output()).contains("DEGRADED: nodes down: 4");
             assertThat(degraded.exitCode()).isEqualTo(1);
+
+            assertThat(probe(cluster, "ready")).containsExactly("ready", "200");
+            cluster.pause(2, 3);
+            assertThat(probe(cluster, "ready")).containsExactly("not ready", "503");
+            assertThat(probe(cluster, "health")).containsExactly("alive", "200");
+            cluster.resume(2, 3);
+            cluster.execute(0, "SELECT x FROM t");
+            assertThat(probe(cluster, "ready")).containsExactly("ready", "200");
         }
+    }
+
+    private static List<String> probe(TestCluster cluster, String page) {
+        String url = "http://127.0.0.1:%d/%s".formatted(cluster.local().sqlPort(0) + 1, page);
+        return Finished.run("", "curl", "-s", "-w", "%{http_code}", url).lines();
     }
 
     /** Leaves a PATH on which there is no Maven. */

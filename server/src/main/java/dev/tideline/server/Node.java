@@ -79,7 +79,8 @@ public final class Node {
         Logins logins = new Logins(keys);
         // Both ports open first, so that a second copy of this node fails before it touches the folder.
         SqlListener listener = new SqlListener(options.sqlAddress(), logins, toClients, workingBytes);
-        HttpPort http = new HttpPort(options.httpAddress(), options.host(), toClients, logins, listener::isServing);
+        Readiness readiness = new Readiness(listener);
+        HttpPort http = new HttpPort(options.httpAddress(), options.host(), toClients, logins, readiness::isReady);
         FolderVersion.check(options.directory());
         if (keys.credentials().isPresent()) {
             Path file = Files.createDirectories(options.directory()).resolve("authority.pem");
@@ -132,6 +133,7 @@ public final class Node {
                 new Gateway(catalog, storage, engine, new SystemTables(catalog, storage, log, activity), log, queue);
         Database database = new Doorkeeper(gateway, catalog, log);
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
+        readiness.watch(catalog);
         listener.serve(database);
         shutdownHooks.accept(new Thread(() -> stop(listener, catalog), "stop"));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());

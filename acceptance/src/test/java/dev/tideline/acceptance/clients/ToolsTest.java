@@ -61,6 +61,8 @@ class ToolsTest {
             psql.shows("tideline=>").type("\\dt parc*", "Enter").shows("parcels \\| id +\\| +4 \\| +2");
             psql.type("\\d parcels", "Enter").shows("label +\\| character varying\\(20\\)");
             psql.type("\\dn \\l", "Enter").shows("(?s)List of schemas.* public.*List of databases.* tideline");
+            psql.type("\\du a* \\di \\df", "Enter")
+                    .shows("(?s) ada +\\| +\\| \\{writer}.*Did not find any relations.*List of functions");
             psql.type("CREATE TABLE copied (n INTEGER, note TEXT);", "Enter").shows("\nCREATE TABLE\n");
             psql.type("\\copy copied FROM '" + in + "' CSV", "Enter").shows("COPY 2");
             psql.type("\\copy (SELECT * FROM copied ORDER BY n) TO '" + out + "' CSV", "Enter")

@@ -88,7 +88,7 @@ public final class HttpPort {
             case "/ready" -> {
                 boolean isReady = ready.getAsBoolean();
                 int status = isReady ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE;
-                reply(exchange, status, isReady ? "ready" : "starting");
+                reply(exchange, status, isReady ? "ready" : "not ready");
             }
             default -> reply(exchange, HttpURLConnection.HTTP_NOT_FOUND, "try /console, /health or /ready");
         }

@@ -13,11 +13,13 @@ import java.util.regex.Pattern;
 public final class PsqlQueries {
     private static final String LITERAL = "(E?'(?:[^']|'')*+')";
     private static final Pattern NAME_FILTER =
-            Pattern.compile("\\.(relname|nspname) OPERATOR\\(pg_catalog\\.~\\) " + LITERAL);
+            Pattern.compile("\\.(relname|proname|rolname|nspname) OPERATOR\\(pg_catalog\\.~\\) " + LITERAL);
     private static final Pattern TABLE_ID = Pattern.compile("WHERE a\\.attrelid = " + LITERAL);
     private static final Pattern RELATION_ID = Pattern.compile("(?:WHERE c\\.oid = |viewdef\\()" + LITERAL);
     private static final String VIEWS = "SELECT view_name AS table_name, 'view' AS kind FROM system.views";
     private static final String RELATIONS = "(" + VIEWS + " UNION ALL SELECT table_name, 'table' FROM system.tables) r";
+    private static final String USERS =
+            "(SELECT user_name, roles FROM system.users UNION ALL SELECT 'tideline', 'admin') u";
 
     /** Policies, statistics, publications, parents and children: no table has any. */
     private static final List<String> ALWAYS_EMPTY = List.of(
@@ -55,6 +57,21 @@ public final class PsqlQueries {
         if (text.startsWith("SELECT d.datname as \"Name\",") && !text.contains("WHERE")) {
             return "SELECT datname AS \"Name\" FROM pg_database";
         }
+        if (text.startsWith("SELECT n.nspname as \"Schema\",\n  c.relname as \"Name\",")) {
+            // Indexes, sequences, materialized views and foreign tables: there are none.
+            return "SELECT '' AS \"Name\" LIMIT 0";
+        }
+        if (text.startsWith("SELECT n.nspname as \"Schema\",\n  p.proname as \"Name\",")
+                && !text.contains("p.prokind =")
+                && !text.contains("p.prokind <>")) {
+            return "SELECT name AS \"Name\", 'agg' AS \"Type\" FROM system.aggregates" + matching(text, "name");
+        }
+        if (text.startsWith("SELECT r.rolname, r.rolsuper, r.rolinherit,")) {
+            // The blank is the description, which only \du+ asks for.
+            return "SELECT user_name, roles LIKE '%admin%', true, false, false, true, -1, '', '{' || roles || '}', "
+                    + (text.contains("shobj_description") ? "'', " : "") + "false, false FROM " + USERS
+                    + matching(text, "user_name");
+        }
         Matcher relation = RELATION_ID.matcher(text);
         if (text.startsWith("SELECT c.relchecks, c.relkind, c.relhasindex,") && relation.find()) {
             // A view, or an ordinary, permanent table, with no indexes, rules or triggers.
@@ -74,11 +91,15 @@ public final class PsqlQueries {
     }
 
     private static String matching(String text) {
+        return matching(text, "table_name");
+    }
+
+    private static String matching(String text, String column) {
         StringBuilder query = new StringBuilder(" WHERE true");
         for (MatchResult filter : NAME_FILTER.matcher(text).results().toList()) {
-            query.append(filter.group(1).equals("relname") ? " AND table_name ~ " : " AND 'public' ~ ")
+            query.append(filter.group(1).equals("nspname") ? " AND 'public' ~ " : " AND " + column + " ~ ")
                     .append(filter.group(2));
         }
-        return query + " ORDER BY table_name";
+        return query + " ORDER BY " + column;
     }
 }

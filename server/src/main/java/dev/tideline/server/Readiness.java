@@ -1,0 +1,39 @@
+package dev.tideline.server;
+
+import dev.tideline.catalog.ReplicatedCatalog;
+import dev.tideline.columns.SqlException;
+import dev.tideline.server.wire.SqlListener;
+import java.time.Duration;
+
+/**
+ * Whether a query sent here now could begin. It reads the catalog as a query does, since gossip on who is up says
+ * little about whom this node can reach.
+ */
+final class Readiness {
+    /** Long enough for a busy node, and short enough that a probe gets an answer. */
+    private static final Duration PATIENCE = Duration.ofMillis(1500);
+
+    private final SqlListener listener;
+    private volatile ReplicatedCatalog catalog;
+
+    Readiness(SqlListener listener) {
+        this.listener = listener;
+    }
+
+    /** Must be called before the listener serves. */
+    void watch(ReplicatedCatalog catalog) {
+        this.catalog = catalog;
+    }
+
+    boolean isReady() {
+        if (!listener.isServing()) {
+            return false;
+        }
+        try {
+            catalog.read(PATIENCE);
+            return true;
+        } catch (SqlException noQuorum) {
+            return false;
+        }
+    }
+}
