@@ -179,7 +179,33 @@ class SameAsPostgresTest {
 
     @Test
     void randomExpressionsOnExtremeValues() {
-        assertThat(differences(twins, seeds().mapToObj(SameAsPostgresTest::riskyExpression)))
+        assertThat(differences(twins, seeds(0).mapToObj(SameAsPostgresTest::riskyExpression)))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, tideline.barriers = 'needed'", "1, tideline.barriers = 'all'", "2, tideline.task_failure_rate = 0.1"
+    })
+    void randomQueries(int node, String setting) throws SQLException {
+        try (Connection connection = cluster.connect(node)) {
+            connection.createStatement().execute("SET " + setting);
+            // PostgreSQL refuses the odd FULL JOIN whose equality it has simplified away.
+            List<String> queries = seeds(node)
+                    .mapToObj(seed -> new RandomQueries(seed).query())
+                    .filter(query -> !"0A000"
+                            .equals(Answer.of(twins.postgres(), "EXPLAIN " + query)
+                                    .error()))
+                    .toList();
+            assertThat(queries).hasSizeGreaterThan(COUNT * 99 / 100);
+            assertThat(differences(new Twins(twins.postgres(), connection), queries.stream()))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void randomWindows() {
+        assertThat(differences(
+                        twins, seeds(0).limit(COUNT / 3).mapToObj(seed -> new RandomQueries(seed).windowQuery())))
                 .isEmpty();
     }
 
@@ -276,8 +302,8 @@ class SameAsPostgresTest {
         return "SELECT " + expression + " FROM x WHERE id = " + (1 + random.nextInt(Twins.EXTREME_ROWS));
     }
 
-    private static LongStream seeds() {
-        return LongStream.range(FIRST_SEED, FIRST_SEED + COUNT);
+    private static LongStream seeds(int part) {
+        return LongStream.range(0, COUNT).map(index -> FIRST_SEED + (long) part * COUNT + index);
     }
 
     private static List<String> differences(Twins twins, Stream<String> queries) {
