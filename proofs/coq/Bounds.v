@@ -72,6 +72,20 @@ Section Groups.
   Qed.
 End Groups.
 
+(** A sort of sealed groups: the leading groups are all out, if each awaits only pieces that have been heard. *)
+Theorem sealed_groups_lead content f g awaits input (settled leading : (nat -> bool) -> row -> bool) all :
+  (forall some more r, among some more -> settled some r = true -> settled more r = true) ->
+  (forall some, leads f (settled some)) ->
+  (forall some k rows r, In r (emit g k rows) -> settled some r = leading some k) ->
+  (forall some k, leading some k = true -> incl (awaits k) (filter some all)) ->
+  (forall some, confined content input (fun r => leading some (key g r)) (filter some all)) ->
+  bounded_sort content f settled (Group (BySeal awaits) g input).
+Proof.
+  intros Grows Leads ByKey Awaits Confined; repeat split; auto.
+  intros some; exists (filter some all); split; [|now intros piece [_ Heard]%filter_In].
+  apply confined_group with (leading some); [apply ByKey | apply Awaits | apply Confined].
+Qed.
+
 Local Open Scope Z_scope.
 
 (** No row changes an extreme that has reached the bound. BOOL_OR is a maximum whose bound is TRUE. *)

@@ -57,10 +57,20 @@ final class GatewayFirst {
         };
     }
 
-    static Feed sealed(Layout layout, Plan.Grouped step, Pipeline input, Seal seal, Supplier<Pipeline> reducers) {
+    /** @param whenReleased runs each time that all the settled groups have left, but never once reducers have taken over */
+    static Feed sealed(
+            Layout layout,
+            Plan.Grouped step,
+            Pipeline input,
+            Seal seal,
+            Supplier<Pipeline> reducers,
+            Runnable whenReleased) {
         return out -> {
             GatewayFirst first = new GatewayFirst(layout, step, false, reducers, out);
-            first.receive(input, units -> seal.after(units).ifPresent(first::release), _ -> {});
+            first.receive(
+                    input,
+                    units -> seal.after(units).filter(first::release).ifPresent(_ -> whenReleased.run()),
+                    _ -> {});
         };
     }
 
@@ -76,10 +86,13 @@ final class GatewayFirst {
         stages.add(layout.exchanges.send(input, Groupings.partials(step), true, inlet(), whenMerged, whenSettled));
     }
 
-    private void release(Expression settled) {
-        if (grouping != null) {
-            grouping.release(settled);
+    /** Returns false if the groups are no longer here. */
+    private boolean release(Expression settled) {
+        if (grouping == null) {
+            return false;
         }
+        grouping.release(settled);
+        return true;
     }
 
     private Sink inlet() {

@@ -39,10 +39,7 @@ record Groupings(Layout layout) {
             }
         }
         boolean large = layout.surprises.isLarge(grouped);
-        boolean few = grouped.keys().isEmpty()
-                || !large
-                        && layout.estimates.distinct(grouped.input(), grouped.keys())
-                                <= layout.query.sizes().mostGatewayGroups();
+        boolean few = areFew(grouped);
         Optional<OverDistinct> nested = step.release() instanceof Release.ByRange range
                 ? OverDistinct.of(grouped.input(), grouped.keys().get(range.key()))
                 : Optional.empty();
@@ -75,6 +72,13 @@ record Groupings(Layout layout) {
         return few
                 ? Placed.onGateway(onGateway(grouped, input, false, List.of(grouped)))
                 : Placed.spread(byReducers(grouped, input.pipelines(), atOnce));
+    }
+
+    boolean areFew(Plan.Grouped grouped) {
+        return grouped.keys().isEmpty()
+                || !layout.surprises.isLarge(grouped)
+                        && layout.estimates.distinct(grouped.input(), grouped.keys())
+                                <= layout.query.sizes().mostGatewayGroups();
     }
 
     /** Reducers give the distinct rows of one stretch of keys at a time, and each stretch's groups then leave. */

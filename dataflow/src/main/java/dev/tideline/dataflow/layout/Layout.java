@@ -94,7 +94,7 @@ public final class Layout {
                         .orElseThrow();
             case Plan.Grouped _ -> new Groupings(this).place(step, early);
             case Plan.Join _ -> new Joins(this).place(step, early);
-            case Plan.Sort sort -> Placed.onGateway(sort(sort, step, early));
+            case Plan.Sort _ -> Placed.onGateway(new Sorts(this).place(step, early));
             case Plan.Window _
             when step.release() instanceof Release.ByPartition -> new PartitionChain(this, step).place();
             case Plan.Window window
@@ -131,31 +131,6 @@ public final class Layout {
             sink.accept(Batch.ofRows(rows.types(), rows.rows()));
         }
         sink.finish();
-    }
-
-    private Feed sort(Plan.Sort asked, Certificate step, boolean early) {
-        Plan.Sort sort = ResumingSort.repeatable(query, asked);
-        Output.Form form = sort.limit() == Plan.Sort.ALL
-                ? Output.Form.Rows.ALL
-                : new Output.Form.Top(new Plan.Sort(Exchanges.source(sort.input()), sort.keys(), sort.limit()));
-        Feed inputAgain = sink ->
-                new Layout(query, snapshot, surprises).unsorted(step, form).into(sink);
-        if (early && step.release() instanceof Release.ByBounds release) {
-            TableRead asStored = TableRead.chain(sort.input(), this);
-            TableRead read = sort.keys().getFirst().descending()
-                    ? asStored
-                    : asStored.lowestFirst(release.ordinals().getFirst());
-            return sink -> {
-                ResumingSort out = new ResumingSort(query, sort, inputAgain, sink);
-                SortedPrefix prefix = new SortedPrefix(this, sort, release, read.segmentOfEachMorsel(), out);
-                exchanges.send(read.byMorsel(), form, true, prefix, prefix::merged);
-            };
-        }
-        return unsorted(step, form).through(sink -> new ResumingSort(query, sort, inputAgain, sink).sorter(sort));
-    }
-
-    private Feed unsorted(Certificate sort, Output.Form form) {
-        return exchanges.gather(place(input(sort), false), form, false);
     }
 
     private Feed limit(Plan.Limit limit, Certificate source, boolean early) {

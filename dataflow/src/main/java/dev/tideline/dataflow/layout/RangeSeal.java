@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Settles a key once it lies outside the bounds of every unmerged segment, and NULL once none of them has one. */
 final class RangeSeal implements Seal {
@@ -69,6 +70,22 @@ final class RangeSeal implements Seal {
         settled =
                 withNullKey > 0 ? inGap : Expressions.test(Function.OR, Expressions.test(Function.IS_NULL, key), inGap);
         return settled.equals(before) ? Optional.empty() : Optional.of(settled);
+    }
+
+    /** That a value comes before every key, other than NULL, that an unmerged segment may hold. Such keys are settled. */
+    Expression precedesUnmerged(Expression value, boolean descending) {
+        if (withAnyKey > 0) {
+            return Expression.FALSE;
+        }
+        Stream<Range> open = unmerged.entrySet().stream()
+                .filter(entry -> entry.getValue() > 0)
+                .map(Map.Entry::getKey);
+        Optional<Object> bound = descending
+                ? open.map(Range::high).max(Values::compare)
+                : open.map(Range::low).findFirst();
+        return bound.<Expression>map(first -> Expressions.test(
+                        descending ? Function.GREATER : Function.LESS, value, new Literal(first, key.type())))
+                .orElseGet(() -> Expressions.test(Function.IS_NOT_NULL, value));
     }
 
     /** Returns whether the unit was the last that could hold some key. */

@@ -2,13 +2,10 @@ package dev.tideline.dataflow.layout;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Sink;
-import dev.tideline.columns.table.Segment;
 import dev.tideline.operators.sort.Sorter;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.certificate.Release;
-import java.util.List;
 
 /**
  * A sort that sends on the rows that precede everything in the unmerged segments. If too many rows are kept
@@ -17,19 +14,15 @@ import java.util.List;
 final class SortedPrefix implements Sink {
     private final Layout layout;
     private final Plan.Sort sort;
-    private final Frontier frontier;
     private final ResumingSort out;
     private final WaitingRows waiting;
     private Expression certain = Expression.FALSE;
     private long rowsWanted;
     private Sink rest;
 
-    SortedPrefix(
-            Layout layout, Plan.Sort sort, Release.ByBounds release, List<Segment> segmentOfUnit, ResumingSort out) {
+    SortedPrefix(Layout layout, Plan.Sort sort, ResumingSort out) {
         this.layout = layout;
         this.sort = sort;
-        this.frontier = new Frontier(
-                release.ordinals().getFirst(), sort.keys().getFirst().descending(), segmentOfUnit);
         this.out = out;
         this.waiting = new WaitingRows(layout.query.budget());
         this.rowsWanted = sort.limit();
@@ -47,18 +40,14 @@ final class SortedPrefix implements Sink {
         }
     }
 
-    void merged(int[] units) {
-        if (rest != null) {
-            return;
-        }
-        frontier.merged(units);
-        Expression before = certain;
-        // A tie could still be preceded, by a later key.
-        certain = frontier.unbeaten(
-                Expressions.references(sort.columns())
-                        .get(sort.keys().getFirst().column()),
-                false);
-        if (!certain.equals(before)) {
+    Expression firstKey() {
+        return Expressions.references(sort.columns()).get(sort.keys().getFirst().column());
+    }
+
+    /** @param leading a condition met only by rows that precede all the others, and that have all been accepted */
+    void release(Expression leading) {
+        if (rest == null && !leading.equals(certain)) {
+            certain = leading;
             Sorter prefix = new Sorter(remaining(), layout.query.budget(), Sink.of(this::send, () -> {}));
             waiting.take(certain, prefix::accept);
             prefix.finish();

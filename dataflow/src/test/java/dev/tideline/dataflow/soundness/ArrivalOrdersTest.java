@@ -66,6 +66,17 @@ class ArrivalOrdersTest {
                         .isGreaterThan(SEEDS / 1000));
     }
 
+    /** Each has a LIMIT, so a row that left out of turn would often be a wrong row. */
+    @Test
+    void soDoSortedGroups() {
+        long leftEarly = IntStream.range(0, SEEDS / 8)
+                .parallel()
+                .filter(seed ->
+                        tryEveryOrder(seed, (plans, _) -> plans.sortedGroups()).isPresent())
+                .count();
+        assertThat(leftEarly).isGreaterThan(SEEDS / 100);
+    }
+
     /** The steps of a chain that do not release at once, from the top down. */
     private static String seals(Certificate top) {
         return Stream.iterate(

@@ -49,6 +49,8 @@ class BoundsOfEveryTypeTest {
                                         "SELECT k % 3, max(v) FROM t GROUP BY 1",
                                         "SELECT v, k, rank() OVER (PARTITION BY v ORDER BY k) FROM t",
                                         "SELECT v, k FROM t ORDER BY v, k",
+                                        "SELECT v, count(*) FROM t GROUP BY v ORDER BY v",
+                                        "SELECT sum(k) + 1, k, v FROM t GROUP BY v, k ORDER BY v DESC NULLS LAST, k",
                                         "SELECT v, k FROM t ORDER BY v DESC NULLS LAST, k LIMIT 9")
                                 .map(sql -> Arguments.of(type.getKey(), type.getValue(), sql)));
         Stream<Arguments> onSums = Stream.of("INTEGER", "DOUBLE PRECISION", "DECIMAL(9,2)", "DECIMAL(30,2)")
@@ -68,8 +70,8 @@ class BoundsOfEveryTypeTest {
         Statement.CreateTable create =
                 (Statement.CreateTable) Statements.parse("CREATE TABLE t (k BIGINT, v " + type + ")");
         Table table = new Table(1, "t", create.columns(), List.of(), 3);
-        // The second layout merges on reducers. A distinct count leaves early only if its groups are on the gateway.
-        for (Sizes sizes : Arrival.LAYOUTS.subList(0, sql.contains("DISTINCT") ? 1 : 2)) {
+        // The second layout merges on reducers. Distinct counts and sorted groups leave early only from the gateway.
+        for (Sizes sizes : Arrival.LAYOUTS.subList(0, sql.matches(".*(DISTINCT|GROUP BY.*ORDER BY).*") ? 1 : 2)) {
             long early = IntStream.range(0, SEEDS)
                     .parallel()
                     .filter(seed -> leavesEarly(sql, fill(table, values.split(" "), new Random(seed)), sizes, seed))
@@ -116,6 +118,6 @@ class BoundsOfEveryTypeTest {
         assertThat(arrival.client().isFinal()).isTrue();
         Stream<String> rows =
                 arrival.client().rows().stream().map(row -> row.toString().replace("-0.0", "0.0"));
-        return (sql.contains("FROM t ORDER BY") ? rows : rows.sorted()).toList();
+        return (sql.matches(".*FROM t .*ORDER BY.*") ? rows : rows.sorted()).toList();
     }
 }

@@ -77,6 +77,20 @@ final class RandomPlans {
         };
     }
 
+    /** Groups by the day, or by a function of it, sorted first by that key. */
+    Plan sortedGroups() {
+        Plan input = random.nextInt(3) == 0 ? filter(scan()) : scan();
+        Expression day = new Reference(DAY, Type.BIGINT);
+        Expression key = random.nextBoolean()
+                ? day
+                : new Call(
+                        expressions.oneOf(Function.DIVIDE, Function.MODULO, Function.SUBTRACT),
+                        List.of(day, new Literal(expressions.oneOf(2L, 3L, -2L), Type.BIGINT)),
+                        Type.BIGINT);
+        Plan groups = totalByKey(new Plan.Project(input, List.of(key, new Reference(AMOUNT, Type.BIGINT)), columns(2)));
+        return top(random.nextInt(3) == 0 ? filter(groups) : groups);
+    }
+
     /** By the first column, and of the last. */
     private Plan totalByKey(Plan input) {
         return new Plan.Aggregate(

@@ -46,7 +46,8 @@ public sealed interface Release {
 
     /**
      * A row leaves once no unmerged segment's bounds could beat it: a group whose aggregates are all extremes, or
-     * the next row of a sort. Between the step and the scan are only filters and projections.
+     * the next row of a sort. Between the step and the scan are only filters and projections, and beneath a sort
+     * perhaps a grouping that is sealed by the range of the sort's first key.
      *
      * @param ordinals the table column that each aggregate reads, or that the sort begins with
      */

@@ -46,7 +46,7 @@ public final class Certifier {
             inputs.add(infer(input, snapshot));
         }
         EdgeType type = EdgeTypes.of(plan, snapshot);
-        Verdict verdict = Rules.judge(plan, type, snapshot);
+        Verdict verdict = Rules.judge(plan, inputs, type, snapshot);
         List<Certificate> awaited = awaitsOnlyRight(plan, verdict.release()) ? inputs.subList(1, 2) : inputs;
         if (verdict.delay() == Wait.BARRIER && awaited.stream().noneMatch(Certifier::readsTable)) {
             verdict = new Verdict(verdict.release(), Wait.STREAMS, "only for constants, and for no partition");

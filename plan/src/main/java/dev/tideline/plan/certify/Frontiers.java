@@ -4,6 +4,8 @@ import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.SortKey;
+import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.estimate.Bounds;
@@ -36,13 +38,27 @@ final class Frontiers {
                         "any partition may matter, though a group leaves once nothing unmerged can beat its values"));
     }
 
-    static Optional<Verdict> ofSort(Plan.Sort sort, Snapshot snapshot) {
+    static Optional<Verdict> ofSort(Plan.Sort sort, Certificate input, Snapshot snapshot) {
         return sort.keys().stream()
                 .findFirst()
-                .flatMap(key -> clustered(sort.input(), key.column(), !key.nullsFirst(), snapshot))
+                .flatMap(key -> clustered(sort.input(), key.column(), !key.nullsFirst(), snapshot)
+                        .or(() -> sealed(input, key, snapshot)))
                 .map(ordinal -> verdict(
                         List.of(ordinal),
                         "any partition may hold the last row, though one leaves once nothing unmerged can precede it"));
+    }
+
+    /** The table column whose ranges seal the groups by this key. Groups before every unmerged range have all left. */
+    private static Optional<Integer> sealed(Certificate input, SortKey key, Snapshot snapshot) {
+        return OverGroups.of(input, key.column())
+                .filter(groups -> !key.nullsFirst()
+                        || StoredColumns.scanBeneath(groups.grouping().input())
+                                .flatMap(scan -> Bounds.table(snapshot, scan))
+                                .filter(table -> table.statistics(groups.seal().ordinal())
+                                                .nulls()
+                                        == 0)
+                                .isPresent())
+                .map(groups -> groups.seal().ordinal());
     }
 
     private static Verdict verdict(List<Integer> ordinals, String because) {

@@ -7,7 +7,9 @@ import static dev.tideline.plan.certify.Verdict.streams;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.EdgeType;
+import java.util.List;
 
 /**
  * Why each step streams or waits. A row may leave once more input can neither remove it nor change it.
@@ -16,7 +18,7 @@ import dev.tideline.plan.certificate.EdgeType;
 final class Rules {
     private Rules() {}
 
-    static Verdict judge(Plan plan, EdgeType type, Snapshot snapshot) {
+    static Verdict judge(Plan plan, List<Certificate> inputs, EdgeType type, Snapshot snapshot) {
         return switch (plan) {
             case Plan.Scan _, Plan.Received _ -> streams("the ledger counts each piece once");
             case Plan.Rows _ -> streams("its rows are constants");
@@ -25,7 +27,8 @@ final class Rules {
             case Plan.Limit _ -> streams("the first rows to come will do");
             case Plan.Recursion _, Plan.Found _ -> streams("what has been derived stays derived");
             case Plan.Sort sort ->
-                Frontiers.ofSort(sort, snapshot).orElse(atEnd("any partition may hold the first row"));
+                Frontiers.ofSort(sort, inputs.getFirst(), snapshot)
+                        .orElse(atEnd("any partition may hold the first row"));
             case Plan.Window window ->
                 Seals.byPartition(window)
                         .or(() -> Seals.byRange(window, window.partition(), snapshot))

@@ -19,12 +19,15 @@ final class BoundsCheck {
     private BoundsCheck() {}
 
     static boolean holds(Certificate step, Snapshot snapshot) {
-        Plan input = step.plan().inputs().getFirst();
-        Plan source = input;
-        while (source instanceof Plan.Filter || source instanceof Plan.Project) {
-            source = source.inputs().getFirst();
+        if (step.plan() instanceof Plan.Sort sort) {
+            return step.release() instanceof Release.ByBounds(List<Integer> ordinals)
+                    && ordinals.size() == 1
+                    && !sort.keys().isEmpty()
+                    && leads(step.inputs().getFirst(), sort.keys().getFirst().column(), ordinals.getFirst())
+                    && (!sort.keys().getFirst().nullsFirst() || hasNoNulls(sort, ordinals.getFirst(), snapshot));
         }
-        if (!(source instanceof Plan.Scan scan)) {
+        Plan input = step.plan().inputs().getFirst();
+        if (!isRowByRow(input)) {
             return false;
         }
         if (step.release() instanceof Release.ByMargin margin) {
@@ -32,20 +35,45 @@ final class BoundsCheck {
                     && hasMargin(having, margin, step.type().motions(), snapshot);
         }
         List<Integer> ordinals = ((Release.ByBounds) step.release()).ordinals();
-        if (step.plan() instanceof Plan.Sort sort) {
-            TableSnapshot table = snapshot.tables().get(scan.table().name());
-            return ordinals.size() == 1
-                    && !sort.keys().isEmpty()
-                    && table != null
-                    && isCopy(input, sort.keys().getFirst().column(), ordinals.getFirst())
-                    && (!sort.keys().getFirst().nullsFirst()
-                            || table.statistics(ordinals.getFirst()).nulls() == 0);
-        }
         return step.plan() instanceof Plan.Grouped grouping
                 && !ordinals.isEmpty()
                 && ordinals.size() == grouping.calls().size()
                 && IntStream.range(0, ordinals.size())
                         .allMatch(call -> isBounded(grouping.calls().get(call), input, ordinals.get(call)));
+    }
+
+    /** Whether all rows whose column is beyond the unmerged segments' bounds have left this step. */
+    private static boolean leads(Certificate step, int column, int ordinal) {
+        if (step.plan() instanceof Plan.Grouped grouping) {
+            // The seal itself is checked when its own step's turn comes.
+            return step.release() instanceof Release.ByRange seal
+                    && seal.key() == column
+                    && seal.ordinal() == ordinal
+                    && isRowByRow(grouping.input());
+        }
+        return step.release() instanceof Release.AtOnce
+                && switch (step.plan()) {
+                    case Plan.Scan scan -> scan.ordinals().get(column) == ordinal;
+                    case Plan.Filter _ -> leads(step.inputs().getFirst(), column, ordinal);
+                    case Plan.Project project ->
+                        project.expressions().get(column) instanceof Expression.Reference copied
+                                && leads(step.inputs().getFirst(), copied.column(), ordinal);
+                    default -> false;
+                };
+    }
+
+    private static boolean hasNoNulls(Plan plan, int ordinal, Snapshot snapshot) {
+        if (!(plan instanceof Plan.Scan scan)) {
+            return hasNoNulls(plan.inputs().getFirst(), ordinal, snapshot);
+        }
+        TableSnapshot table = snapshot.tables().get(scan.table().name());
+        return table != null && table.statistics(ordinal).nulls() == 0;
+    }
+
+    private static boolean isRowByRow(Plan plan) {
+        return plan instanceof Plan.Filter || plan instanceof Plan.Project
+                ? isRowByRow(plan.inputs().getFirst())
+                : plan instanceof Plan.Scan;
     }
 
     /** The least that a sum could still become only rises as rows are merged, and the greatest only falls. */

@@ -36,6 +36,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -108,6 +109,26 @@ class CheckerTest {
                         BuiltIn.MAX, List.of(AMOUNT), SCAN.columns().getLast())));
         assertAccepted(greatest, byAmount);
         assertRejected(greatest, new Release.ByBounds(List.of(Release.ByBounds.TRUTH)));
+    }
+
+    @Test
+    void sortedGroupsMustBeSealedByTheFirstKey() {
+        Release byDay = new Release.ByBounds(List.of(DAY));
+        Certificate sealed = claiming(totals(SCAN, DAY), new Release.ByRange(0, DAY, column(0)));
+        assertThat(objectionToSorting(sealed, 0, byDay)).isEmpty();
+        assertThat(objectionToSorting(sealed, 1, byDay)).isPresent();
+        assertThat(objectionToSorting(sealed, 0, new Release.ByBounds(List.of(AMOUNT))))
+                .isPresent();
+        assertThat(objectionToSorting(claiming(sealed.plan(), new Release.AtEnd()), 0, byDay))
+                .isPresent();
+        assertThat(objectionToSorting(claiming(totals(SCAN, AMOUNT), sealed.release()), 0, byDay))
+                .isPresent();
+    }
+
+    private static Optional<String> objectionToSorting(Certificate input, int column, Release release) {
+        Plan sort = new Plan.Sort(input.plan(), List.of(new SortKey(column, false, false)), Plan.Sort.ALL);
+        return Checker.objection(
+                new Certificate(sort, List.of(input), release, Wait.BARRIER, EdgeType.OPAQUE, ""), SNAPSHOT);
     }
 
     @Test

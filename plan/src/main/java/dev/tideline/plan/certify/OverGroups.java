@@ -1,0 +1,35 @@
+package dev.tideline.plan.certify;
+
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certificate.Release;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A column that is a plain copy of the key by whose range a grouping of a table is sealed, as the day is in
+ * {@code GROUP BY day ORDER BY day}.
+ *
+ * @param between the filters and projections above the grouping, lowest first
+ */
+public record OverGroups(Plan.Grouped grouping, Release.ByRange seal, List<Plan> between) {
+    public static Optional<OverGroups> of(Certificate step, int column) {
+        return switch (step.plan()) {
+            case Plan.Grouped grouping
+            when step.release() instanceof Release.ByRange seal && seal.key() == column ->
+                StoredColumns.scanBeneath(grouping.input()).map(_ -> new OverGroups(grouping, seal, List.of()));
+            case Plan.Filter filter -> of(step.inputs().getFirst(), column).map(below -> below.then(filter));
+            case Plan.Project project
+            when project.expressions().get(column) instanceof Reference copied ->
+                of(step.inputs().getFirst(), copied.column()).map(below -> below.then(project));
+            default -> Optional.empty();
+        };
+    }
+
+    private OverGroups then(Plan step) {
+        return new OverGroups(
+                grouping, seal, Stream.concat(between.stream(), Stream.of(step)).toList());
+    }
+}
