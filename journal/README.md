@@ -26,6 +26,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Tree or shuffle](tree-or-shuffle.md): how many groups the gateway should merge itself.
 - [Shuffles in two hops](two-hop-shuffles.md): combiners in each district, so that no node talks to all the others.
 - [Naming work by catalog page](naming-work-by-page.md): the gateway neither makes nor sends a list of every morsel.
+- [Tuning the tree on a hundred machines](a-hundred-machines.md): relays that scan nothing, and what two hops are worth.
 - [Spread recursion](spread-recursion.md): over a large graph, the found rows go to the edges.
 - [More than fits](more-than-fits.md): spill the exchange, not the operators.
 - [No query kills a node](no-query-kills-a-node.md): four that did, and a reserve for the rest.
