@@ -72,6 +72,18 @@ Section Groups.
   Qed.
 End Groups.
 
+(** Truths: a state that no row can change, such as a true BOOL_OR, is settled over any input. *)
+Theorem truths_are_saturated g (settled : row -> bool) :
+  let a := aggregates g in
+  grouping_step g <> WINDOW ->
+  (forall k rows r, settled (group_row g k rows) = true -> merge a (lift a r) (total a rows) = total a rows) ->
+  saturated g (fun _ => settled).
+Proof.
+  intros a NoWindow Unbeaten _ _ k rows added Settled.
+  assert (Same : total a (added ++ rows) = total a rows) by (induction added as [|r added IH]; simpl; rewrite ?IH; eauto).
+  unfold emit, grouping_step, group_row in *; fold a; rewrite Same; split; [easy | destruct (gives g); now try apply within_refl].
+Qed.
+
 (** A sort of sealed groups: the leading groups are all out, if each awaits only pieces that have been heard. *)
 Theorem sealed_groups_lead content f g awaits input (settled leading : (nat -> bool) -> row -> bool) all :
   (forall some more r, among some more -> settled some r = true -> settled more r = true) ->

@@ -53,7 +53,7 @@ Theorem wide_margin_leaves_early :
   let p := Group (ByBounds settled) (sums over_eight) all in
   well_typed content p /\ released (run (halfway content) p) = [[Some 0]].
 Proof.
-  split; [split; [split; [easy|] | apply all_typed] | easy].
+  split; [split; [left; split; [easy|] | apply all_typed] | easy].
   intros some more [|v [|w k]] rows Among; [easy | | now destruct w, k].
   specialize (Among 1%nat); unfold emit, group_row, between, members; simpl stored; cbn -[total row_eqb Z.sub].
   set (so_far := total sum rows); intros Settled%Z.ltb_lt; set (later := total sum (_ ++ rows)).

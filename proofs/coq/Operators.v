@@ -102,6 +102,32 @@ Proof.
     simpl; auto 8 using pairs_grow, unmatched_grow with bags.
 Qed.
 
+(** Joins in which every row begins with a left row. *)
+Definition extends_left (op : binary) : Prop :=
+  match op with InnerJoin _ | SemiJoin _ | AntiJoin _ | LeftJoin _ _ => True | _ => False end.
+
+(** Their rows in a region come only from the left rows that can begin one. *)
+Lemma only_left_region op region left_region l r :
+  extends_left op -> (forall x y, region (x ++ y) = true -> left_region x = true) ->
+  filter region (apply_binary op l r) = filter region (apply_binary op (filter left_region l) r).
+Proof.
+  intros Extends Begins.
+  assert (Outside : forall x y, left_region x = false -> region (x ++ y) = false).
+  { intros x y Out; destruct (region (x ++ y)) eqn:Inside; [now rewrite (Begins _ _ Inside) in Out | easy]. }
+  assert (Pairs : forall matches, filter region (pairs matches l r) = filter region (pairs matches (filter left_region l) r)).
+  { intros matches; unfold pairs; induction l as [|x l IH]; simpl; [easy|].
+    destruct (left_region x) eqn:Inside; simpl; rewrite !filter_app, IH; [easy|].
+    rewrite (filter_constant region false (map _ _)); [easy|]; intros z (y & <- & _)%in_map_iff; auto. }
+  assert (Kept : forall test y,
+    filter (fun x => region (x ++ y)) (filter test l) = filter (fun x => region (x ++ y)) (filter test (filter left_region l))).
+  { intros test y; rewrite !filter_filter; apply filter_ext; intros x.
+    destruct (left_region x) eqn:Inside; [now rewrite andb_true_r | now rewrite Outside]. }
+  assert (Bare : forall rows, filter region rows = filter (fun x => region (x ++ [])) rows)
+    by (intros rows; apply filter_ext; intros x; now rewrite app_nil_r).
+  destruct op; try easy; simpl; unfold unmatched; try solve [apply Pairs | rewrite !Bare; apply Kept].
+  now rewrite !filter_app, !filter_map, Pairs, Kept.
+Qed.
+
 (** An outer join so far: its matches, and each side's padded rows if the other side is whole. *)
 Definition matches_first (op : binary) (left_whole right_whole : bool) (l r : bag) : bag :=
   let given (whole : bool) (rows : bag) := if whole then rows else [] in

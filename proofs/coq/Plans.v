@@ -106,7 +106,16 @@ Section Meaning.
         | _ => False
         end ->
         confined input (fun r => key_region (key g r)) pieces ->
-        confined (Group when g input) region pieces.
+        confined (Group when g input) region pieces
+    | confined_union l r region pieces :
+        confined l region pieces -> confined r region pieces -> confined (Binary AtOnce Union l r) region pieces
+    (** The pieces include all that the right input needs. *)
+    | confined_join when op l r region left_region pieces :
+        extends_left op -> In when [AtOnce; AfterRight; MatchesFirst] ->
+        (forall x y, region (x ++ y) = true -> left_region x = true) ->
+        (forall now, (forall piece, In piece pieces -> heard now piece = true) -> finished (run now r) = true) ->
+        confined l left_region pieces ->
+        confined (Binary when op l r) region pieces.
 
   (** Only filters and projections lead down to a scan, so that statistics of the pieces bound the rows. *)
   Fixpoint row_by_row (p : plan) : Prop :=
@@ -129,6 +138,11 @@ Section Meaning.
     forall some more k rows, among some more -> settled some (group_row g k rows) = true ->
       let rows' := members g k (stored input (between some more)) ++ rows in
       settled more (group_row g k rows') = true /\ within (emit g k rows) (emit g k rows').
+
+  (** No row at all, wherever it comes from, changes a settled group. *)
+  Definition saturated (g : grouping) (settled : (nat -> bool) -> row -> bool) : Prop :=
+    forall some more k rows added, settled some (group_row g k rows) = true ->
+      settled more (group_row g k (added ++ rows)) = true /\ within (emit g k rows) (emit g k (added ++ rows)).
 
   (** Rows outside the region can add to what [f] makes of those inside, but take nothing away. *)
   Definition leads (f : bag -> bag) (region : row -> bool) : Prop :=
@@ -158,7 +172,7 @@ Section Meaning.
         | ALWAYS, _ => True
         | IF_THRESHOLD, _ => threshold g (answer input)
         | IF_CONFINED, BySeal awaits => forall k, confined input (fun r => row_eqb (key g r) k) (awaits k)
-        | IF_BOUNDED, ByBounds settled => row_by_row input /\ bounded_groups g settled input
+        | IF_BOUNDED, ByBounds settled => row_by_row input /\ bounded_groups g settled input \/ saturated g settled
         | _, _ => False
         end /\ well_typed input
     | Recursive when _ _ _ seed edges =>

@@ -3,6 +3,24 @@ From Tideline Require Export Plans.
 
 Section Seals.
   Variable content : nat -> bag.
+  Implicit Types now : moment content.
+
+  Lemma unary_finishes now when op input : finished (run now (Unary when op input)) = finished (run now input).
+  Proof. now destruct when. Qed.
+
+  Lemma finished_is_answer now p :
+    well_typed content p -> finished (run now p) = true -> Permutation (released (run now p)) (answer content p).
+  Proof.
+    induction p as [when pieces|when op input IH|when op l IHl r IHr|when g input IH|when derive unique depth seed IHs edges IHe];
+      intros [_ Typed] Done; try rewrite unary_finishes in Done; simpl in *; unfold ready; rewrite Done; simpl.
+    - rewrite (scanned_once _ now pieces Typed), (filter_constant _ true); [easy | now apply forallb_forall].
+    - destruct when; simpl; rewrite ?(filter_constant _ true); auto using unary_same.
+    - apply andb_prop in Done as [Left Right]; rewrite Left, Right, offered_at_last; apply binary_same; tauto.
+    - specialize (IH Typed Done); apply within_antisym; apply groups_settled; intros k _;
+        (split; [easy | apply same_filter; auto with bags]).
+    - apply andb_prop in Done as [[Seed Edges]%andb_prop ->%nothing_queued]; destruct Typed.
+      apply within_antisym; apply found_grows; auto with bags.
+  Qed.
 
   Lemma filter_groups g region key_region ready rows :
     (forall k rows r, In r (emit g k rows) -> region r = key_region k) ->
@@ -26,7 +44,8 @@ Section Seals.
     (forall piece, In piece pieces -> heard now piece = true) ->
     Permutation (filter region (released (run now p))) (filter region (answer content p)).
   Proof.
-    induction 1 as [all region pieces Only | | | ? region ? ? IH | when g input region key_region pieces ByKey Awaits _ IH];
+    induction 1 as [all region pieces Only | | | ? region ? ? IH | when g input region key_region pieces ByKey Awaits _ IH
+                   | l r region pieces _ IHl _ IHr | when op l r region left_region pieces Extends When Begins Right _ IH];
       intros [_ Typed] Heard; simpl; rewrite ?orb_true_r.
     - rewrite (same_filter region _ _ (scanned_once _ now all Typed)); clear Typed.
       induction all as [|piece all IH]; simpl; [easy|].
@@ -48,6 +67,12 @@ Section Seals.
         split; auto with bags.
       apply orb_true_iff; right; destruct when; try easy.
       apply forallb_forall; intros piece Awaited; now apply Heard, (Awaits k).
+    - rewrite !filter_app; apply Permutation_app; tauto.
+    - destruct Typed as [L R]; specialize (Right now Heard); rewrite Right.
+      replace (if _ || _ then _ else _) with (apply_binary op (released (run now l)) (released (run now r)))
+        by (destruct When as [<-|[<-|[<-|[]]]]; rewrite orb_true_r; now destruct op).
+      rewrite (only_left_region op region left_region (released _)), (only_left_region op region left_region (answer _ _)) by easy.
+      apply same_filter, binary_same; auto using finished_is_answer.
   Qed.
 
   (** ByPartition: if rows are placed by a hash of the key, a group waits for one partition. *)

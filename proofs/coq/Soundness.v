@@ -5,23 +5,6 @@ Section Soundness.
   Variable content : nat -> bag.
   Implicit Types now later : moment content.
 
-  Lemma unary_finishes now when op input : finished (run now (Unary when op input)) = finished (run now input).
-  Proof. now destruct when. Qed.
-
-  Lemma finished_is_answer now p :
-    well_typed content p -> finished (run now p) = true -> Permutation (released (run now p)) (answer content p).
-  Proof.
-    induction p as [when pieces|when op input IH|when op l IHl r IHr|when g input IH|when derive unique depth seed IHs edges IHe];
-      intros [_ Typed] Done; try rewrite unary_finishes in Done; simpl in *; unfold ready; rewrite Done; simpl.
-    - rewrite (scanned_once _ now pieces Typed), (filter_constant _ true); [easy | now apply forallb_forall].
-    - destruct when; simpl; rewrite ?(filter_constant _ true); auto using unary_same.
-    - apply andb_prop in Done as [Left Right]; rewrite Left, Right, offered_at_last; apply binary_same; tauto.
-    - specialize (IH Typed Done); apply within_antisym; apply groups_settled; intros k _;
-        (split; [easy | apply same_filter; auto with bags]).
-    - apply andb_prop in Done as [[Seed Edges]%andb_prop ->%nothing_queued]; destruct Typed.
-      apply within_antisym; apply found_grows; auto with bags.
-  Qed.
-
   Lemma ends p : finished (run (the_end content) p) = true.
   Proof. induction p; rewrite ?unary_finishes; simpl; rewrite ?andb_true_iff, ?forallb_forall; auto. Qed.
 
@@ -68,13 +51,17 @@ Section Soundness.
         by now destruct (gives g).
       apply groups_settled; simpl; intros k; rewrite orb_true_iff, !forallb_forall; intros Sealed; split; [auto|].
       unfold members; now rewrite !(sealed_is_complete _ _ _ _ _ (Confined k)) by auto.
-    - assert (row_by_row input /\ bounded_groups content g settled input) as [Plain Bounded] by now destruct (gives g).
-      apply groups_grow; simpl; intros k Settled.
-      destruct (Bounded _ _ _ _ Heard Settled) as [Stays Kept].
-      set (rows' := _ ++ _) in Stays, Kept.
-      assert (Same : Permutation rows' (members g k (released (run later input)))).
-      { unfold rows', members; rewrite <- filter_app; apply same_filter.
-        now rewrite !released_is_stored, <- stored_splits. }
+    - assert (Why : row_by_row input /\ bounded_groups content g settled input \/ saturated g settled) by now destruct (gives g).
+      apply groups_grow; simpl; intros k Settled; set (rows := members g k (released (run now input))) in *.
+      assert (exists rows', Permutation rows' (members g k (released (run later input)))
+        /\ settled (heard later) (group_row g k rows') = true /\ within (emit g k rows) (emit g k rows'))
+        as (rows' & Same & Stays & Kept).
+      { destruct Why as [[Plain Bounded]|Saturated].
+        - eexists; split; [|apply (Bounded _ _ _ _ Heard Settled)].
+          unfold rows, members; rewrite <- filter_app; apply same_filter.
+          now rewrite !released_is_stored, <- stored_splits.
+        - destruct (proj1 Input) as [added Added]; exists (members g k added ++ rows); split; [|now apply (Saturated (heard now))].
+          unfold rows, members; rewrite <- filter_app; apply same_filter; now rewrite Permutation_app_comm. }
       unfold group_row in *; rewrite <- (total_same _ _ _ Same), Stays, orb_true_r.
       repeat split; [apply within_filter; [apply Input | easy]|].
       eapply within_trans; eauto using emit_same with bags.

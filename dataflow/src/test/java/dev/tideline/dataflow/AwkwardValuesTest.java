@@ -25,8 +25,17 @@ class AwkwardValuesTest {
     @ParameterizedTest
     @CsvSource({"6, 12, 8", "96, 120, 2", "320, 400, 1"})
     void faultsNeverChangeAnAnswer(int nodes, int partitions, int seedsPerQuery) throws IOException {
+        playAll(queries("/clinic.sql"), nodes, partitions, seedsPerQuery);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, 12, 16", "96, 120, 2"})
+    void norWhenSealsReachThroughOtherSteps(int nodes, int partitions, int seedsPerQuery) throws IOException {
+        playAll(queries("/clinic-combined.sql"), nodes, partitions, seedsPerQuery);
+    }
+
+    private static void playAll(List<String> queries, int nodes, int partitions, int seedsPerQuery) {
         Clinic clinic = new Clinic(partitions);
-        List<String> queries = queries();
         var failures = new ConcurrentLinkedQueue<String>();
         LongStream.range(FIRST_SEED, FIRST_SEED + ROUNDS * seedsPerQuery * queries.size())
                 .parallel()
@@ -59,8 +68,8 @@ class AwkwardValuesTest {
         scenario.play();
     }
 
-    private static List<String> queries() throws IOException {
-        try (var file = AwkwardValuesTest.class.getResourceAsStream("/clinic.sql")) {
+    private static List<String> queries(String resource) throws IOException {
+        try (var file = AwkwardValuesTest.class.getResourceAsStream(resource)) {
             return new String(file.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
                     .filter(line -> !line.startsWith("--") && line.contains(System.getProperty("only", "")))

@@ -5,6 +5,7 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.gateway.Seal;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Release;
 import java.util.ArrayList;
@@ -26,6 +27,20 @@ final class ExtremeSeal implements Seal {
                     function == BuiltIn.MAX || function == BuiltIn.BOOL_OR,
                     segmentOfUnit));
         }
+    }
+
+    /** That every BOOL_OR is true, and every BOOL_AND false. No row can change that, so it needs no segments. */
+    static Expression ofTruths(Plan.Grouped step) {
+        List<Expression> columns = Expressions.references(step.groupColumns());
+        List<Expression> decided = new ArrayList<>();
+        for (int call = 0; call < step.calls().size(); call++) {
+            Expression value = columns.get(step.keys().size() + call);
+            decided.add(
+                    step.calls().get(call).function() == BuiltIn.BOOL_OR
+                            ? value
+                            : Expressions.test(Function.NOT, value));
+        }
+        return Expressions.and(decided);
     }
 
     @Override

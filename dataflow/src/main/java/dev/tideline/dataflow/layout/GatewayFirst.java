@@ -16,8 +16,8 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -57,20 +57,46 @@ final class GatewayFirst {
         };
     }
 
-    /** @param whenReleased runs each time that all the settled groups have left, but never once reducers have taken over */
+    /** A grouping whose aggregates are all BOOL_OR and BOOL_AND. */
+    static Feed ofTruths(Layout layout, Plan.Grouped step, Placed input, Supplier<Pipeline> reducers) {
+        return out -> {
+            GatewayFirst first = new GatewayFirst(layout, step, false, reducers, out);
+            first.grouping.releaseOnSight(ExtremeSeal.ofTruths(step));
+            layout.exchanges
+                    .gather(input, Groupings.partials(step), true, first.stages::add)
+                    .into(first.inlet());
+        };
+    }
+
+    /**
+     * @param seal numbers the units on from one input to the next
+     * @param whenReleased runs each time that all the settled groups have left, but never once reducers have taken over
+     */
     static Feed sealed(
             Layout layout,
             Plan.Grouped step,
-            Pipeline input,
+            List<Pipeline> inputs,
             Seal seal,
             Supplier<Pipeline> reducers,
             Runnable whenReleased) {
         return out -> {
             GatewayFirst first = new GatewayFirst(layout, step, false, reducers, out);
-            first.receive(
-                    input,
-                    units -> seal.after(units).filter(first::release).ifPresent(_ -> whenReleased.run()),
-                    _ -> {});
+            Sink inlet = Sink.of(first::add, new Countdown(inputs.size(), first::finish));
+            int unitsSoFar = 0;
+            for (Pipeline input : inputs) {
+                int offset = unitsSoFar;
+                unitsSoFar += input.scanUnits().size();
+                first.stages.add(layout.exchanges.send(
+                        input,
+                        Groupings.partials(step),
+                        true,
+                        inlet,
+                        units -> seal.after(Arrays.stream(units)
+                                        .map(unit -> offset + unit)
+                                        .toArray())
+                                .filter(first::release)
+                                .ifPresent(_ -> whenReleased.run())));
+            }
         };
     }
 
@@ -78,12 +104,14 @@ final class GatewayFirst {
     static Feed settledBelow(Layout layout, Plan.Grouped step, Pipeline input, int key, Supplier<Pipeline> reducers) {
         return out -> {
             GatewayFirst first = new GatewayFirst(layout, step, false, reducers, out);
-            first.receive(input, _ -> {}, settled -> first.release(Expressions.remap(settled, _ -> key)));
+            first.stages.add(layout.exchanges.send(
+                    input,
+                    Groupings.partials(step),
+                    true,
+                    first.inlet(),
+                    _ -> {},
+                    settled -> first.release(Expressions.remap(settled, _ -> key))));
         };
-    }
-
-    private void receive(Pipeline input, Consumer<int[]> whenMerged, Consumer<Expression> whenSettled) {
-        stages.add(layout.exchanges.send(input, Groupings.partials(step), true, inlet(), whenMerged, whenSettled));
     }
 
     /** Returns false if the groups are no longer here. */

@@ -3,6 +3,7 @@ package dev.tideline.dataflow.layout;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.gateway.Pipeline;
+import dev.tideline.dataflow.gateway.Seal;
 import dev.tideline.dataflow.gateway.Shuffle;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Output;
@@ -14,9 +15,11 @@ import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.certify.OverDistinct;
 import dev.tideline.plan.certify.PartitionKeys;
+import dev.tideline.plan.certify.StoredColumns;
 import dev.tideline.plan.estimate.Bounds;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -46,8 +49,14 @@ record Groupings(Layout layout) {
         if (early && few && nested.isPresent()) {
             return Placed.onGateway(overDistinct(grouped, (Release.ByRange) step.release(), nested.get()));
         }
+        boolean onlyTruths = step.release() instanceof Release.ByBounds
+                && StoredColumns.scanBeneath(grouped.input()).isEmpty();
+        if (early && few && onlyTruths) {
+            return Placed.onGateway(truths(grouped, layout.place(Layout.input(step), true)));
+        }
         if (early
                 && nested.isEmpty()
+                && !onlyTruths
                 && SealedGrouping.of(layout, step).orElse(null) instanceof SealedGrouping sealed) {
             // However many groups a true seal has, the first of them are worth the gateway's while.
             return few || !large && step.waits() != Wait.BARRIER
@@ -58,6 +67,18 @@ record Groupings(Layout layout) {
         Placed input = layout.place(Layout.input(step), atOnce);
         if (grouped.keys().isEmpty() || !input.isAllSpread()) {
             return Placed.onGateway(onGateway(grouped, input, atOnce, List.of()));
+        }
+        if (early
+                && few
+                && step.release() instanceof Release.ByRanges ranges
+                && ScansBeneath.seal(grouped, ranges, input).orElse(null) instanceof Seal seal) {
+            return Placed.onGateway(GatewayFirst.sealed(
+                    layout,
+                    grouped,
+                    input.pipelines(),
+                    seal,
+                    () -> byReducers(grouped, input.pipelines(), false),
+                    () -> {}));
         }
         Optional<Pipeline> local =
                 early || large ? Optional.empty() : new WholePartitions(layout).group(grouped, input);
@@ -79,6 +100,17 @@ record Groupings(Layout layout) {
                 || !layout.surprises.isLarge(grouped)
                         && layout.estimates.distinct(grouped.input(), grouped.keys())
                                 <= layout.query.sizes().mostGatewayGroups();
+    }
+
+    private Feed truths(Plan.Grouped grouped, Placed input) {
+        return input.isAllSpread()
+                ? GatewayFirst.ofTruths(layout, grouped, input, () -> byReducers(grouped, input.pipelines(), false))
+                : sink -> {
+                    MemoryBudget kept = layout.query.budget().child();
+                    Grouping grouping = new Grouping(grouped, false, kept, sink);
+                    grouping.releaseOnSight(ExtremeSeal.ofTruths(grouped));
+                    fill(grouping, grouped, input, true, UnaryOperator.identity());
+                };
     }
 
     /** Reducers give the distinct rows of one stretch of keys at a time, and each stretch's groups then leave. */
@@ -114,14 +146,17 @@ record Groupings(Layout layout) {
         return sink -> {
             MemoryBudget kept = layout.query.budget().child();
             Grouping grouping = new Grouping(grouped, atOnce, kept, sink);
-            Countdown open =
-                    new Countdown(input.feeds().size() + input.pipelines().size(), grouping::finish);
-            input.feeds().forEach(feed -> feed.into(Sink.of(grouping::addRows, open)));
-            input.pipelines()
-                    .forEach(pipeline -> layout.exchanges
-                            .gather(Placed.spread(pipeline), partials(grouped), atOnce)
-                            .into(layout.surprises.watch(Sink.of(grouping::addPartials, open), kept, movable)));
+            fill(grouping, grouped, input, atOnce, partials -> layout.surprises.watch(partials, kept, movable));
         };
+    }
+
+    private void fill(Grouping grouping, Plan.Grouped grouped, Placed input, boolean early, UnaryOperator<Sink> watch) {
+        Countdown open = new Countdown(input.feeds().size() + input.pipelines().size(), grouping::finish);
+        input.feeds().forEach(feed -> feed.into(Sink.of(grouping::addRows, open)));
+        input.pipelines()
+                .forEach(pipeline -> layout.exchanges
+                        .gather(Placed.spread(pipeline), partials(grouped), early)
+                        .into(watch.apply(Sink.of(grouping::addPartials, open))));
     }
 
     static Output.Form partials(Plan.Grouped grouped) {

@@ -14,6 +14,7 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
+import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Release;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,15 +44,24 @@ final class RangeSeal implements Seal {
     private int withNullKey;
     private Expression settled = Expression.FALSE;
 
+    /** One of the scans that feed a step. Their units are numbered on from one scan to the next. */
+    record Scanned(Release.ByRange release, Plan.Scan scan, List<Segment> segmentOfUnit) {}
+
     /** @param keyColumn where the key is in the rows that will be tested */
     RangeSeal(Release.ByRange release, int keyColumn, TableRead read) {
-        this.key = new Reference(keyColumn, release.mapping().type());
-        Type stored =
-                read.source().scan().table().columns().get(release.ordinal()).type();
-        Evaluator mapping = Evaluator.of(release.mapping());
-        for (Segment segment : read.segmentOfEachMorsel()) {
-            reachOfUnit.add(reach(segment.statistics().get(release.ordinal()), stored, mapping));
-            count(reachOfUnit.getLast(), 1);
+        this(keyColumn, List.of(new Scanned(release, read.source().scan(), read.segmentOfEachMorsel())));
+    }
+
+    RangeSeal(int keyColumn, List<Scanned> scans) {
+        this.key = new Reference(keyColumn, scans.getFirst().release().mapping().type());
+        for (Scanned scanned : scans) {
+            int ordinal = scanned.release().ordinal();
+            Type stored = scanned.scan().table().columns().get(ordinal).type();
+            Evaluator mapping = Evaluator.of(scanned.release().mapping());
+            for (Segment segment : scanned.segmentOfUnit()) {
+                reachOfUnit.add(reach(segment.statistics().get(ordinal), stored, mapping));
+                count(reachOfUnit.getLast(), 1);
+            }
         }
         this.allBounded = withAnyKey == 0;
     }

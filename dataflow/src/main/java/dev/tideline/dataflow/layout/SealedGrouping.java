@@ -44,7 +44,7 @@ record SealedGrouping(Layout layout, Plan.Grouped step, TableRead read, Supplier
     }
 
     Feed onGateway() {
-        return GatewayFirst.sealed(layout, step, read.byMorsel(), seals.get(), this::byReducers, () -> {});
+        return GatewayFirst.sealed(layout, step, List.of(read.byMorsel()), seals.get(), this::byReducers, () -> {});
     }
 
     Pipeline byReducers() {

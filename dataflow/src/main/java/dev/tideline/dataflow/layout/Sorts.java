@@ -8,6 +8,7 @@ import dev.tideline.plan.SortKey;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certify.OverGroups;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -65,7 +66,7 @@ record Sorts(Layout layout) {
         GatewayFirst.sealed(
                         layout,
                         grouping,
-                        read.byMorsel(),
+                        List.of(read.byMorsel()),
                         seal,
                         new SealedGrouping(layout, grouping, read, seals)::byReducers,
                         () -> prefix.release(seal.precedesUnmerged(prefix.firstKey(), key.descending())))

@@ -77,6 +77,25 @@ class ArrivalOrdersTest {
         assertThat(leftEarly).isGreaterThan(SEEDS / 100);
     }
 
+    @Test
+    void soDoGroupsOverUnionsAndJoins() {
+        List<String> leftEarly = IntStream.range(0, SEEDS / 4)
+                .parallel()
+                .boxed()
+                .flatMap(seed -> tryEveryOrder(seed, (plans, _) -> plans.groupedCombination()).stream())
+                .map(ArrivalOrdersTest::seals)
+                .toList();
+        assertThat(List.of(
+                        "Aggregate ByRanges",
+                        "Aggregate ByRanges, Join MatchesFirst",
+                        "Aggregate ByRanges, Join AfterRight",
+                        "Aggregate ByBounds",
+                        "Aggregate ByBounds, Join MatchesFirst"))
+                .allSatisfy(seals -> assertThat(Collections.frequency(leftEarly, seals))
+                        .as(seals)
+                        .isGreaterThan(SEEDS / 2000));
+    }
+
     /** The steps of a chain that do not release at once, from the top down. */
     private static String seals(Certificate top) {
         return Stream.iterate(

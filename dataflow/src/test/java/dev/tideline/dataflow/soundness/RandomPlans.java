@@ -91,6 +91,44 @@ final class RandomPlans {
         return top(random.nextInt(3) == 0 ? filter(groups) : groups);
     }
 
+    /** Totals by the day, or truths by any column, over unions and joins. */
+    Plan groupedCombination() {
+        Plan input = combination(1 + random.nextInt(2));
+        int width = Plans.width(input);
+        if (random.nextBoolean()) {
+            return totalByKey(Plans.select(input, List.of(random.nextInt(8) == 0 ? width - 3 : DAY, width - 1)));
+        }
+        Column truth = new Column("truth", Type.BOOLEAN, true);
+        Plan tested = new Plan.Project(
+                input,
+                List.of(expressions.column(width), expressions.condition(width, 1)),
+                List.of(columns(1).getFirst(), truth));
+        AggregateCall call = new AggregateCall(expressions.oneOf(BuiltIn.BOOL_OR, BuiltIn.BOOL_AND), List.of(1), truth);
+        return new Plan.Aggregate(tested, random.nextInt(4) == 0 ? List.of() : List.of(0), List.of(call));
+    }
+
+    private Plan combination(int depth) {
+        if (depth == 0) {
+            return random.nextInt(3) == 0 ? filter(scan()) : scan();
+        }
+        Plan left = combination(depth - 1);
+        if (random.nextBoolean()) {
+            return new Plan.Union(List.of(combination(0), Plans.select(left, Plans.positions(0, 4))), columns(4));
+        }
+        Plan.Join.Key key = new Plan.Join.Key(random.nextInt(4), random.nextInt(4), false);
+        // A table is whole only once every node has woken, so many right sides are constants.
+        Plan right = random.nextBoolean()
+                ? combination(0)
+                : new Plan.Rows(
+                        columns(4),
+                        Stream.generate(() -> random.longs(4, 0, 4)
+                                        .<Object>mapToObj(Long::valueOf)
+                                        .toList())
+                                .limit(4)
+                                .toList());
+        return new Plan.Join(expressions.oneOf(JoinKind.values()), left, right, List.of(key), Expression.TRUE);
+    }
+
     /** By the first column, and of the last. */
     private Plan totalByKey(Plan input) {
         return new Plan.Aggregate(

@@ -156,8 +156,8 @@ final class SingleNode {
                         .reduce(BigInteger::add)
                         .map(BigInteger::longValueExact)
                         .orElse(null);
-            case MIN -> values.stream().min(Long::compare).orElse(null);
-            case MAX -> values.stream().max(Long::compare).orElse(null);
+            case MIN, BOOL_AND -> values.stream().min(Long::compare).orElse(null);
+            case MAX, BOOL_OR -> values.stream().max(Long::compare).orElse(null);
             case BIT_OR -> values.stream().reduce((left, right) -> left | right).orElse(null);
             default -> throw new IllegalArgumentException("Not modelled: " + call);
         };

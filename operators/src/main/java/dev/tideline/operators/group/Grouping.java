@@ -35,6 +35,9 @@ public final class Grouping {
     private byte[] states = Room.NO_BYTES;
     private int[] touched = Room.NO_INTS;
 
+    /** Null unless groups are {@linkplain #releaseOnSight released on sight}. */
+    private Evaluator settledOnSight;
+
     /** Every group before this one is closed. */
     private int firstUnclosed;
 
@@ -62,14 +65,13 @@ public final class Grouping {
         Evaluator test = Evaluator.of(settled);
         // A value that is not looked at must not be finalized, since it may overflow for now.
         boolean onlyKeys = Expressions.readsOnly(settled, 0, groups.table().columns());
-        closeGroups((chosen, count) -> {
-            int[] rows = new int[count];
-            int kept = test.select(onlyKeys ? groups.keys(chosen, count) : groups.results(chosen, count), rows);
-            for (int i = 0; i < kept; i++) {
-                chosen[i] = chosen[rows[i]];
-            }
-            return kept;
-        });
+        closeGroups((chosen, count) ->
+                keep(test, onlyKeys ? groups.keys(chosen, count) : groups.results(chosen, count), chosen));
+    }
+
+    /** From now on a group leaves as soon as its values meet this condition, after which no row may change them. */
+    public void releaseOnSight(Expression settled) {
+        settledOnSight = Evaluator.of(settled);
     }
 
     public void finish() {
@@ -107,7 +109,22 @@ public final class Grouping {
         } else if (streamsPassingKeys) {
             int open = listOpen(groupOfRow, count);
             sendPassing(touched, open);
+        } else if (settledOnSight != null) {
+            int open = listOpen(groupOfRow, count);
+            if (open > 0) {
+                close(touched, keep(settledOnSight, groups.results(touched, open), touched));
+            }
         }
+    }
+
+    /** Narrows {@code chosen}, which has a group for each of these rows, to those whose rows pass. */
+    private static int keep(Evaluator test, Batch ofChosen, int[] chosen) {
+        int[] rows = new int[ofChosen.size()];
+        int kept = test.select(ofChosen, rows);
+        for (int i = 0; i < kept; i++) {
+            chosen[i] = chosen[rows[i]];
+        }
+        return kept;
     }
 
     private int listOpen(int[] groupOfRow, int count) {

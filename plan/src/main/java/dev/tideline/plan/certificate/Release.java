@@ -9,6 +9,7 @@ public sealed interface Release {
     default boolean isSealed() {
         return this instanceof ByPartition
                 || this instanceof ByRange
+                || this instanceof ByRanges
                 || this instanceof ByBounds
                 || this instanceof ByMargin;
     }
@@ -45,15 +46,28 @@ public sealed interface Release {
     record ByRange(int key, int ordinal, Expression mapping) implements Release {}
 
     /**
+     * As {@link ByRange}, for a grouping that reads unions and joins too. Every row takes its key from one of some
+     * scans, through the left inputs of the joins, and a group also waits for the whole of their right inputs.
+     *
+     * @param scans how the one key is computed from each of those scans, from left to right
+     */
+    record ByRanges(List<ByRange> scans) implements Release {}
+
+    /**
      * A row leaves once no unmerged segment's bounds could beat it: a group whose aggregates are all extremes, or
      * the next row of a sort. Between the step and the scan are only filters and projections, and beneath a sort
-     * perhaps a grouping that is sealed by the range of the sort's first key.
+     * perhaps a grouping that is sealed by the range of the sort's first key. Truths alone need no statistics, so
+     * any steps may lie beneath them.
      *
      * @param ordinals the table column that each aggregate reads, or that the sort begins with
      */
     record ByBounds(List<Integer> ordinals) implements Release {
         /** In place of a column, for BOOL_OR and BOOL_AND: nothing is beyond TRUE and FALSE. */
         public static final int TRUTH = -1;
+
+        public boolean areTruths() {
+            return ordinals.stream().allMatch(ordinal -> ordinal == TRUTH);
+        }
     }
 
     /**

@@ -18,8 +18,7 @@ final class Frontiers {
     private Frontiers() {}
 
     static Optional<Verdict> ofExtremes(Plan.Grouped grouped, Snapshot snapshot) {
-        if (grouped.calls().isEmpty()
-                || StoredColumns.scanBeneath(grouped.input()).isEmpty()) {
+        if (grouped.calls().isEmpty() || !givesRowsAsTheyCome(grouped.input())) {
             return Optional.empty();
         }
         List<Integer> ordinals = new ArrayList<>();
@@ -59,6 +58,16 @@ final class Frontiers {
                                         == 0)
                                 .isPresent())
                 .map(groups -> groups.seal().ordinal());
+    }
+
+    /** Over any other step, the rows would mostly come at the end anyway. */
+    private static boolean givesRowsAsTheyCome(Plan plan) {
+        return switch (plan) {
+            case Plan.Scan _ -> true;
+            case Plan.Filter _, Plan.Project _, Plan.Join _, Plan.Union _ ->
+                plan.inputs().stream().anyMatch(Frontiers::givesRowsAsTheyCome);
+            default -> false;
+        };
     }
 
     private static Verdict verdict(List<Integer> ordinals, String because) {

@@ -74,6 +74,7 @@ final class Rules {
         return Seals.byPartition(grouped)
                 .or(() -> Seals.byRange(grouped, grouped.keys(), snapshot))
                 .or(() -> Frontiers.ofExtremes(grouped, snapshot))
+                .or(() -> Seals.byRanges(grouped, snapshot))
                 .or(() -> Margins.of(grouped, type.motions(), snapshot))
                 .orElse(atEnd(
                         grouped instanceof Plan.Having

@@ -7,17 +7,21 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
+import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
 import dev.tideline.plan.Rising;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.estimate.Range;
 import dev.tideline.plan.estimate.Ranges;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Finds groupings and windows in which metadata shows that each key depends on only some of the snapshot. */
 final class Seals {
@@ -88,6 +92,59 @@ final class Seals {
             }
         }
         return Optional.ofNullable(best);
+    }
+
+    /** For a grouping over unions and joins, the first key that the bounds of the scans beneath it tell apart. */
+    static Optional<Verdict> byRanges(Plan.Grouped grouped, Snapshot snapshot) {
+        List<Expression> columns = Expressions.references(grouped.input().columns());
+        for (int key = 0; key < grouped.keys().size(); key++) {
+            List<Source> sources =
+                    traceAll(grouped.input(), columns.get(grouped.keys().get(key)));
+            List<Release.ByRange> scans = new ArrayList<>();
+            boolean useful = false;
+            for (Source source : sources) {
+                if (Bounds.table(snapshot, source.scan()).orElse(null) instanceof TableSnapshot table
+                        && !mayFail(table, source)) {
+                    scans.add(new Release.ByRange(key, source.ordinal(), source.mapping()));
+                    useful |= boundsDiffer(table, source.ordinal());
+                }
+            }
+            if (useful && scans.size() == sources.size()) {
+                String name = grouped.columns().get(key).name();
+                return Optional.of(new Verdict(
+                        new Release.ByRanges(scans),
+                        Wait.BARRIER,
+                        "every partition may add to a group, though it can leave once the scans are past its " + name));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Follows a key into every input of a union, and the left of a join. Returns nothing if some path is lost. */
+    private static List<Source> traceAll(Plan plan, Expression key) {
+        return switch (plan) {
+            case Plan.Filter filter -> traceAll(filter.input(), key);
+            case Plan.Project project -> traceAll(project.input(), Expressions.substitute(key, project.expressions()));
+            case Plan.Union union -> {
+                List<List<Source>> each = union.inputs().stream()
+                        .map(input -> traceAll(input, key))
+                        .toList();
+                yield each.contains(List.of())
+                        ? List.of()
+                        : each.stream().flatMap(List::stream).toList();
+            }
+            case Plan.Join join
+            when join.kind() != JoinKind.FULL
+                    && Expressions.readsOnly(key, 0, Plans.width(join.left()))
+                    && !recurses(join.right()) -> traceAll(join.left(), key);
+            default -> Stream.ofNullable(trace(plan, key)).toList();
+        };
+    }
+
+    private static boolean recurses(Plan plan) {
+        return plan instanceof Plan.Recursion
+                || plan instanceof Plan.Found
+                || plan.inputs().stream().anyMatch(Seals::recurses);
     }
 
     /** Returns null unless only filters and projections lead down to a scan. */

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Looks through filters and projections to the table, whose segments' statistics then bound a step's input. */
-final class StoredColumns {
+public final class StoredColumns {
     static final int PAGES_SAMPLED = 64;
 
     /** A segment that is this many times smaller than the largest says nothing about how the table is ordered. */
@@ -40,7 +40,7 @@ final class StoredColumns {
                 .isPresent();
     }
 
-    static Optional<Plan.Scan> scanBeneath(Plan plan) {
+    public static Optional<Plan.Scan> scanBeneath(Plan plan) {
         return switch (plan) {
             case Plan.Scan scan -> Optional.of(scan);
             case Plan.Filter _, Plan.Project _ -> scanBeneath(plan.inputs().getFirst());

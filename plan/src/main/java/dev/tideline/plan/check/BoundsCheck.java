@@ -27,7 +27,7 @@ final class BoundsCheck {
                     && (!sort.keys().getFirst().nullsFirst() || hasNoNulls(sort, ordinals.getFirst(), snapshot));
         }
         Plan input = step.plan().inputs().getFirst();
-        if (!isRowByRow(input)) {
+        if (!isRowByRow(input) && !(step.release() instanceof Release.ByBounds bounds && bounds.areTruths())) {
             return false;
         }
         if (step.release() instanceof Release.ByMargin margin) {
@@ -96,6 +96,7 @@ final class BoundsCheck {
             return ordinal == Release.ByBounds.TRUTH;
         }
         return (call.function() == BuiltIn.MIN || call.function() == BuiltIn.MAX)
+                && ordinal != Release.ByBounds.TRUTH
                 && isCopy(input, call.arguments().getFirst(), ordinal);
     }
 

@@ -80,7 +80,7 @@ public final class Checker {
         return switch (release) {
             case Release.AtOnce _ -> Timing.AT_ONCE;
             case Release.AfterRight _ -> Timing.AFTER_RIGHT;
-            case Release.ByPartition _, Release.ByRange _ -> Timing.BY_SEAL;
+            case Release.ByPartition _, Release.ByRange _, Release.ByRanges _ -> Timing.BY_SEAL;
             case Release.MatchesFirst _ -> Timing.MATCHES_FIRST;
             case Release.ByBounds _, Release.ByMargin _ -> Timing.BY_BOUNDS;
             case Release.AtEnd _ -> Timing.AT_END;

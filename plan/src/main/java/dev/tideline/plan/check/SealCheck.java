@@ -4,10 +4,12 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -22,6 +24,8 @@ final class SealCheck {
         List<Integer> positions = switch (certificate.release()) {
             case Release.ByPartition seal -> seal.keys();
             case Release.ByRange seal -> List.of(seal.key());
+            case Release.ByRanges seal ->
+                seal.scans().stream().map(Release.ByRange::key).distinct().toList();
             default -> List.of();
         };
         if (positions.isEmpty() || positions.stream().anyMatch(key -> key < 0 || key >= keyColumns.size())) {
@@ -33,7 +37,39 @@ final class SealCheck {
                 .<Expression>map(
                         column -> new Reference(column, input.plan().types().get(column)))
                 .toList();
+        if (certificate.release() instanceof Release.ByRanges(List<Release.ByRange> scans)) {
+            Iterator<Release.ByRange> claims = scans.iterator();
+            return plan instanceof Plan.Grouped
+                    && keys.size() == 1
+                    && confinedToScans(input, keys, claims)
+                    && !claims.hasNext();
+        }
         return confined(input, keys, certificate.release());
+    }
+
+    /** Carries one key down both sides of unions and the left of joins. Each scan uses up the next claim. */
+    private static boolean confinedToScans(Certificate step, List<Expression> key, Iterator<Release.ByRange> claims) {
+        if (key.contains(null) || step.release() instanceof Release.AtEnd) {
+            return false;
+        }
+        return switch (step.plan()) {
+            case Plan.Scan scan -> claims.hasNext() && matches(scan, key, claims.next());
+            case Plan.Filter _, Plan.Project _ ->
+                confinedToScans(step.inputs().getFirst(), below(step.plan(), key), claims);
+            case Plan.Union _ ->
+                step.release() instanceof Release.AtOnce
+                        && step.inputs().stream().allMatch(input -> confinedToScans(input, key, claims));
+            case Plan.Join join ->
+                join.kind() != JoinKind.FULL
+                        && endsWithItsPieces(join.right())
+                        && confinedToScans(step.inputs().getFirst(), below(join, key), claims);
+            default -> false;
+        };
+    }
+
+    private static boolean endsWithItsPieces(Plan plan) {
+        return !(plan instanceof Plan.Recursion || plan instanceof Plan.Found)
+                && plan.inputs().stream().allMatch(SealCheck::endsWithItsPieces);
     }
 
     /** Carries the keys down to the scan, where they must be what the seal says they are. */
@@ -93,6 +129,7 @@ final class SealCheck {
                     position < grouped.keys().size()
                             ? new Reference(grouped.keys().get(position), column.type())
                             : null;
+                case Plan.Join join -> position < join.left().columns().size() ? column : null;
                 case Plan.Window window -> position < window.input().columns().size() ? column : null;
                 default -> column;
             };

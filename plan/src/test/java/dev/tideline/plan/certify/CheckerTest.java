@@ -132,6 +132,40 @@ class CheckerTest {
     }
 
     @Test
+    void onlyTruthsAreBoundedOverAJoin() {
+        Release truth = new Release.ByBounds(List.of(Release.ByBounds.TRUTH));
+        Plan flags = new Plan.Project(
+                join(JoinKind.INNER),
+                List.of(Expressions.test(Function.LESS, column(AMOUNT), number(0))),
+                List.of(new Column("flag", Type.BOOLEAN, true)));
+        AggregateCall any =
+                new AggregateCall(BuiltIn.BOOL_OR, List.of(0), flags.columns().getFirst());
+        assertAccepted(new Plan.Aggregate(flags, List.of(), List.of(any)), truth);
+        assertRejected(new Plan.Aggregate(flags, List.of(), List.of(any, aggregate(BuiltIn.COUNT, 0))), truth);
+        Plan greatest = new Plan.Aggregate(join(JoinKind.INNER), List.of(), List.of(aggregate(BuiltIn.MAX, AMOUNT)));
+        assertRejected(greatest, truth);
+        assertRejected(greatest, new Release.ByBounds(List.of(AMOUNT)));
+    }
+
+    @Test
+    void rangesMustCoverEveryScanThatGivesKeys() {
+        Release.ByRange byDay = new Release.ByRange(0, DAY, column(0));
+        Release.ByRange byKey = new Release.ByRange(0, KEY, column(0));
+        Plan union = totals(new Plan.Union(List.of(SCAN, withFirstColumn(column(DAY))), SCAN.columns()), 0);
+        assertAccepted(union, new Release.ByRanges(List.of(byKey, byDay)));
+        assertRejected(union, new Release.ByRanges(List.of(byKey)));
+        assertRejected(union, new Release.ByRanges(List.of(byKey, byKey)));
+        assertRejected(union, new Release.ByRanges(List.of(byKey, byDay, byDay)));
+
+        Release one = new Release.ByRanges(List.of(byDay));
+        assertAccepted(totals(join(JoinKind.INNER), DAY), one);
+        assertAccepted(totals(join(JoinKind.LEFT), DAY), one);
+        assertRejected(totals(join(JoinKind.FULL), DAY), one);
+        assertRejected(totals(join(JoinKind.INNER), SCAN.columns().size() + DAY), one);
+        assertRejected(totals(new Plan.Limit(SCAN, 0, 5), DAY), one);
+    }
+
+    @Test
     void aMarginMustBeTheSummedColumnsAndOnTheSideThatMatters() {
         Plan above = having(BuiltIn.SUM, AMOUNT, Function.GREATER, column(1));
         Release.ByMargin.Sum least = new Release.ByMargin.Sum(0, AMOUNT, true);

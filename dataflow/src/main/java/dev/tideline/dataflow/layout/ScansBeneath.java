@@ -1,0 +1,48 @@
+package dev.tideline.dataflow.layout;
+
+import dev.tideline.dataflow.gateway.Pipeline;
+import dev.tideline.dataflow.gateway.Seal;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.roster.ScanUnits;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certificate.Release;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The range seal of a grouping over unions and joins. It takes their layout as it finds it, so it slows no join down. */
+final class ScansBeneath {
+    private ScansBeneath() {}
+
+    /** Empty unless each unit is part of one segment, and gives all its rows in one pass. A broadcast keeps that so. */
+    static Optional<Seal> seal(Plan.Grouped step, Release.ByRanges release, Placed input) {
+        List<Plan> scans = leftLeaves(step.input());
+        if (!input.isAllSpread() || input.pipelines().size() != scans.size()) {
+            return Optional.empty();
+        }
+        List<RangeSeal.Scanned> scanned = new ArrayList<>();
+        for (int index = 0; index < scans.size(); index++) {
+            Pipeline pipeline = input.pipelines().get(index);
+            if (!(pipeline.source() instanceof Job.Source.Table table
+                    && table.scan().equals(scans.get(index))
+                    && table.neighbours().isEmpty()
+                    && pipeline.inputs().stream().noneMatch(Pipeline.Input::piecemeal)
+                    && pipeline.scanUnits() instanceof ScanUnits units)) {
+                return Optional.empty();
+            }
+            scanned.add(new RangeSeal.Scanned(release.scans().get(index), table.scan(), units.segmentOfEachUnit()));
+        }
+        return Optional.of(new RangeSeal(release.scans().getFirst().key(), scanned));
+    }
+
+    private static List<Plan> leftLeaves(Plan plan) {
+        if (plan instanceof Plan.Union) {
+            return plan.inputs().stream()
+                    .flatMap(input -> leftLeaves(input).stream())
+                    .toList();
+        }
+        return plan.inputs().isEmpty()
+                ? List.of(plan)
+                : leftLeaves(plan.inputs().getFirst());
+    }
+}
