@@ -19,3 +19,7 @@ SELECT p.id, bool_and(s.x > 0) FROM patients p FULL JOIN samples s ON s.lab = p.
 SELECT bool_or(v.fee > p.age) FROM visits v JOIN patients p ON p.id = v.patient
 SELECT k, bool_or(b) FROM (SELECT patient % 1000 AS k, late AS b FROM visits UNION ALL SELECT lab, x > 0 FROM samples) u GROUP BY k
 SELECT p.age FROM patients p JOIN samples s ON s.lab = p.ward GROUP BY 1 HAVING bool_or(s.x > p.age) = bool_or(s.x > 0)
+-- Sorted groups over unions and joins.
+SELECT v.day, w.floor, count(*) FROM visits v LEFT JOIN wards w ON w.ward = v.ward GROUP BY 1, 2 ORDER BY 1, 2
+SELECT v.day, p.age, sum(v.fee * p.age) FROM visits v JOIN patients p ON p.id = v.patient GROUP BY 1, 2 ORDER BY 1 DESC, 2 LIMIT 70
+SELECT day, sum(fee) FROM (SELECT day, fee FROM visits WHERE late UNION ALL SELECT day + 1, -fee FROM visits) u GROUP BY day ORDER BY day DESC NULLS LAST

@@ -3,7 +3,6 @@ package dev.tideline.dataflow.layout;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.gateway.Pipeline;
-import dev.tideline.dataflow.gateway.Seal;
 import dev.tideline.dataflow.gateway.Shuffle;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Output;
@@ -19,6 +18,7 @@ import dev.tideline.plan.certify.StoredColumns;
 import dev.tideline.plan.estimate.Bounds;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -28,6 +28,11 @@ import java.util.stream.IntStream;
  */
 record Groupings(Layout layout) {
     Placed place(Certificate step, boolean early) {
+        return place(step, early, _ -> {});
+    }
+
+    /** @param whenReleased hears, over unions and joins, each time that all the groups that a seal has settled are out */
+    Placed place(Certificate step, boolean early, Consumer<RangeSeal> whenReleased) {
         Plan.Grouped grouped = (Plan.Grouped) step.plan();
         if (grouped.unmergeable().isPresent()) {
             Feed rows = layout.gather(Layout.input(step), false);
@@ -71,14 +76,14 @@ record Groupings(Layout layout) {
         if (early
                 && few
                 && step.release() instanceof Release.ByRanges ranges
-                && ScansBeneath.seal(grouped, ranges, input).orElse(null) instanceof Seal seal) {
+                && ScansBeneath.seal(grouped, ranges, input).orElse(null) instanceof RangeSeal seal) {
             return Placed.onGateway(GatewayFirst.sealed(
                     layout,
                     grouped,
                     input.pipelines(),
                     seal,
                     () -> byReducers(grouped, input.pipelines(), false),
-                    () -> {}));
+                    () -> whenReleased.accept(seal)));
         }
         Optional<Pipeline> local =
                 early || large ? Optional.empty() : new WholePartitions(layout).group(grouped, input);

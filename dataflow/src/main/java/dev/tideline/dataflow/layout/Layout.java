@@ -71,7 +71,12 @@ public final class Layout {
         }
         Optional<Feed> lookedUp = recursions.placeLookup(step, early);
         Placed placed = lookedUp.map(Placed::onGateway).orElseGet(() -> byKind(step, early));
-        return placed.then(top -> analysis.giving(step.plan(), top), sink -> analysis.leaving(step.plan(), sink));
+        return measured(step.plan(), placed);
+    }
+
+    /** Tells the analysis that these are the step's rows. */
+    Placed measured(Plan step, Placed rows) {
+        return rows.then(top -> analysis.giving(step, top), sink -> analysis.leaving(step, sink));
     }
 
     /** A fragment with one more step on top. */

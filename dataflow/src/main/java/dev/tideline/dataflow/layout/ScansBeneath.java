@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.layout;
 
 import dev.tideline.dataflow.gateway.Pipeline;
-import dev.tideline.dataflow.gateway.Seal;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.roster.ScanUnits;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certify.OverGroups;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,8 +15,8 @@ final class ScansBeneath {
     private ScansBeneath() {}
 
     /** Empty unless each unit is part of one segment, and gives all its rows in one pass. A broadcast keeps that so. */
-    static Optional<Seal> seal(Plan.Grouped step, Release.ByRanges release, Placed input) {
-        List<Plan> scans = leftLeaves(step.input());
+    static Optional<RangeSeal> seal(Plan.Grouped step, Release.ByRanges release, Placed input) {
+        List<Plan.Scan> scans = OverGroups.scansOfKeys(step.input());
         if (!input.isAllSpread() || input.pipelines().size() != scans.size()) {
             return Optional.empty();
         }
@@ -33,16 +33,5 @@ final class ScansBeneath {
             scanned.add(new RangeSeal.Scanned(release.scans().get(index), table.scan(), units.segmentOfEachUnit()));
         }
         return Optional.of(new RangeSeal(release.scans().getFirst().key(), scanned));
-    }
-
-    private static List<Plan> leftLeaves(Plan plan) {
-        if (plan instanceof Plan.Union) {
-            return plan.inputs().stream()
-                    .flatMap(input -> leftLeaves(input).stream())
-                    .toList();
-        }
-        return plan.inputs().isEmpty()
-                ? List.of(plan)
-                : leftLeaves(plan.inputs().getFirst());
     }
 }

@@ -1,7 +1,6 @@
 package dev.tideline.dataflow.layout;
 
 import dev.tideline.columns.Sink;
-import dev.tideline.dataflow.gateway.Seal;
 import dev.tideline.dataflow.protocol.Output;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.SortKey;
@@ -10,8 +9,9 @@ import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certify.OverGroups;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** A sort runs on the gateway. Its first rows leave early if segments' bounds show that nothing can precede them. */
 record Sorts(Layout layout) {
@@ -31,9 +31,10 @@ record Sorts(Layout layout) {
                 return sink -> sendRows(read, form, bounds, key, new SortedPrefix(layout, sort, out.apply(sink)));
             }
             // Many groups belong on reducers, where the gateway cannot tell when all those before a bound have left.
-            if (new Groupings(layout).areFew(groups.get().grouping())) {
-                TableRead read = inOrder(groups.get().grouping().input(), bounds, key);
-                return sink -> sendGroups(read, groups.get(), key, new SortedPrefix(layout, sort, out.apply(sink)));
+            if (new Groupings(layout)
+                    .areFew((Plan.Grouped) groups.get().grouping().plan())) {
+                return sortedGroups(
+                        groups.get(), bounds, key, form, sink -> new SortedPrefix(layout, sort, out.apply(sink)));
             }
         }
         return unsorted(layout, step, form).through(sink -> out.apply(sink).sorter(sort));
@@ -55,22 +56,38 @@ record Sorts(Layout layout) {
         });
     }
 
-    private void sendGroups(TableRead read, OverGroups groups, SortKey key, SortedPrefix prefix) {
-        Plan.Grouped grouping = groups.grouping();
-        Supplier<Seal> seals = () -> new RangeSeal(groups.seal(), groups.seal().key(), read);
-        RangeSeal seal = new RangeSeal(groups.seal(), groups.seal().key(), read);
-        Sink sink = prefix;
-        for (Plan step : groups.between().reversed()) {
-            sink = Layout.rowByRow(step, layout.analysis.leaving(step, sink));
+    private Feed sortedGroups(
+            OverGroups groups,
+            Release.ByBounds bounds,
+            SortKey key,
+            Output.Form form,
+            Function<Sink, SortedPrefix> sorter) {
+        AtomicReference<SortedPrefix> prefix = new AtomicReference<>();
+        Consumer<RangeSeal> whenReleased =
+                seal -> prefix.get().release(seal.precedesUnmerged(prefix.get().firstKey(), key.descending()));
+        Plan.Grouped grouping = (Plan.Grouped) groups.grouping().plan();
+        Placed rows = layout.measured(
+                grouping,
+                groups.grouping().release() instanceof Release.ByRange range
+                        ? Placed.onGateway(
+                                ofOneScan(grouping, range, inOrder(grouping.input(), bounds, key), whenReleased))
+                        : new Groupings(layout).place(groups.grouping(), true, whenReleased));
+        for (Plan step : groups.between()) {
+            rows = layout.measured(step, Layout.rowByRow(step, rows));
         }
-        GatewayFirst.sealed(
-                        layout,
-                        grouping,
-                        List.of(read.byMorsel()),
-                        seal,
-                        new SealedGrouping(layout, grouping, read, seals)::byReducers,
-                        () -> prefix.release(seal.precedesUnmerged(prefix.firstKey(), key.descending())))
-                .into(layout.analysis.leaving(grouping, sink));
+        return layout.exchanges.gather(rows, form, false).through(sink -> {
+            prefix.set(sorter.apply(sink));
+            return prefix.get();
+        });
+    }
+
+    private Feed ofOneScan(
+            Plan.Grouped grouping, Release.ByRange range, TableRead read, Consumer<RangeSeal> whenReleased) {
+        RangeSeal seal = new RangeSeal(range, range.key(), read);
+        SealedGrouping moved =
+                new SealedGrouping(layout, grouping, read, () -> new RangeSeal(range, range.key(), read));
+        return GatewayFirst.sealed(
+                layout, grouping, List.of(read.byMorsel()), seal, moved::byReducers, () -> whenReleased.accept(seal));
     }
 
     private static Feed unsorted(Layout layout, Certificate sort, Output.Form form) {

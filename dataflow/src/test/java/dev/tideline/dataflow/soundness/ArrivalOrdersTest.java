@@ -75,6 +75,12 @@ class ArrivalOrdersTest {
                         tryEveryOrder(seed, (plans, _) -> plans.sortedGroups()).isPresent())
                 .count();
         assertThat(leftEarly).isGreaterThan(SEEDS / 100);
+        long overOthers = IntStream.range(0, SEEDS / 8)
+                .parallel()
+                .filter(seed -> tryEveryOrder(seed, (plans, _) -> plans.sortedCombination())
+                        .isPresent())
+                .count();
+        assertThat(overOthers).isGreaterThan(SEEDS / 400);
     }
 
     @Test

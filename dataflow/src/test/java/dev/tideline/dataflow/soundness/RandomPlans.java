@@ -107,6 +107,11 @@ final class RandomPlans {
         return new Plan.Aggregate(tested, random.nextInt(4) == 0 ? List.of() : List.of(0), List.of(call));
     }
 
+    Plan sortedCombination() {
+        Plan input = combination(1 + random.nextInt(2));
+        return top(totalByKey(Plans.select(input, List.of(DAY, Plans.width(input) - 1))));
+    }
+
     private Plan combination(int depth) {
         if (depth == 0) {
             return random.nextInt(3) == 0 ? filter(scan()) : scan();

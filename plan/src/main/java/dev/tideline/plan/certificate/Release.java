@@ -59,7 +59,7 @@ public sealed interface Release {
      * perhaps a grouping that is sealed by the range of the sort's first key. Truths alone need no statistics, so
      * any steps may lie beneath them.
      *
-     * @param ordinals the table column that each aggregate reads, or that the sort begins with
+     * @param ordinals the table column that each aggregate reads, or that the sort begins with in each scan
      */
     record ByBounds(List<Integer> ordinals) implements Release {
         /** In place of a column, for BOOL_OR and BOOL_AND: nothing is beyond TRUE and FALSE. */

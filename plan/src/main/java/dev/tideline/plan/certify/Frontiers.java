@@ -12,6 +12,7 @@ import dev.tideline.plan.estimate.Bounds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Finds extremes and sorts whose rows can leave because nothing in an unmerged segment could beat them. */
 final class Frontiers {
@@ -41,23 +42,27 @@ final class Frontiers {
         return sort.keys().stream()
                 .findFirst()
                 .flatMap(key -> clustered(sort.input(), key.column(), !key.nullsFirst(), snapshot)
+                        .map(List::of)
                         .or(() -> sealed(input, key, snapshot)))
-                .map(ordinal -> verdict(
-                        List.of(ordinal),
+                .map(ordinals -> verdict(
+                        ordinals,
                         "any partition may hold the last row, though one leaves once nothing unmerged can precede it"));
     }
 
-    /** The table column whose ranges seal the groups by this key. Groups before every unmerged range have all left. */
-    private static Optional<Integer> sealed(Certificate input, SortKey key, Snapshot snapshot) {
+    /** The table columns whose ranges seal the groups by this key. Groups before every unmerged range have all left. */
+    private static Optional<List<Integer>> sealed(Certificate input, SortKey key, Snapshot snapshot) {
         return OverGroups.of(input, key.column())
-                .filter(groups -> !key.nullsFirst()
-                        || StoredColumns.scanBeneath(groups.grouping().input())
-                                .flatMap(scan -> Bounds.table(snapshot, scan))
-                                .filter(table -> table.statistics(groups.seal().ordinal())
-                                                .nulls()
-                                        == 0)
-                                .isPresent())
-                .map(groups -> groups.seal().ordinal());
+                .map(groups ->
+                        groups.scans().stream().map(Release.ByRange::ordinal).toList())
+                .filter(ordinals ->
+                        !key.nullsFirst() || haveNoNulls(OverGroups.scansOfKeys(input.plan()), ordinals, snapshot));
+    }
+
+    private static boolean haveNoNulls(List<Plan.Scan> scans, List<Integer> ordinals, Snapshot snapshot) {
+        return IntStream.range(0, scans.size())
+                .allMatch(scan -> Bounds.table(snapshot, scans.get(scan))
+                        .filter(table -> table.statistics(ordinals.get(scan)).nulls() == 0)
+                        .isPresent());
     }
 
     /** Over any other step, the rows would mostly come at the end anyway. */

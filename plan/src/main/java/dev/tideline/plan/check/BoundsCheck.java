@@ -10,6 +10,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -21,10 +22,9 @@ final class BoundsCheck {
     static boolean holds(Certificate step, Snapshot snapshot) {
         if (step.plan() instanceof Plan.Sort sort) {
             return step.release() instanceof Release.ByBounds(List<Integer> ordinals)
-                    && ordinals.size() == 1
                     && !sort.keys().isEmpty()
-                    && leads(step.inputs().getFirst(), sort.keys().getFirst().column(), ordinals.getFirst())
-                    && (!sort.keys().getFirst().nullsFirst() || hasNoNulls(sort, ordinals.getFirst(), snapshot));
+                    && leads(step.inputs().getFirst(), sort.keys().getFirst().column(), ordinals)
+                    && (!sort.keys().getFirst().nullsFirst() || hasNoNulls(sort, ordinals.iterator(), snapshot));
         }
         Plan input = step.plan().inputs().getFirst();
         if (!isRowByRow(input) && !(step.release() instanceof Release.ByBounds bounds && bounds.areTruths())) {
@@ -43,31 +43,41 @@ final class BoundsCheck {
     }
 
     /** Whether all rows whose column is beyond the unmerged segments' bounds have left this step. */
-    private static boolean leads(Certificate step, int column, int ordinal) {
+    private static boolean leads(Certificate step, int column, List<Integer> ordinals) {
         if (step.plan() instanceof Plan.Grouped grouping) {
             // The seal itself is checked when its own step's turn comes.
-            return step.release() instanceof Release.ByRange seal
-                    && seal.key() == column
-                    && seal.ordinal() == ordinal
-                    && isRowByRow(grouping.input());
+            List<Release.ByRange> scans = switch (step.release()) {
+                case Release.ByRange seal when isRowByRow(grouping.input()) -> List.of(seal);
+                case Release.ByRanges seal -> seal.scans();
+                default -> List.of();
+            };
+            return !scans.isEmpty()
+                    && scans.stream().allMatch(scan -> scan.key() == column)
+                    && scans.stream().map(Release.ByRange::ordinal).toList().equals(ordinals);
         }
         return step.release() instanceof Release.AtOnce
                 && switch (step.plan()) {
-                    case Plan.Scan scan -> scan.ordinals().get(column) == ordinal;
-                    case Plan.Filter _ -> leads(step.inputs().getFirst(), column, ordinal);
+                    case Plan.Scan scan ->
+                        ordinals.equals(List.of(scan.ordinals().get(column)));
+                    case Plan.Filter _ -> leads(step.inputs().getFirst(), column, ordinals);
                     case Plan.Project project ->
                         project.expressions().get(column) instanceof Expression.Reference copied
-                                && leads(step.inputs().getFirst(), copied.column(), ordinal);
+                                && leads(step.inputs().getFirst(), copied.column(), ordinals);
                     default -> false;
                 };
     }
 
-    private static boolean hasNoNulls(Plan plan, int ordinal, Snapshot snapshot) {
-        if (!(plan instanceof Plan.Scan scan)) {
-            return hasNoNulls(plan.inputs().getFirst(), ordinal, snapshot);
-        }
-        TableSnapshot table = snapshot.tables().get(scan.table().name());
-        return table != null && table.statistics(ordinal).nulls() == 0;
+    /** Each scan that gives keys uses up the next of the columns. */
+    private static boolean hasNoNulls(Plan plan, Iterator<Integer> ordinals, Snapshot snapshot) {
+        return switch (plan) {
+            case Plan.Scan scan ->
+                ordinals.hasNext()
+                        && snapshot.tables().get(scan.table().name()) instanceof TableSnapshot table
+                        && table.statistics(ordinals.next()).nulls() == 0;
+            case Plan.Leaf _ -> false;
+            case Plan.Union union -> union.inputs().stream().allMatch(input -> hasNoNulls(input, ordinals, snapshot));
+            default -> hasNoNulls(plan.inputs().getFirst(), ordinals, snapshot);
+        };
     }
 
     private static boolean isRowByRow(Plan plan) {

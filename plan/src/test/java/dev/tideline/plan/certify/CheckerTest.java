@@ -157,6 +157,14 @@ class CheckerTest {
         assertRejected(union, new Release.ByRanges(List.of(byKey, byKey)));
         assertRejected(union, new Release.ByRanges(List.of(byKey, byDay, byDay)));
 
+        Certificate sealed = claiming(union, new Release.ByRanges(List.of(byKey, byDay)));
+        assertThat(objectionToSorting(sealed, 0, new Release.ByBounds(List.of(KEY, DAY))))
+                .isEmpty();
+        assertThat(objectionToSorting(sealed, 0, new Release.ByBounds(List.of(KEY))))
+                .isPresent();
+        assertThat(objectionToSorting(sealed, 1, new Release.ByBounds(List.of(KEY, DAY))))
+                .isPresent();
+
         Release one = new Release.ByRanges(List.of(byDay));
         assertAccepted(totals(join(JoinKind.INNER), DAY), one);
         assertAccepted(totals(join(JoinKind.LEFT), DAY), one);
