@@ -12,8 +12,8 @@ import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.plan.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** The stripe of a segment that a scanner is at, and the rows still wanted. A column is fetched only when asked for. */
 final class Stripe {
@@ -25,6 +25,7 @@ final class Stripe {
 
     private final List<Integer> ordinals;
     private final Chunk[] chunks;
+    private final BitSet fetched = new BitSet();
     private final int placeColumn;
     private SegmentReader segment;
     private int number;
@@ -42,6 +43,7 @@ final class Stripe {
         this.segment = segment;
         this.number = number;
         Arrays.fill(chunks, null);
+        fetched.clear();
         selection.selectFirst(rows);
     }
 
@@ -60,17 +62,14 @@ final class Stripe {
     Chunk chunk(int column) {
         if (chunks[column] == null) {
             Heap.check();
+            fetched.set(column);
             chunks[column] = segment.chunk(number, ordinals.get(column));
         }
         return chunks[column];
     }
 
     List<Integer> fetchedOrdinals() {
-        return IntStream.range(0, chunks.length)
-                .filter(column -> chunks[column] != null)
-                .mapToObj(ordinals::get)
-                .sorted()
-                .toList();
+        return fetched.stream().mapToObj(ordinals::get).sorted().toList();
     }
 
     /** Decodes the slice's rows. */

@@ -128,6 +128,14 @@ class ScannerTest {
     }
 
     @Test
+    void remembersWhichColumnsAScanFetched() {
+        RandomTable table = new RandomTable(new Random(1), 100);
+        Scanner scanner = new Scanner(SCAN, Expression.TRUE, List.of(3, 1), List.of());
+        scan(scanner, table.segment, 0, 100);
+        assertThat(scanner.fetchedOrdinals()).containsExactly(1, 3);
+    }
+
+    @Test
     void comparesPackedNumbersOfEveryWidth() {
         Random random = new Random(1);
         for (int width = 1; width <= Long.SIZE; width++) {
