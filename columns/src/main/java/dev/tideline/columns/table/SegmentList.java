@@ -9,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.RandomAccess;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -86,11 +88,20 @@ public final class SegmentList extends AbstractList<Segment> implements RandomAc
 
     private final List<Slice> slices;
     private final int size;
+    private final Map<Object, Object> derived = new ConcurrentHashMap<>();
     private volatile Segment[] unpacked;
 
     public SegmentList(List<Slice> slices) {
         this.slices = slices;
         this.size = slices.stream().mapToInt(Slice::size).sum();
+    }
+
+    /**
+     * Something that depends only on these segments and the key. It is kept as long as the list is, which for a whole
+     * table of moderate size is until its next commit.
+     */
+    public <T> T derived(Object key, Class<T> type, Supplier<T> make) {
+        return type.cast(derived.computeIfAbsent(key, _ -> make.get()));
     }
 
     /** By partition, and within each in arrival order. */

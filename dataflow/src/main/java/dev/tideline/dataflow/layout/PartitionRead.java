@@ -30,7 +30,7 @@ record PartitionRead(Pipeline whole, TableRead scattered) {
         List<List<Slice>> whole = new ArrayList<>();
         List<Slice> scattered = new ArrayList<>();
         for (List<Slice> partition : partitions.values()) {
-            if (partition.stream().mapToLong(Slice::rows).sum() <= mostRows && sharesReplicas(partition)) {
+            if (rows(partition) <= mostRows && sharesReplicas(partition)) {
                 whole.add(partition);
             } else {
                 scattered.addAll(partition);
@@ -39,11 +39,20 @@ record PartitionRead(Pipeline whole, TableRead scattered) {
         return new PartitionRead(read.byPartition(whole), read.only(scattered));
     }
 
+    private static long rows(List<Slice> partition) {
+        long rows = 0;
+        for (Slice slice : partition) {
+            rows += slice.rows();
+        }
+        return rows;
+    }
+
     private static boolean sharesReplicas(List<Slice> partition) {
-        return partition.stream()
-                        .flatMap(slice -> slice.byReplicas().keySet().stream())
-                        .distinct()
-                        .count()
-                == 1;
+        return partition.size() == 1 && partition.getFirst().page().isTogether()
+                || partition.stream()
+                                .flatMap(slice -> slice.byReplicas().keySet().stream())
+                                .distinct()
+                                .count()
+                        == 1;
     }
 }

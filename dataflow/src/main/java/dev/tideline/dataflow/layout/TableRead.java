@@ -88,7 +88,11 @@ record TableRead(Job.Source.Table source, Plan fragment, SegmentList segments, i
     }
 
     private ScanUnits morsels() {
-        return ScanUnits.byMorsel(segments.slices(), order, nodeCount);
+        record Cutting(int order, int nodeCount) {}
+        return segments.derived(
+                new Cutting(order, nodeCount),
+                ScanUnits.class,
+                () -> ScanUnits.byMorsel(segments.slices(), order, nodeCount));
     }
 
     private static List<Integer> columnsUsed(Plan.Project project) {

@@ -16,6 +16,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -29,7 +30,14 @@ public final class Roster {
     /** Those of the bundles' units that have been counted elsewhere. */
     private final BitSet counted;
 
+    private final Supplier<Agenda> agenda;
+
     private Roster(Listing.Cut cut, List<Bundle> bundles, BitSet counted) {
+        this(cut, bundles, counted, () -> Agenda.of(bundles, counted, cut.order()));
+    }
+
+    private Roster(Listing.Cut cut, List<Bundle> bundles, BitSet counted, Supplier<Agenda> agenda) {
+        this.agenda = agenda;
         this.cut = cut;
         this.bundles = bundles;
         this.counted = counted;
@@ -37,7 +45,7 @@ public final class Roster {
 
     public static Roster of(List<Unit> units) {
         if (units instanceof ScanUnits scan) {
-            return new Roster(scan.cut, scan.bundles, new BitSet());
+            return new Roster(scan.cut, scan.bundles, new BitSet(), scan::agenda);
         }
         List<Bundle> bundles = new ArrayList<>(units.size());
         units.forEach(unit -> bundles.add(new Bundle(bundles.size(), List.of(unit))));
@@ -140,7 +148,7 @@ public final class Roster {
 
     /** Makes the units, and puts them in the order in which they should be done. */
     public Agenda agenda() {
-        return Agenda.of(bundles, counted, cut.order());
+        return agenda.get();
     }
 
     private static Bundle bundle(Listing.Named named, SegmentPage page, Listing.Cut cut) {

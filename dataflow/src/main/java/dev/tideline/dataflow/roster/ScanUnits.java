@@ -7,6 +7,7 @@ import dev.tideline.dataflow.protocol.Unit;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ public final class ScanUnits extends AbstractList<Unit> {
     final List<Bundle> bundles = new ArrayList<>();
     private final int[] firsts;
     private int size;
+    private volatile Agenda agenda;
 
     private ScanUnits(Listing.Cut cut, List<Slice> slices, boolean whole, List<Unit> others) {
         this.cut = cut;
@@ -82,6 +84,14 @@ public final class ScanUnits extends AbstractList<Unit> {
     @Override
     public int size() {
         return size;
+    }
+
+    /** For a coordinator that schedules them all itself. */
+    Agenda agenda() {
+        if (agenda == null) {
+            agenda = Agenda.of(bundles, new BitSet(), cut.order());
+        }
+        return agenda;
     }
 
     private void add(Bundle bundle) {
