@@ -2,7 +2,7 @@
 
 Between 023b783 and 398d077, more than a hundred commits added catalog pages, rosters, a query queue, read-ahead and memory charging.
 On an idle machine the mix's tail then rose by 18% ([the figures](../docs/benchmarks.md)).
-A check on a busy machine had shown nothing, and could not have. **It is not fixed.**
+A check on a busy machine had shown nothing, and could not have. **No fix has been shown to work.**
 
 ## What we know
 These come from eight pinned nodes with 20 million rows on a busy machine, one run each
@@ -26,4 +26,4 @@ These come from eight pinned nodes with 20 million rows on a busy machine, one r
 - **That it was read-ahead**, whose threads do not appear in those profiles. Looking did find a bug: the scanner forgot its columns before they were asked for, so no column was read ahead (fixed in e2907f9).
 
 ## Not tried
-Keeping a table's numbered units with its snapshot, for scans that prune nothing; asking for the seat while the query is laid out; and bisecting on an idle machine.
+Asking for the seat while the query is laid out, and bisecting on an idle machine. 5e4b6c5 keeps an unpruned table's units between queries; it came after all of these figures.
