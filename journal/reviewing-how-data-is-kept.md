@@ -39,7 +39,9 @@ We refuse the `COPY` with other data because either guess can be wrong: it may b
 
 ## Still open
 
-- A `COPY` that fails before its data ends leaves no checksum, so the next with the same text still counts as its repeat.
 - A chain of keyless joins whose rows stream to the client cannot wait, and may still get 53200 in an unlucky order.
-- A logged command that a build cannot read is refused, not fatal. A build that changes a record without raising `Versions.DISK` thus starts with tables missing.
-  Only `FormatsTest` prevents that.
+
+## Found here, and fixed later
+
+- A `COPY` that failed before its data ended left no checksum, so the next with the same text counted as its repeat. That one now gets 55000 until the id is set again (`LoadIdTest`).
+- A build that could not read a logged command skipped it, and started with tables missing. It now refuses to start (`UnreadableCatalogTest`).

@@ -31,12 +31,16 @@ final class LoadId {
         return owner == null || owner.equals(write);
     }
 
-    /** Other data may be the same rows in another order, or new ones. Only the client knows. */
+    /**
+     * Other data may be the same rows in another order, or new ones, and so may any data after a COPY that was cut
+     * short. Only the client knows.
+     */
     void dataEnded(long checksum) {
-        if (ownersChecksum != null && ownersChecksum != checksum) {
+        if (owner != null && (ownersChecksum == null || ownersChecksum != checksum)) {
             throw new SqlException(
                     SqlState.WRONG_STATE,
-                    "Nothing was saved: tideline.load_id is kept for a COPY that failed, and that had other data. SET"
+                    "Nothing was saved: tideline.load_id is kept for a COPY that failed, and that had other data"
+                            + " or was cut short. SET"
                             + " it again, to the same id if these are the same rows.");
         }
         latestChecksum = checksum;

@@ -26,6 +26,7 @@ class LoadIdTest implements Database, Client {
     private final List<String> saved = new ArrayList<>();
     private String data;
     private SqlState failure;
+    private boolean cutShort;
 
     @Test
     void aWriteInDoubtKeepsItsIdWhileOthersPass() throws IOException {
@@ -54,6 +55,18 @@ class LoadIdTest implements Database, Client {
     }
 
     @Test
+    void nothingIsTakenForTheRepeatOfACopyThatWasCutShort() throws IOException {
+        committedIds.add("one");
+        cutShort = true;
+        fails(SqlState.UNREACHABLE, "COPY first", "a");
+        cutShort = false;
+        assertThatThrownBy(() -> send("COPY first", "b")).hasMessageContaining("cut short");
+        session.settings().set("tideline.load_id", "two");
+        send("COPY first", "b");
+        assertThat(saved).containsExactly("b");
+    }
+
+    @Test
     void aCorrectionTakesTheIdOver() throws IOException {
         fails(SqlState.NOT_NULL_VIOLATION, "COPY first", "a");
         send("COPY first", "b");
@@ -73,6 +86,9 @@ class LoadIdTest implements Database, Client {
 
     @Override
     public String write(Request request, Optional<String> loadId, Caller caller) throws IOException {
+        if (cutShort) {
+            throw new SqlException(failure, "before the data ended");
+        }
         String rows = new String(caller.client().copyIn(1, true, null).readAllBytes(), UTF_8);
         if ((failure == null || failure == SqlState.OUTCOME_UNKNOWN)
                 && loadId.map(committedIds::add).orElse(true)) {
