@@ -25,5 +25,8 @@ These come from eight pinned nodes with 20 million rows on a busy machine, one r
 - **That it was only warm-up.** The gap shrinks, but stays. Less inlining made too little difference to adopt on one run.
 - **That it was read-ahead**, whose threads do not appear in those profiles. Looking did find a bug: the scanner forgot its columns before they were asked for, so no column was read ahead (fixed in e2907f9).
 
+- **That keeping an unpruned table's units would cure it** (5e4b6c5). In three more alternating runs the median tail was 7% higher than at 023b783, and the typical query 20%, with
+  overlapping ranges. After the full table's long warm-up the p99s are as they were, which points back at the compiler for most of it.
+
 ## Not tried
-Asking for the seat while the query is laid out, and bisecting on an idle machine. 5e4b6c5 keeps an unpruned table's units between queries; it came after all of these figures.
+Asking for the seat while the query is laid out, bisecting on an idle machine, and starting nodes from a cache of compiled profiles.
