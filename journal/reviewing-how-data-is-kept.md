@@ -27,7 +27,7 @@ We refuse the `COPY` with other data because either guess can be wrong: it may b
   had cancelled or dropped it twice a second, and that is what had starved the others. Both are back, and only that join may fail.
   In `./tideline drill --secure --soak 15 --seed 1`, just after bd50f3d, 1,589 such joins ran and no other statement failed. **That run failed all the same**, as did one of five minutes:
   resident memory was still rising on three nodes, to at most 973,748 KB of their gigabyte, while the live heap was level. It looks like the heap's pages being touched for the first time:
-  with `-XX:+AlwaysPreTouch`, four minutes were level. The limit is unchanged, and the hour has not been run with this workload.
+  with `-XX:+AlwaysPreTouch`, four minutes were level. The limit is unchanged, and the hour later passed with this workload, at d613f3f.
 
 ## What held
 
