@@ -8,23 +8,23 @@
 
   <!-- Each module depends only on those above it. -->
   <modules>
-    <module>columns</module>
-    <module>algebra</module>
-    <module>solver</module>
-    <module>plan</module>
-    <module>sql</module>
-    <module>operators</module>
-    <module>transport</module>
-    <module>catalog</module>
-    <module>storage</module>
-    <module>dataflow</module>
+    <module>engine/columns</module>
+    <module>engine/algebra</module>
+    <module>engine/solver</module>
+    <module>engine/plan</module>
+    <module>engine/sql</module>
+    <module>engine/operators</module>
+    <module>cluster/transport</module>
+    <module>cluster/catalog</module>
+    <module>cluster/storage</module>
+    <module>engine/dataflow</module>
     <module>server</module>
     <module>cli</module>
-    <module>proofs</module>
-    <module>bench</module>
-    <module>drill</module>
-    <module>fuzz</module>
-    <module>acceptance</module>
+    <module>verify/proofs</module>
+    <module>verify/bench</module>
+    <module>verify/drill</module>
+    <module>verify/fuzz</module>
+    <module>verify/acceptance</module>
   </modules>
 
   <properties>

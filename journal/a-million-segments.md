@@ -16,7 +16,7 @@ flat list that they all shared.
 | Pages of rows of bytes, appended by copying | Cheapest to append. By arithmetic it came to about 225 bytes a segment, since a row cannot refer to its neighbour. Not built. |
 | **Pages of one partition, packed by column** | Chosen. |
 
-A [`SegmentPage`](../columns/src/main/java/dev/tideline/columns/table/SegmentPage.java) holds up to 128 segments in one
+A [`SegmentPage`](../engine/columns/src/main/java/dev/tideline/columns/table/SegmentPage.java) holds up to 128 segments in one
 array, each value as its difference from the segment before. It keeps totals, its holders, and for each column the merged
 bounds and the bounds that all its segments share. Those two summaries decide most conditions for the whole page: one
 shows that nothing matches, the other that pruning would gain nothing. The same array is what a snapshot file and a
@@ -36,7 +36,7 @@ segment of a page that its summaries left open: 58 ms for one week of 90 days, a
 page, against 21 ms for a full scan (on a very busy machine). `Sieve` now compares a column's bounds with a constant directly.
 
 That still unpacked a column of every open page. Now a page keeps, for each numeric column that a query has filtered on, every segment's bounds as 16-bit marks on a
-ruler (`Marks`), and is unpacked only when a mark ties with the constant's. That costs 4 MB a column for a million segments, on gateways alone. It halved the processor time of
+ruler (`ZoneMaps`), and is unpacked only when a mark ties with the constant's. That costs 4 MB a column for a million segments, on gateways alone. It halved the processor time of
 both pruned queries. We also tried keeping each page's row counts unpacked, expecting them to be most of the cost of numbering a full scan's units. It saved only
 about 5 ms of 46, and was not kept.
 

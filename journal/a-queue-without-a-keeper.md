@@ -18,7 +18,7 @@ Only the last was built. The others were set aside by argument.
 | **Three ushers that remember no grants** | Chosen. |
 
 A gateway sends three voters the whole list of its large queries, waiting and running, whenever that changes and twice a second. Each works out from the
-latest lists who should start (`Seating`), and the gateway obeys the first to say so. A grant that is still on its way needs no record, since that query is still first in line.
+latest lists who should start (`SlotAssignment`), and the gateway obeys the first to say so. A grant that is still on its way needs no record, since that query is still first in line.
 So there is nothing to hand over, nothing leaks when a message is lost, and two ushers may be frozen. With no answer for a second, a gateway decides alone.
 
 The price is one round trip to the fastest of three for each large query, and a limit that races can exceed for a moment. It protects speed, not answers, so that is allowed.

@@ -15,7 +15,7 @@ These come from eight pinned nodes with 20 million rows on a busy machine, one r
 | 398d077, with `-XX:InlineSmallCode=1000 -XX:FreqInlineSize=150` | 20.3 | 14.8 | 13.2 | 12.7 | 12.2 |
 
 - Once warm, a scan's first row comes about 1 ms later than it did, and a lookup's 0.3 ms.
-- There is no one hot spot. In the gateway's profile at fd21811, the new work was in `Pruning`, `ScanUnits`, `PartitionRead` and `Agenda`, which each walk 800 small pages,
+- There is no one hot spot. In the gateway's profile at fd21811, the new work was in `Pruning`, `ScanSplits`, `PartitionRead` and `SplitQueue`, which each walk 800 small pages,
   and in the queue. A large query also waits one round trip for its seat.
 - Cold nodes lose more. In one pair of profiles, a worker spent 36% more time in the optimising compiler, and 17% more computing, spread over many methods.
 

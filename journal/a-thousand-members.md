@@ -16,7 +16,7 @@ Nothing above 32 processes had run. Reading the control plane for anything that 
 
 ## One tree, and only above 45 nodes
 
-[`Tree`](../catalog/src/main/java/dev/tideline/catalog/copy/Tree.java) has the voters as roots and eight children to a node.
+[`Tree`](../cluster/catalog/src/main/java/dev/tideline/catalog/copy/Tree.java) has the voters as roots and eight children to a node.
 The voters' 40 children still deal with the voters themselves, so small clusters keep the paths that the fault tests know.
 We did not use the cells of 16: their 62 heads would grow with the cluster.
 

@@ -28,7 +28,7 @@ Late is only a reason to look. A late node is hedged if it also
 That query now makes 0 to 12 hedges, and takes 6.2 s of processor time in place of 14.4 (with a cheaper copying of text in the same change).
 
 ## Remembering
-Finding the same slow node afresh in every query costs the slack every time. `Suspicion` keeps a node that was overtaken out of favour, for twice as long
+Finding the same slow node afresh in every query costs the slack every time. `FailureDetector` keeps a node that was overtaken out of favour, for twice as long
 at each repeat, and for as long as its answers to probes are late. Geometric mean of the queries' medians, ms, in three alternating runs of 90 queries:
 
 | | healthy | one node slow | the slow node moves every 2 s |

@@ -18,7 +18,7 @@ matches nothing is in neither's result. So query 21's two searches of all `linei
 
 **Every tree of up to ten inputs is tried** (`JoinSearch`), at a cost for each join that depends on whether it stays in place, is broadcast or is shuffled. Keys are closed under equality first.
 
-**A semi join goes beneath a grouping** whose groups a join would drop (`SpareGroups`), unless that would break a seal.
+**A semi join goes beneath a grouping** whose groups a join would drop (`SemiJoinReduction`), unless that would break a seal.
 
 These landed together, with better guesses for ranges and foreign keys, and with each side of a join getting what every branch of an `OR` asks of it. Milliseconds:
 

@@ -1,7 +1,7 @@
 # Naming work by catalog page
 
 ## The problem
-At 16 nodes the gateway made one `Unit` for each 65,536 rows and sent each to its replica. With the same rows on every node, that
+At 16 nodes the gateway made one `Split` for each 65,536 rows and sent each to its replica. With the same rows on every node, that
 list grows with the cluster: 84,000 units at 1,000 nodes, and tens of millions at 60 TB. `TrafficTest` counts what the busiest
 simulated node sends and receives. For a grouped sum with few groups it found 61 KB at 64 nodes and 655 KB at 1,000, all of it the
 gateway's list, and 62 peers, one for each cell.
@@ -17,8 +17,8 @@ gateway's list, and 62 peers, one for each cell.
 Only the last was built. What decided it is that the answer cannot depend on a relay's catalog: the same digest is the same segments.
 
 ## How it works
-`ScanUnits` numbers the units without making them, cell by cell. A `Roster` is some of those numbers, and goes down the tree as a
-`Listing`. The relay of a cell makes the units and puts them in order (`Agenda`). Pieces come back as runs of numbers, so a whole cell
+`ScanSplits` numbers the units without making them, cell by cell. A `Roster` is some of those numbers, and goes down the tree as a
+`SplitListing`. The relay of a cell makes the units and puts them in order (`SplitQueue`). Pieces come back as runs of numbers, so a whole cell
 is one run. Above 16 cells there is one more level of relays, about √cells of them.
 
 | busiest node, few groups | 16 nodes | 64 | 200 | 1,000 |
@@ -27,7 +27,7 @@ is one run. Above 16 cells there is one more level of relays, about √cells of 
 | KB after (d8c056b) | 45 | 42 | 56 | 51 |
 | peers before, after | 15, 15 | 16, 16 | 24, 24 | 62, 23 |
 
-`mvn -q -pl dataflow -am test -Dtest=TrafficTest` prints these.
+`mvn -q -pl engine/dataflow -am test -Dtest=TrafficTest` prints these.
 
 ## What else grew
 Each worker of a long query asked the gateway every second whether it still ran: 1,000 messages and connections a second. Now the

@@ -9,7 +9,7 @@ some queries once for every partition, so it cannot start large, and it is told 
 
 ## What we built
 
-`KeyTable` numbers distinct keys in order of first appearance, and everything else is an array indexed
+`GroupHashTable` numbers distinct keys in order of first appearance, and everything else is an array indexed
 by that number. The order pays three times. The hot keys of a skewed column come early, so their states
 share cache lines. A streaming DISTINCT emits the numbers that are new since the last batch. And a
 recursion needs no queue, only a cursor.

@@ -5,7 +5,7 @@ Everything so far was measured from memory, and 60 TB will not be there. The tar
 disk 20x slower costs at most 1.5x.
 
 The set-up is 16 one-core virtual machines with 88 million rows, disks capped at 20 MiB/s (one at 1), a tiny chunk cache, and the operating system's cache
-dropped twice a second: the `disk` and `slow_disk` phases of [the benchmark](../bench/README.md#on-many-machines). We count only useful bytes: the table's size, 94 MB
+dropped twice a second: the `disk` and `slow_disk` phases of [the benchmark](../verify/bench/README.md#on-many-machines). We count only useful bytes: the table's size, 94 MB
 for each node, over the time of a query that needs every column. Medians of two to four scans, on processes that had just started.
 
 | | seconds | MB read by each node | useful, of the cap | with one slow disk |

@@ -12,7 +12,7 @@ figures moved by up to half from run to run. They are medians of three to six.
 | a sieve before a large index; a shuffle where a broadcast was only a little cheaper | 305 | 299 | 156 |
 
 ## What was kept
-- **Rows are dealt, not gathered** (`Dealer`). One pass reads them in order and appends each to its bucket, so a reducer's share is one run of bytes, and its codes need not travel.
+- **Rows are dealt, not gathered** (`RadixPartitioner`). One pass reads them in order and appends each to its bucket, so a reducer's share is one run of bytes, and its codes need not travel.
   Sorting blocks that should have fitted the cache was tried first. With its copies a block was 3.5 MB against a cache of 2, and gathering its strings was still the top of the profile.
 - **More reducers than cores**, of about 80,000 rows each, so that their tables stay in the cache. Only while each holder's slice is still a batch's worth, so large clusters send no more messages.
 - **Text keys that hardly repeat are not grouped twice** (`PartialGrouping.beforeShuffle`). The repeats among the first 32,768 rows tell how many keys there are, and that many rows pass unmerged. Then merging

@@ -33,7 +33,7 @@ the spikes had seen: Ratis never goes back behind an entry that a follower once 
 
 ## The model
 
-[fence.pml](../catalog/src/test/spin/fence.pml) has five voters, three of which may stand, and two terms.
+[fence.pml](../cluster/catalog/src/test/spin/fence.pml) has five voters, three of which may stand, and two terms.
 
 | variant | result |
 |---|---|

@@ -47,7 +47,7 @@ A node also shakes hands with itself before it listens. That loads the classes, 
 
 ## Where a role is checked
 Reading the catalog before each query would add a round trip to the main job. Trusting the node's own copy would let a revoked user go on for a while. But
-planning takes a snapshot anyway, and that brings the copy up to date. So `Doorkeeper` looks at the copy before planning and again after, before any row
+planning takes a snapshot anyway, and that brings the copy up to date. So `AccessControl` looks at the copy before planning and again after, before any row
 leaves, and asks the voters only when it is about to refuse. A test grants and revokes twenty times on one node while a session queries on another.
 Writes do pay for a read first.
 

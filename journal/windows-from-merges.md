@@ -9,7 +9,7 @@ proofs and its own state. We wanted as few new things as possible beneath the ce
 LIMIT in a correlated subquery are `row_number` and a filter. `ntile`, `cume_dist` and `percent_rank` are arithmetic on positions and counts. `lag` picks from a frame of one row.
 
 **Frames use only merge.** The usual sliding sum adds one row and subtracts another. That needs an inverse, which MAX and an analyst's own aggregates lack.
-`StateTree` keeps merged states of runs of 4, 16, 64 ... rows and covers each frame with a few of them, so every mergeable aggregate works over every frame, and a sliding sum
+`SegmentTree` keeps merged states of runs of 4, 16, 64 ... rows and covers each frame with a few of them, so every mergeable aggregate works over every frame, and a sliding sum
 of doubles is still exact. The price is a logarithm, even for a plain running total. We did not build the special cases.
 
 **A percentile is a count and a window.** Workers count equal values, and a running total over the *different* values finds the rank. So a median of delay minutes

@@ -1,7 +1,7 @@
 package dev.tideline.cli;
 
-import dev.tideline.cli.output.Format;
-import dev.tideline.cli.shell.Runner;
+import dev.tideline.cli.output.OutputFormat;
+import dev.tideline.cli.shell.StatementRunner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import java.io.IOException;
@@ -34,7 +34,7 @@ final class ExportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException {
-        Format format = format();
+        OutputFormat format = format();
         String query = source.matches("[\\w.]+|\"[^\"]+\"") ? "SELECT * FROM " + source : source;
         if (!(Statements.parse(query) instanceof Statement.Query)) {
             throw new IllegalArgumentException("Give a table's name, or one query.");
@@ -44,7 +44,7 @@ final class ExportCommand implements Callable<Integer> {
         partial.toFile().deleteOnExit();
         try (OutputStream plain = Files.newOutputStream(partial);
                 OutputStream out = file.toString().endsWith(".gz") ? new GZIPOutputStream(plain, 1 << 16) : plain;
-                Runner runner = new Runner(nodes.urls, out)) {
+                StatementRunner runner = new StatementRunner(nodes.urls, out)) {
             if (!runner.run(query, format)) {
                 System.err.println("Nothing was written to " + file + ".");
                 return 1;
@@ -54,15 +54,15 @@ final class ExportCommand implements Callable<Integer> {
         return 0;
     }
 
-    private Format format() {
+    private OutputFormat format() {
         String name = file.toString();
         if (name.endsWith(".parquet")) {
-            return Format.PARQUET;
+            return OutputFormat.PARQUET;
         }
         if (!name.matches(".*\\.(csv|jsonl)(\\.gz)?")) {
             throw new IllegalArgumentException(
                     "The file's name must end in .parquet, .csv, .csv.gz, .jsonl or .jsonl.gz.");
         }
-        return name.matches(".*\\.csv(\\.gz)?") ? Format.CSV : Format.JSON;
+        return name.matches(".*\\.csv(\\.gz)?") ? OutputFormat.CSV : OutputFormat.JSON;
     }
 }

@@ -56,7 +56,7 @@ public final class Loader {
 
     /** A loader that also knows the cluster's other nodes. */
     Loader withPeers() throws SQLException, IOException {
-        List<String> peers = persistently(Peers::of);
+        List<String> peers = persistently(SeedList::of);
         return new Loader(
                 Stream.of(List.of(urls.get(current)), urls, peers)
                         .flatMap(List::stream)

@@ -2,9 +2,9 @@ package dev.tideline.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tideline.cli.output.Format;
-import dev.tideline.cli.shell.Runner;
+import dev.tideline.cli.output.OutputFormat;
 import dev.tideline.cli.shell.Shell;
+import dev.tideline.cli.shell.StatementRunner;
 import java.io.BufferedReader;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -36,19 +36,19 @@ final class SqlCommand implements Callable<Integer> {
             paramLabel = "FORMAT",
             description =
                     "table (the default), csv or json. With the last two, standard output holds nothing but data.")
-    private Format format = Format.TABLE;
+    private OutputFormat format = OutputFormat.TABLE;
 
     @Override
     public Integer call() throws IOException, SQLException {
-        if (format == Format.PARQUET) {
+        if (format == OutputFormat.PARQUET) {
             throw new IllegalArgumentException("For Parquet, use ./tideline export.");
         }
-        try (Runner runner = new Runner(nodes.urls, new FileOutputStream(FileDescriptor.out))) {
+        try (StatementRunner runner = new StatementRunner(nodes.urls, new FileOutputStream(FileDescriptor.out))) {
             return run(runner) ? 0 : 1;
         }
     }
 
-    private boolean run(Runner runner) throws IOException {
+    private boolean run(StatementRunner runner) throws IOException {
         if (commands != null) {
             return runner.run(String.join("\n;", commands), format);
         }

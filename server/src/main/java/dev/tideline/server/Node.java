@@ -17,7 +17,7 @@ import dev.tideline.server.access.Logins;
 import dev.tideline.server.access.Protection;
 import dev.tideline.server.console.ClusterOverview;
 import dev.tideline.server.console.Console;
-import dev.tideline.server.gateway.Doorkeeper;
+import dev.tideline.server.gateway.AccessControl;
 import dev.tideline.server.gateway.Gateway;
 import dev.tideline.server.gateway.WarmUp;
 import dev.tideline.server.http.HttpPort;
@@ -131,7 +131,7 @@ public final class Node {
         logins.findUsersIn(catalog);
         Gateway gateway =
                 new Gateway(catalog, storage, engine, new SystemTables(catalog, storage, log, activity), log, queue);
-        Database database = new Doorkeeper(gateway, catalog, log);
+        Database database = new AccessControl(gateway, catalog, log);
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
         readiness.watch(catalog);
         listener.serve(database);

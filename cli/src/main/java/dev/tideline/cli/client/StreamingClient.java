@@ -8,9 +8,9 @@ import com.ongres.scram.common.util.TlsServerEndpoint;
 import dev.tideline.columns.Column;
 import dev.tideline.server.session.Client;
 import dev.tideline.server.wire.ClientTls;
-import dev.tideline.server.wire.Message;
 import dev.tideline.server.wire.MessageReader;
 import dev.tideline.server.wire.MessageWriter;
+import dev.tideline.server.wire.WireMessage;
 import dev.tideline.server.wire.WireType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -105,7 +105,7 @@ public final class StreamingClient implements AutoCloseable {
         SQLException failure = null;
         try {
             out.begin('Q').string(sql).end().flush();
-            for (Message message = in.next(); message.type() != 'Z'; message = in.next()) {
+            for (WireMessage message = in.next(); message.type() != 'Z'; message = in.next()) {
                 switch (message.type()) {
                     case 'D' -> listener.row(values(message));
                     case 'T' -> listener.described(columns(message));
@@ -181,7 +181,7 @@ public final class StreamingClient implements AutoCloseable {
                 .end()
                 .flush();
         boolean bound = false;
-        for (Message message = expect(); message.type() != 'Z'; message = expect()) {
+        for (WireMessage message = expect(); message.type() != 'Z'; message = expect()) {
             if (message.type() == 'K') {
                 cancelKey = message.rest();
             } else if (message.type() == 'R' && message.int32() != 0) {
@@ -194,7 +194,7 @@ public final class StreamingClient implements AutoCloseable {
     }
 
     /** Says whether the node's own proof was bound to its certificate. */
-    private boolean provePassword(Message offer, String password, Socket speaking)
+    private boolean provePassword(WireMessage offer, String password, Socket speaking)
             throws IOException, SQLException, ScramException {
         if (password.isEmpty()) {
             throw new SQLException("This node needs a password. Set TIDELINE_PASSWORD.", "28P01");
@@ -226,20 +226,20 @@ public final class StreamingClient implements AutoCloseable {
     }
 
     private String saslText() throws IOException, SQLException {
-        Message message = expect();
+        WireMessage message = expect();
         message.int32();
         return new String(message.rest(), UTF_8);
     }
 
-    private Message expect() throws IOException, SQLException {
-        Message message = in.next();
+    private WireMessage expect() throws IOException, SQLException {
+        WireMessage message = in.next();
         if (message.type() == 'E') {
             throw error(message);
         }
         return message;
     }
 
-    private static String[] values(Message row) {
+    private static String[] values(WireMessage row) {
         String[] values = new String[row.int16()];
         for (int i = 0; i < values.length; i++) {
             byte[] value = row.value();
@@ -256,7 +256,7 @@ public final class StreamingClient implements AutoCloseable {
         }
     }
 
-    private static List<Column> columns(Message description) {
+    private static List<Column> columns(WireMessage description) {
         List<Column> columns = new ArrayList<>();
         for (int left = description.int16(); left > 0; left--) {
             String name = description.string();
@@ -269,7 +269,7 @@ public final class StreamingClient implements AutoCloseable {
         return columns;
     }
 
-    private static SQLException error(Message message) {
+    private static SQLException error(WireMessage message) {
         Map<Character, String> fields = new HashMap<>();
         for (char field = message.character(); field != 0; field = message.character()) {
             fields.put(field, message.string());

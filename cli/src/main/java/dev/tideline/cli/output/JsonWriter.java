@@ -17,7 +17,7 @@ record JsonWriter(List<Column> columns, List<String> names, OutputStream out) im
             quote(names.get(i), line.append(i == 0 ? "" : ",")).append(':');
             String value = values[i];
             if (value == null
-                    || Format.isNumber(columns.get(i)) && Character.isDigit(value.charAt(value.length() - 1))) {
+                    || OutputFormat.isNumber(columns.get(i)) && Character.isDigit(value.charAt(value.length() - 1))) {
                 line.append(value);
             } else if (columns.get(i).type().equals(Type.BOOLEAN)) {
                 line.append(value.equals("t"));

@@ -2,7 +2,7 @@ package dev.tideline.cli.output;
 
 import java.io.IOException;
 
-/** Writes one result in some {@link Format}. */
+/** Writes one result in some {@link OutputFormat}. */
 public interface RowWriter {
     /** Values are in PostgreSQL's text forms, or null. */
     void row(String[] values) throws IOException;

@@ -77,7 +77,7 @@ final class TableWriter implements RowWriter {
         StringBuilder line = new StringBuilder();
         for (int i = 0; i < cells.length; i++) {
             int padding = Math.max(0, widths[i] - width(cells[i]));
-            boolean toTheRight = Format.isNumber(columns.get(i)) && cells.length > 1;
+            boolean toTheRight = OutputFormat.isNumber(columns.get(i)) && cells.length > 1;
             line.repeat(' ', toTheRight ? padding : 0).append(cells[i]);
             if (i < cells.length - 1) {
                 line.repeat(' ', toTheRight ? 0 : padding).append(" | ");

@@ -3,8 +3,8 @@ package dev.tideline.cli.shell;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tideline.cli.client.StreamingClient;
-import dev.tideline.cli.output.Format;
 import dev.tideline.cli.output.LiveLine;
+import dev.tideline.cli.output.OutputFormat;
 import dev.tideline.cli.output.RowWriter;
 import dev.tideline.columns.Column;
 import java.io.ByteArrayOutputStream;
@@ -22,7 +22,7 @@ final class Results implements StreamingClient.Listener, AutoCloseable {
         void run() throws IOException;
     }
 
-    private final Format format;
+    private final OutputFormat format;
     private final OutputStream out;
     private final BooleanSupplier moreIsReady;
     private final ByteArrayOutputStream held = new ByteArrayOutputStream();
@@ -34,7 +34,7 @@ final class Results implements StreamingClient.Listener, AutoCloseable {
     private volatile String progress = "";
     private final LiveLine live = new LiveLine(this::status);
 
-    Results(Format format, OutputStream out, BooleanSupplier moreIsReady) {
+    Results(OutputFormat format, OutputStream out, BooleanSupplier moreIsReady) {
         this.format = format;
         this.out = out;
         this.moreIsReady = moreIsReady;
@@ -79,7 +79,7 @@ final class Results implements StreamingClient.Listener, AutoCloseable {
             String first = rows == 0 ? "" : ", the first after " + firstRowMillis + " ms";
             verdict = "FINAL: " + LiveLine.rows(rows) + " in " + elapsedMillis() + " ms" + first;
         }
-        if (format == Format.TABLE && (writer != null || !givesRows)) {
+        if (format == OutputFormat.TABLE && (writer != null || !givesRows)) {
             held.writeBytes((verdict + "\n").getBytes(UTF_8));
             flush();
         } else {

@@ -1,7 +1,7 @@
 package dev.tideline.cli.shell;
 
 import dev.tideline.cli.client.Connections;
-import dev.tideline.cli.output.Format;
+import dev.tideline.cli.output.OutputFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,11 +36,11 @@ public final class Shell {
             FROM pg_attribute JOIN system.relations ON relation_id = attrelid
             WHERE '%s' IN (relation_name, schema_name || '.' || relation_name) ORDER BY schema_name, attnum""";
 
-    private final Runner runner;
+    private final StatementRunner runner;
     private final Completions completions;
-    private Format format;
+    private OutputFormat format;
 
-    public Shell(Runner runner, Format format) {
+    public Shell(StatementRunner runner, OutputFormat format) {
         this.runner = runner;
         this.format = format;
         this.completions = new Completions(runner.client());
@@ -61,7 +61,7 @@ public final class Shell {
             while (!runner.client().isStranded()) {
                 try {
                     String input = editor.readLine("tideline> ").strip();
-                    if (Runner.QUIT.contains(input)) {
+                    if (StatementRunner.QUIT.contains(input)) {
                         break;
                     }
                     succeeded = input.isEmpty() ? succeeded : obey(input);
@@ -86,7 +86,7 @@ public final class Shell {
             return runner.run(argument.isEmpty() ? TABLES : COLUMNS.formatted(argument.replace("'", "''")), format);
         }
         if (words[0].equals("\\format") && argument.matches("table|csv|json")) {
-            format = Format.valueOf(argument.toUpperCase(Locale.ROOT));
+            format = OutputFormat.valueOf(argument.toUpperCase(Locale.ROOT));
             return true;
         }
         System.out.println(HELP);
@@ -140,8 +140,8 @@ public final class Shell {
 
         @Override
         public ParsedLine parse(String text, int cursor, ParseContext context) {
-            boolean isCommand = text.strip().startsWith("\\") || Runner.QUIT.contains(text.strip());
-            if (context == ParseContext.ACCEPT_LINE && !isCommand && !Runner.isComplete(text)) {
+            boolean isCommand = text.strip().startsWith("\\") || StatementRunner.QUIT.contains(text.strip());
+            if (context == ParseContext.ACCEPT_LINE && !isCommand && !StatementRunner.isComplete(text)) {
                 throw new EOFError(-1, -1, "The statement goes on.");
             }
             return super.parse(text, cursor, context);

@@ -55,12 +55,12 @@ final class Browser implements Client {
     /** Of many reads, it sends those that are still owed something. */
     void report() {
         List<Progress.Read> all = progress.get().reads().stream()
-                .filter(read -> read.units().length > 0 || !read.delays().isEmpty())
+                .filter(read -> read.splits().length > 0 || !read.delays().isEmpty())
                 .toList();
         List<Progress.Read> chosen = all.stream()
                 .sorted(Comparator.comparing(
                                 (Progress.Read read) -> read.delays().isEmpty())
-                        .thenComparing(read -> read.partitionsCounted() == read.units().length))
+                        .thenComparing(read -> read.partitionsCounted() == read.splits().length))
                 .limit(MOST_READS)
                 .sorted(Comparator.comparingInt(all::indexOf))
                 .toList();

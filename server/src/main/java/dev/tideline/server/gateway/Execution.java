@@ -11,7 +11,7 @@ import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.queue.QuerySize;
-import dev.tideline.server.queue.Ticket;
+import dev.tideline.server.queue.Slot;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Rows;
@@ -29,7 +29,7 @@ final class Execution {
 
     private final String text;
     private final Account account;
-    private final View view;
+    private final StatementSnapshot view;
     private final Interruption interruption;
     private final ProgressReports reports;
     private final QueryLog log;
@@ -41,7 +41,7 @@ final class Execution {
     private Rows rows;
     private QuerySummary outcome;
     private volatile RunningQuery running;
-    private volatile Ticket ticket;
+    private volatile Slot slot;
     private volatile double queuedMillis;
     private volatile boolean cancelled;
     private volatile long snapshot;
@@ -49,7 +49,7 @@ final class Execution {
     private volatile Double firstRowMillis;
     private volatile long rowCount;
 
-    Execution(String text, Caller caller, View view, QueryLog log, QueryQueue queue) {
+    Execution(String text, Caller caller, StatementSnapshot view, QueryLog log, QueryQueue queue) {
         this.text = shortened(text.strip());
         this.account = caller.account();
         this.view = view;
@@ -60,7 +60,7 @@ final class Execution {
         this.id = log.nextId();
         log.started(
                 id,
-                () -> summarize(ticket != null && ticket.isWaiting() ? "queued" : "running", null),
+                () -> summarize(slot != null && slot.isWaiting() ? "queued" : "running", null),
                 () -> cancelled = true);
     }
 
@@ -68,9 +68,9 @@ final class Execution {
     void awaitTurn(QuerySize size) {
         snapshot = view.taken().version();
         planningMillis = elapsedMillis();
-        ticket = new Ticket(id, account.id(), size, () -> running != null && running.isReady());
-        queue.join(ticket);
-        for (Duration patience = Duration.ZERO; !ticket.await(patience); patience = interruption.beforeWaiting()) {
+        slot = new Slot(id, account.id(), size, () -> running != null && running.isReady());
+        queue.join(slot);
+        for (Duration patience = Duration.ZERO; !slot.await(patience); patience = interruption.beforeWaiting()) {
             queuedMillis = elapsedMillis() - planningMillis;
             reports.queued();
             checkCancelled();
@@ -141,8 +141,8 @@ final class Execution {
             if (running != null) {
                 running.close();
             }
-            if (ticket != null) {
-                queue.leave(ticket);
+            if (slot != null) {
+                queue.leave(slot);
             }
             view.close();
             outcome = summarize(state, error);

@@ -13,7 +13,7 @@ import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
-import dev.tideline.server.session.Shape;
+import dev.tideline.server.session.Signature;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.QuerySummary;
 import dev.tideline.server.system.SystemTables;
@@ -45,23 +45,24 @@ public final class Gateway implements Database {
     }
 
     @Override
-    public Shape describe(Request request, Caller caller) {
+    public Signature describe(Request request, Caller caller) {
         if (request.statement() instanceof Statement.Explain explain) {
-            return new Shape(
+            return new Signature(
                     describe(request.part(explain.query()), caller).parameterTypes(), Optional.of(PLAN_COLUMNS));
         }
-        try (View view = new View(catalog, storage, caller)) {
+        try (StatementSnapshot view = new StatementSnapshot(catalog, storage, caller)) {
             if (request.statement() instanceof Statement.Insert insert) {
-                return new Shape(planner.describe(insert, view.context(request)).parameterTypes(), Optional.empty());
+                return new Signature(
+                        planner.describe(insert, view.context(request)).parameterTypes(), Optional.empty());
             }
             Planner.Description query = planner.describe((Statement.Query) request.statement(), view.context(request));
-            return new Shape(query.parameterTypes(), Optional.of(query.columns()));
+            return new Signature(query.parameterTypes(), Optional.of(query.columns()));
         }
     }
 
     @Override
     public Rows read(Request request, Caller caller) {
-        View view = new View(catalog, storage, caller);
+        StatementSnapshot view = new StatementSnapshot(catalog, storage, caller);
         if (request.statement() instanceof Statement.Explain explain) {
             try (view) {
                 return explain(explain, request, view, caller);
@@ -74,12 +75,12 @@ public final class Gateway implements Database {
 
     @Override
     public String write(Request request, Optional<String> loadId, Caller caller) throws IOException {
-        try (View view = new View(catalog, storage, caller)) {
+        try (StatementSnapshot view = new StatementSnapshot(catalog, storage, caller)) {
             return writes.run(request, view, loadId, caller);
         }
     }
 
-    private Rows explain(Statement.Explain explain, Request request, View view, Caller caller) {
+    private Rows explain(Statement.Explain explain, Request request, StatementSnapshot view, Caller caller) {
         Plan plan = queries.filledIn(planner.plan(explain.query(), view.context(request)), view, caller);
         Function<Plan, Certificate> certifier = each -> {
             caller.interruption().check();

@@ -9,7 +9,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.sql.Statement;
 import java.util.List;
 
-/** {@code ALTER NODE}. It only records the wish; the stewards and the catalog's leader do the work. */
+/** {@code ALTER NODE}. It only records the wish; the maintenance loops and the catalog's leader do the work. */
 record NodeChanges(Catalog catalog) {
     String run(Statement.AlterNode statement) {
         if (statement.drain()) {

@@ -49,7 +49,7 @@ final class ProgressReports {
     /** Such as "793/800 partitions | waiting for 7 on node 12, also asked node 40". A join adds up its tables. */
     static String sentence(Progress progress) {
         List<Progress.Read> reads = progress.reads();
-        int all = reads.stream().mapToInt(read -> read.units().length).sum();
+        int all = reads.stream().mapToInt(read -> read.splits().length).sum();
         int counted = reads.stream().mapToInt(Progress.Read::partitionsCounted).sum();
         List<Delay> delays = gather(reads, Progress.Read::delays);
         List<Delay> hedged = gather(reads, Progress.Read::hedged);
@@ -64,8 +64,8 @@ final class ProgressReports {
     private static String owed(List<Progress.Read> reads) {
         long partitions = reads.stream()
                 .mapToLong(read -> gather(read.delays(), Delay::partitions).stream()
-                        .filter(partition ->
-                                partition < read.units().length && read.counted()[partition] < read.units()[partition])
+                        .filter(partition -> partition < read.splits().length
+                                && read.counted()[partition] < read.splits()[partition])
                         .count())
                 .sum();
         return partitions == 0 ? "" : String.format(Locale.ROOT, " for %,d", partitions);

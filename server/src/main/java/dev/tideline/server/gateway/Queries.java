@@ -30,25 +30,25 @@ final class Queries {
     }
 
     /** With the rows of any system tables in it. */
-    Plan filledIn(Plan plan, View view, Caller caller) {
+    Plan filledIn(Plan plan, StatementSnapshot view, Caller caller) {
         return system.fillIn(plan, view::take, caller.account());
     }
 
-    Certificate certify(Plan plan, View view, Caller caller) {
+    Certificate certify(Plan plan, StatementSnapshot view, Caller caller) {
         return certify(plan, view, caller, false);
     }
 
     /** The execution takes over the view, and closes it however the query ends. */
-    Execution start(String text, Supplier<Plan> planning, View view, Caller caller) {
+    Execution start(String text, Supplier<Plan> planning, StatementSnapshot view, Caller caller) {
         return start(text, planning, view, caller, false);
     }
 
     /** Like {@link #start}, with figures for each step. */
-    Execution measure(String text, Plan plan, View view, Caller caller) {
+    Execution measure(String text, Plan plan, StatementSnapshot view, Caller caller) {
         return start(text, () -> plan, view, caller, true);
     }
 
-    private Certificate certify(Plan plan, View view, Caller caller, boolean measured) {
+    private Certificate certify(Plan plan, StatementSnapshot view, Caller caller, boolean measured) {
         Plan rewritten = Rewriter.rewrite(filledIn(plan, view, caller), view.taken());
         return Certifier.certify(
                 measured ? Plans.unshared(rewritten) : rewritten,
@@ -56,7 +56,8 @@ final class Queries {
                 caller.settings().allBarriers());
     }
 
-    private Execution start(String text, Supplier<Plan> planning, View view, Caller caller, boolean measured) {
+    private Execution start(
+            String text, Supplier<Plan> planning, StatementSnapshot view, Caller caller, boolean measured) {
         Settings settings = caller.settings();
         Execution execution = new Execution(text, caller, view, log, queue);
         try {

@@ -61,7 +61,7 @@ final class Writes {
     }
 
     /** Returns the command tag. */
-    String run(Request request, View view, Optional<String> loadId, Caller caller) throws IOException {
+    String run(Request request, StatementSnapshot view, Optional<String> loadId, Caller caller) throws IOException {
         return switch (request.statement()) {
             case Statement.CreateTable create -> createTable(create);
             case Statement.CreateTableAs create -> createTableAs(create, request, view, loadId, caller);
@@ -119,7 +119,7 @@ final class Writes {
     private String createView(Statement.CreateView create, Request request, Caller caller) {
         checkUnreserved(create.name());
         while (true) {
-            try (View view = new View(catalog, storage, caller)) {
+            try (StatementSnapshot view = new StatementSnapshot(catalog, storage, caller)) {
                 long version = view.take().version();
                 Planner.ViewDescription checked = planner.describe(create, view.context(request));
                 StoredView stored = new StoredView(
@@ -149,7 +149,11 @@ final class Writes {
     }
 
     private String createTableAs(
-            Statement.CreateTableAs create, Request request, View view, Optional<String> loadId, Caller caller)
+            Statement.CreateTableAs create,
+            Request request,
+            StatementSnapshot view,
+            Optional<String> loadId,
+            Caller caller)
             throws IOException {
         try {
             // Under a load id, the table may be this very statement's work. The commit can tell.
@@ -195,7 +199,7 @@ final class Writes {
         return "COPY " + save(storage.beginWrite(table, loadId), rows, caller);
     }
 
-    private Source result(Request request, Plan plan, View view, Caller caller) {
+    private Source result(Request request, Plan plan, StatementSnapshot view, Caller caller) {
         return out -> {
             try (Rows rows =
                     queries.start(request.text(), () -> plan, view, caller).rows()) {
@@ -215,7 +219,7 @@ final class Writes {
         }
     }
 
-    private static Table target(String name, View view) {
+    private static Table target(String name, StatementSnapshot view) {
         return target(name, view.storedView(name).isPresent(), view.table(name));
     }
 

@@ -1,7 +1,7 @@
 package dev.tideline.server.queue;
 
 /**
- * A large query, as its gateway describes it to the ushers.
+ * A large query, as its gateway describes it to the admission controllers.
  *
  * @param sinceMicros when it arrived, by its gateway's clock. A wrong clock changes only the order among equals
  */

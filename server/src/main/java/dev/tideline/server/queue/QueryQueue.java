@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Limits how many queries run at once. A gateway tells three voters, the ushers, of its large queries, and obeys
+ * Limits how many queries run at once. A gateway tells three voters, the admission controllers, of its large queries, and obeys
  * whichever answers first. If none does, it applies the same rules to what it can see. Small queries ask nobody.
  */
 public final class QueryQueue {
@@ -26,7 +26,7 @@ public final class QueryQueue {
     private static final int USHERS = 3;
     private static final int SMALL_PER_USER = 8 * Runtime.getRuntime().availableProcessors();
     private static final long LOOK_MILLIS = 50;
-    private static final long REPORT_NANOS = Usher.MEMORY_NANOS / 4;
+    private static final long REPORT_NANOS = AdmissionController.MEMORY_NANOS / 4;
     private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
     private record Lane(long user, QuerySize size) {}
@@ -40,13 +40,13 @@ public final class QueryQueue {
 
     private final Catalog catalog;
     private final Transport transport;
-    private final Usher usher = new Usher();
+    private final AdmissionController admissionController = new AdmissionController();
     private final Set<Integer> owedRuling = new HashSet<>();
-    private final Map<Long, Ticket> tickets = new LinkedHashMap<>();
+    private final Map<Long, Slot> tickets = new LinkedHashMap<>();
     private List<Claim> reported = List.of();
     private long reportedNanos;
     private Long unansweredSinceNanos;
-    private Seating announced = new Seating(List.of(), List.of());
+    private SlotAssignment announced = new SlotAssignment(List.of(), List.of());
     private boolean rulingPending;
     private boolean lookPending;
 
@@ -56,14 +56,14 @@ public final class QueryQueue {
         transport.listen(CHANNEL, (from, message) -> receive(from, NOTES.decode(message)));
     }
 
-    public synchronized void join(Ticket ticket) {
-        tickets.put(ticket.query, ticket);
+    public synchronized void join(Slot slot) {
+        tickets.put(slot.query, slot);
         update();
         lookLater();
     }
 
-    public synchronized void leave(Ticket ticket) {
-        tickets.remove(ticket.query);
+    public synchronized void leave(Slot slot) {
+        tickets.remove(slot.query);
         update();
     }
 
@@ -77,7 +77,7 @@ public final class QueryQueue {
     private synchronized void look() {
         lookPending = false;
         lookLater();
-        tickets.values().forEach(Ticket::look);
+        tickets.values().forEach(Slot::look);
         update();
     }
 
@@ -85,7 +85,7 @@ public final class QueryQueue {
         long now = System.nanoTime();
         admitSmall();
         if (unansweredSinceNanos != null && now - unansweredSinceNanos > PATIENCE_NANOS) {
-            Seating alone = Seating.of(claims(), limits(), Map.of());
+            SlotAssignment alone = SlotAssignment.of(claims(), limits(), Map.of());
             obey(alone.admitted(), alone.refused());
         }
         List<Claim> claims = claims();
@@ -103,11 +103,11 @@ public final class QueryQueue {
     /** They wait only for the same user's queries of the same size on this gateway. One that runs long counts as large. */
     private void admitSmall() {
         Map<Lane, Integer> ahead = new HashMap<>();
-        for (Ticket ticket : tickets.values()) {
-            if (ticket.size != QuerySize.LARGE && ticket.counts() && !ticket.isLong()) {
-                int place = ahead.merge(new Lane(ticket.user, ticket.size), 1, Integer::sum) - SMALL_PER_USER;
-                if (ticket.isWaiting() && (place <= 0 || place > limits().limit(Kind.QUEUED_QUERIES, ticket.user))) {
-                    ticket.decide(place <= 0);
+        for (Slot slot : tickets.values()) {
+            if (slot.size != QuerySize.LARGE && slot.counts() && !slot.isLong()) {
+                int place = ahead.merge(new Lane(slot.user, slot.size), 1, Integer::sum) - SMALL_PER_USER;
+                if (slot.isWaiting() && (place <= 0 || place > limits().limit(Kind.QUEUED_QUERIES, slot.user))) {
+                    slot.decide(place <= 0);
                 }
             }
         }
@@ -115,8 +115,8 @@ public final class QueryQueue {
 
     private List<Claim> claims() {
         return tickets.values().stream()
-                .filter(ticket -> ticket.counts() && (ticket.size == QuerySize.LARGE || ticket.isLong()))
-                .map(ticket -> ticket.claim(catalog.self()))
+                .filter(slot -> slot.counts() && (slot.size == QuerySize.LARGE || slot.isLong()))
+                .map(slot -> slot.claim(catalog.self()))
                 .toList();
     }
 
@@ -132,7 +132,7 @@ public final class QueryQueue {
     private synchronized void receive(int from, Note note) {
         switch (note) {
             case Report(List<Claim> claims, boolean wantsAnswer) -> {
-                usher.hear(from, claims, System.nanoTime());
+                admissionController.hear(from, claims, System.nanoTime());
                 if (wantsAnswer) {
                     owedRuling.add(from);
                 }
@@ -153,14 +153,16 @@ public final class QueryQueue {
 
     private synchronized void rule() {
         rulingPending = false;
-        Seating seating = usher.decide(limits(), System.nanoTime());
-        seating.admitted().stream()
+        SlotAssignment slotAssignment = admissionController.decide(limits(), System.nanoTime());
+        slotAssignment.admitted().stream()
                 .filter(claim -> !announced.admitted().contains(claim))
                 .forEach(claim -> owedRuling.add(claim.node()));
-        announced = seating;
+        announced = slotAssignment;
         for (int node : owedRuling) {
             transport.send(
-                    node, CHANNEL, NOTES.encode(new Ruling(of(node, seating.admitted()), of(node, seating.refused()))));
+                    node,
+                    CHANNEL,
+                    NOTES.encode(new Ruling(of(node, slotAssignment.admitted()), of(node, slotAssignment.refused()))));
         }
         owedRuling.clear();
     }
@@ -173,10 +175,10 @@ public final class QueryQueue {
         boolean any = false;
         for (Claim claim : claims) {
             // The whole claim must match, since query numbers start again after a restart.
-            if (tickets.get(claim.query()) instanceof Ticket ticket
-                    && ticket.isWaiting()
-                    && claim.equals(ticket.claim(catalog.self()))) {
-                ticket.decide(admitted);
+            if (tickets.get(claim.query()) instanceof Slot slot
+                    && slot.isWaiting()
+                    && claim.equals(slot.claim(catalog.self()))) {
+                slot.decide(admitted);
                 any = true;
             }
         }

@@ -10,7 +10,7 @@ public interface Database {
     record Caller(Account account, Settings settings, Interruption interruption, Client client) {}
 
     /** Of a query, an EXPLAIN or an INSERT. */
-    Shape describe(Request request, Caller caller);
+    Signature describe(Request request, Caller caller);
 
     /** Starts a query or an EXPLAIN. */
     Rows read(Request request, Caller caller);

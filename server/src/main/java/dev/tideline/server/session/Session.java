@@ -55,7 +55,7 @@ public final class Session implements AutoCloseable {
         return cursors.containsKey(name);
     }
 
-    public Shape describe(Request request) {
+    public Signature describe(Request request) {
         beginStatement(request.statement());
         return switch (request.statement()) {
             case Statement.Query _, Statement.Explain _, Statement.Insert _ -> database.describe(request, caller);
@@ -63,7 +63,7 @@ public final class Session implements AutoCloseable {
                 describe(request.part(declare.query())).returning(Optional.empty());
             case Statement.CreateTableAs create ->
                 describe(request.part(create.query())).returning(Optional.empty());
-            default -> new Shape(List.of(), open(request).map(Rows::columns));
+            default -> new Signature(List.of(), open(request).map(Rows::columns));
         };
     }
 

@@ -59,7 +59,7 @@ final class BinaryValues {
             case TIMESTAMP -> finite(in.getLong(), Long.MIN_VALUE, Long.MAX_VALUE, EPOCH_MICROS);
             case INTERVAL -> new Interval(in.getInt(12), in.getInt(8), in.getLong(0)).pack();
             case NUMERIC -> readDecimal(in);
-            case TEXT, VARCHAR, BPCHAR, NAME, UNKNOWN -> Message.utf8(bytes);
+            case TEXT, VARCHAR, BPCHAR, NAME, UNKNOWN -> WireMessage.utf8(bytes);
         };
     }
 

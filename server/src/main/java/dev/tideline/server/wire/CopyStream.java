@@ -49,7 +49,7 @@ final class CopyStream extends InputStream {
         return !done;
     }
 
-    private void take(Message message) throws ProtocolException {
+    private void take(WireMessage message) throws ProtocolException {
         switch (message.type()) {
             case 'd' -> {
                 data = message.rest();

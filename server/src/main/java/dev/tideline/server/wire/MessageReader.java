@@ -22,7 +22,7 @@ public final class MessageReader {
         this.in = new DataInputStream(new BufferedInputStream(socket.getInputStream(), LOOKAHEAD_BYTES));
     }
 
-    public Message next() throws IOException {
+    public WireMessage next() throws IOException {
         return read((char) in.readUnsignedByte(), MAX_MESSAGE_BYTES);
     }
 
@@ -31,7 +31,7 @@ public final class MessageReader {
     }
 
     /** A stranger may send only small messages. The very first has no type. */
-    Message nextInHandshake(boolean typed) throws IOException {
+    WireMessage nextInHandshake(boolean typed) throws IOException {
         return read(typed ? (char) in.readUnsignedByte() : 0, MAX_HANDSHAKE_BYTES);
     }
 
@@ -64,7 +64,7 @@ public final class MessageReader {
         }
     }
 
-    private Message read(char type, int limit) throws IOException {
+    private WireMessage read(char type, int limit) throws IOException {
         int length = in.readInt() - Integer.BYTES;
         if (length < 0 || length > limit) {
             throw new ProtocolException("a message must have between 0 and " + limit + " bytes");
@@ -74,6 +74,6 @@ public final class MessageReader {
         if (body.length < length) {
             throw new EOFException();
         }
-        return new Message(type, body);
+        return new WireMessage(type, body);
     }
 }

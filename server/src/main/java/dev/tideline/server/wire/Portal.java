@@ -13,11 +13,11 @@ import java.util.Optional;
 final class Portal implements AutoCloseable {
     private final Prepared prepared;
     private final Request request;
-    private final Formats formats;
+    private final FormatCodes formats;
     private Optional<Rows> rows = Optional.empty();
     private boolean hasRun;
 
-    Portal(Prepared prepared, List<Parameter> parameters, Formats formats) {
+    Portal(Prepared prepared, List<Parameter> parameters, FormatCodes formats) {
         this.prepared = prepared;
         this.request = prepared.with(parameters);
         this.formats = formats;
@@ -31,7 +31,7 @@ final class Portal implements AutoCloseable {
         return request;
     }
 
-    Formats formats() {
+    FormatCodes formats() {
         return formats;
     }
 

@@ -6,7 +6,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Session;
-import dev.tideline.server.session.Shape;
+import dev.tideline.server.session.Signature;
 import dev.tideline.sql.Planner.Parameter;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
@@ -39,8 +39,8 @@ final class Prepared {
     }
 
     Description describe(Session session) {
-        Shape shape = session.describe(with(declaredTypes.stream()
-                .map(type -> Parameters.decode(type, false, null))
+        Signature shape = session.describe(with(declaredTypes.stream()
+                .map(type -> ParameterDecoder.decode(type, false, null))
                 .toList()));
         List<Type> inferred = shape.parameterTypes();
         inferredTypes = new ArrayList<>();

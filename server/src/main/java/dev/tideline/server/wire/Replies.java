@@ -23,7 +23,7 @@ final class Replies implements Client {
         this.out = out;
     }
 
-    void describe(List<Column> columns, Formats formats) {
+    void describe(List<Column> columns, FormatCodes formats) {
         new RowEncoder(out, columns, formats).describe();
     }
 
@@ -32,7 +32,7 @@ final class Replies implements Client {
     }
 
     /** Returns how many were sent. Fewer than the limit means that the result is final. */
-    long sendRows(Rows rows, Formats formats, long limit) {
+    long sendRows(Rows rows, FormatCodes formats, long limit) {
         RowEncoder encoder = new RowEncoder(out, rows.columns(), formats);
         long sent = 0;
         for (Batch batch; sent < limit && (batch = rows.next(limit - sent)) != null; sent += batch.size()) {

@@ -30,7 +30,7 @@ final class RowEncoder {
     private final long[] days = new long[REMEMBERED_DAYS];
     private final byte[][] dayTexts = new byte[REMEMBERED_DAYS][];
 
-    RowEncoder(MessageWriter out, List<Column> columns, Formats formats) {
+    RowEncoder(MessageWriter out, List<Column> columns, FormatCodes formats) {
         this.out = out;
         this.columns = columns;
         this.types = new Type[columns.size()];

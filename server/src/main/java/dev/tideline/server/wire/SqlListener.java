@@ -44,12 +44,12 @@ public final class SqlListener implements AutoCloseable {
 
     private final ServerSocket listener = new ServerSocket();
     private final Optional<ClientTls> tls;
-    private final Admission admission;
+    private final Authentication authentication;
     private final Semaphore textMemory;
     private final Semaphore sockets = new Semaphore(MAX_SOCKETS);
     private final ScheduledThreadPoolExecutor evictions = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("sql-evictions").daemon().factory());
-    private final Turnstile turnstile = new Turnstile();
+    private final BusyClients turnstile = new BusyClients();
     private final SecureRandom random = new SecureRandom();
     private final Map<Long, Session> sessionsByKey = new ConcurrentHashMap<>();
     private final CompletableFuture<Database> served = new CompletableFuture<>();
@@ -59,7 +59,7 @@ public final class SqlListener implements AutoCloseable {
             throws IOException {
         this.textMemory = TextAllowance.forHeap(heapBytes);
         this.tls = identity.map(ClientTls::new);
-        this.admission = new Admission(logins, tls.flatMap(ClientTls::certificateHash));
+        this.authentication = new Authentication(logins, tls.flatMap(ClientTls::certificateHash));
         evictions.setRemoveOnCancelPolicy(true);
         listener.setReuseAddress(true);
         listener.bind(address, MAX_SESSIONS);
@@ -74,7 +74,7 @@ public final class SqlListener implements AutoCloseable {
         return served.isDone() && !turnstile.isClosed();
     }
 
-    public Turnstile turnstile() {
+    public BusyClients turnstile() {
         return turnstile;
     }
 
@@ -113,27 +113,27 @@ public final class SqlListener implements AutoCloseable {
         // A limit on each read would let a stranger keep its place for ever, by sending a byte now and then.
         Future<?> eviction = evictions.schedule(() -> evict(socket), HANDSHAKE_MILLIS, TimeUnit.MILLISECONDS);
         try (socket;
-                Arrival arrival = new Arrival(socket, tls)) {
+                StartUp startUp = new StartUp(socket, tls)) {
             socket.setTcpNoDelay(true);
             socket.setKeepAlive(true);
             try {
-                switch (arrival.read()) {
-                    case Arrival.Cancel(long key) ->
+                switch (startUp.read()) {
+                    case StartUp.Cancel(long key) ->
                         Optional.ofNullable(sessionsByKey.get(key))
                                 .ifPresent(session -> session.interruption().cancel());
-                    case Arrival.Start(Map<String, String> startup) -> {
+                    case StartUp.Start(Map<String, String> startup) -> {
                         Database database = awaitDatabase();
-                        Account account = admission.admit(
-                                startup.remove("user"), socket.getInetAddress(), arrival.in(), arrival.out());
+                        Account account = authentication.admit(
+                                startup.remove("user"), socket.getInetAddress(), startUp.in(), startUp.out());
                         eviction.cancel(false);
-                        converse(database, account, startup, arrival.in(), arrival.out());
+                        converse(database, account, startup, startUp.in(), startUp.out());
                     }
                 }
             } catch (SqlException e) {
-                ErrorResponse.write(arrival.out(), "FATAL", e).flush();
+                ErrorResponse.write(startUp.out(), "FATAL", e).flush();
             } catch (ProtocolException e) {
                 ErrorResponse.write(
-                                arrival.out(), "FATAL", new SqlException(SqlState.PROTOCOL_VIOLATION, e.getMessage()))
+                                startUp.out(), "FATAL", new SqlException(SqlState.PROTOCOL_VIOLATION, e.getMessage()))
                         .flush();
             }
         } catch (IOException | UncheckedIOException e) {
@@ -174,11 +174,11 @@ public final class SqlListener implements AutoCloseable {
         }
         startup.remove("database");
         long key = random.nextLong() >>> 1;
-        try (Conversation conversation =
-                new Conversation(in, out, database, account, startup, new TextAllowance(textMemory))) {
-            sessionsByKey.put(key, conversation.session());
+        try (ConnectionHandler connectionHandler =
+                new ConnectionHandler(in, out, database, account, startup, new TextAllowance(textMemory))) {
+            sessionsByKey.put(key, connectionHandler.session());
             out.begin('K').int64(key).end();
-            conversation.run(turnstile);
+            connectionHandler.run(turnstile);
         } finally {
             sessionsByKey.remove(key);
         }

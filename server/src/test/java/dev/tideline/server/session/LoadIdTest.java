@@ -106,7 +106,7 @@ class LoadIdTest implements Database, Client {
     }
 
     @Override
-    public Shape describe(Request request, Caller caller) {
+    public Signature describe(Request request, Caller caller) {
         throw new UnsupportedOperationException();
     }
 

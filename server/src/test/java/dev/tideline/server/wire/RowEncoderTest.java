@@ -65,7 +65,7 @@ class RowEncoderTest {
     }
 
     private static void assertSameText(Type type, List<?> values) {
-        assertThat(encode(type, values, false).stream().map(Message::utf8).toList())
+        assertThat(encode(type, values, false).stream().map(WireMessage::utf8).toList())
                 .isEqualTo(values.stream()
                         .map(value -> ValueText.format(type, value))
                         .toList());
@@ -74,14 +74,14 @@ class RowEncoderTest {
     private static List<byte[]> encode(Type type, List<?> values, boolean binary) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         MessageWriter out = new MessageWriter(bytes);
-        new RowEncoder(out, List.of(new Column("v", type, true)), new Formats(new boolean[] {binary}))
+        new RowEncoder(out, List.of(new Column("v", type, true)), new FormatCodes(new boolean[] {binary}))
                 .write(Batch.ofRows(List.of(type), values.stream().map(List::of).toList()));
         out.flush();
-        Message stream = new Message('D', bytes.toByteArray());
+        WireMessage stream = new WireMessage('D', bytes.toByteArray());
         List<byte[]> encoded = new ArrayList<>();
         while (encoded.size() < values.size()) {
             assertThat(stream.character()).isEqualTo('D');
-            Message row = new Message('D', stream.bytes(stream.int32() - Integer.BYTES));
+            WireMessage row = new WireMessage('D', stream.bytes(stream.int32() - Integer.BYTES));
             assertThat(row.int16()).isOne();
             encoded.add(row.value());
         }

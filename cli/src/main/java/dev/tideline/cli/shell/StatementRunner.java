@@ -1,0 +1,102 @@
+package dev.tideline.cli.shell;
+
+import dev.tideline.cli.client.RoamingClient;
+import dev.tideline.cli.output.LiveLine;
+import dev.tideline.cli.output.OutputFormat;
+import dev.tideline.columns.SqlException;
+import dev.tideline.sql.Statements;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jline.utils.Signals;
+
+/** Runs statements and shows their results. Ctrl-C cancels, and a second one hangs up on a node that does not listen. */
+public final class StatementRunner implements AutoCloseable {
+    static final Set<String> QUIT = Set.of("\\q", "quit", "exit");
+    private static final int INTERRUPTED = 130;
+
+    private final RoamingClient client;
+    private final OutputStream out;
+    private final AtomicInteger interrupts = new AtomicInteger();
+    private volatile boolean running;
+
+    public StatementRunner(List<String> urls, OutputStream out) throws SQLException {
+        this.client = new RoamingClient(urls);
+        this.out = out;
+        if (LiveLine.VISIBLE) {
+            client.run("SET tideline.progress = " + LiveLine.REFRESH.toMillis(), _ -> {});
+        }
+        Signals.register("INT", () -> {
+            if (!interrupt()) {
+                System.exit(INTERRUPTED);
+            }
+        });
+    }
+
+    /** Says whether every statement ended as final or saved. */
+    public boolean run(String sql, OutputFormat format) {
+        interrupts.set(0);
+        try (Results results = new Results(format, out, client::hasMoreReady)) {
+            try {
+                running = true;
+                client.run(sql, results);
+                return true;
+            } catch (SQLException e) {
+                results.failed(e, sql);
+                return false;
+            } finally {
+                running = false;
+            }
+        }
+    }
+
+    /** Runs each statement as soon as it has been read, and stops at the first error. */
+    public boolean runScript(BufferedReader script, OutputFormat format) throws IOException {
+        StringBuilder pending = new StringBuilder();
+        for (String line; (line = script.readLine()) != null && !(pending.isEmpty() && QUIT.contains(line.strip())); ) {
+            if (!line.isBlank() || !pending.isEmpty()) {
+                pending.append(line).append('\n');
+            }
+            if (line.contains(";") && isComplete(pending.toString())) {
+                if (!run(pending.toString(), format) || interrupts.get() > 0) {
+                    return false;
+                }
+                pending.setLength(0);
+            }
+        }
+        return pending.isEmpty() || run(pending.toString(), format);
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    RoamingClient client() {
+        return client;
+    }
+
+    /** Says whether there was anything to interrupt. From any thread. */
+    boolean interrupt() {
+        if (!running) {
+            return false;
+        }
+        Thread.startVirtualThread(interrupts.getAndIncrement() == 0 ? client::cancel : client::close);
+        return true;
+    }
+
+    /** It is if one more word would be a statement of its own, rather than part of an open one, a string or a comment. */
+    static boolean isComplete(String text) {
+        try {
+            return Statements.split(text + "\nmore").size()
+                    > Statements.split(text).size();
+        } catch (SqlException e) {
+            // Any other mistake is for the node to report.
+            return !e.getMessage().startsWith("unterminated");
+        }
+    }
+}

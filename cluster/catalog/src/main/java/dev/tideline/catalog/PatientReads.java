@@ -1,0 +1,91 @@
+package dev.tideline.catalog;
+
+import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.copy.QuorumReads;
+import dev.tideline.catalog.copy.SharedReads;
+import dev.tideline.catalog.copy.Tree;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Waits for a fresh catalog, from the voters or by way of the tree, and gives up with 58000. */
+record PatientReads(
+        int self,
+        LocalCatalog copy,
+        QuorumReads reads,
+        SharedReads sharedReads,
+        Supplier<Tree> tree,
+        IntPredicate isUp,
+        BooleanSupplier closed) {
+    private static final Logger LOG = LoggerFactory.getLogger(PatientReads.class);
+    private static final long POLL_MILLIS = 100;
+    static final Duration READ_PATIENCE = Duration.ofSeconds(10);
+
+    /** Long, since a tree that is slow because all nodes are busy would send them all to the voters at once. */
+    private static final Duration TREE_PATIENCE = Duration.ofSeconds(30);
+
+    CatalogState read(Duration patience) {
+        return orFail(() -> tryRead(patience));
+    }
+
+    CatalogState readUnhurried() {
+        return orFail(this::tryReadUnhurried);
+    }
+
+    private interface Attempt {
+        CatalogState read() throws InterruptedException;
+    }
+
+    private CatalogState orFail(Attempt attempt) {
+        try {
+            if (attempt.read() instanceof CatalogState state) {
+                return state;
+            }
+            throw new SqlException(SqlState.UNREACHABLE, unreachable());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new SqlException(SqlState.CANCELLED, "cancelled while reading the catalog");
+        }
+    }
+
+    String unreachable() {
+        return "node " + self + " cannot reach three of the catalog's voters "
+                + copy.state().voters();
+    }
+
+    /** A far node turns to the voters itself only if the tree is at fault: not while they are still starting. */
+    CatalogState tryReadUnhurried() throws InterruptedException {
+        boolean votersWereUp = tree.get().voters().stream().anyMatch(isUp::test);
+        CatalogState shared = sharedReads.read(TREE_PATIENCE);
+        return shared != null || (tree.get().isFar(self) && !votersWereUp) ? shared : tryRead(READ_PATIENCE);
+    }
+
+    /** Null if it gave up. It waits in slices, so that a pause of this process costs only one of them. */
+    private CatalogState tryRead(Duration patience) throws InterruptedException {
+        CompletableFuture<CatalogState> read = reads.read();
+        try {
+            for (long waited = 0; waited < patience.toMillis() && !closed.getAsBoolean(); waited += POLL_MILLIS) {
+                try {
+                    return read.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
+                } catch (TimeoutException stillWaiting) {
+                    LOG.trace("Still waiting for three voters");
+                }
+            }
+            return null;
+        } catch (ExecutionException e) {
+            throw new IllegalStateException(e.getCause());
+        } finally {
+            read.cancel(false);
+        }
+    }
+}

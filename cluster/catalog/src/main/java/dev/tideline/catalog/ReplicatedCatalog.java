@@ -1,0 +1,300 @@
+package dev.tideline.catalog;
+
+import dev.tideline.catalog.copy.CatchUp;
+import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.copy.QuorumReads;
+import dev.tideline.catalog.copy.SharedReads;
+import dev.tideline.catalog.copy.Spread;
+import dev.tideline.catalog.copy.Tree;
+import dev.tideline.catalog.liveness.Liveness;
+import dev.tideline.catalog.raft.Proposals;
+import dev.tideline.catalog.raft.Proposals.Fate;
+import dev.tideline.catalog.raft.SlowLeaders;
+import dev.tideline.catalog.raft.Succession;
+import dev.tideline.catalog.raft.Voter;
+import dev.tideline.catalog.raft.VoterSettings;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Entry;
+import dev.tideline.catalog.state.Member;
+import dev.tideline.catalog.state.Outcome;
+import dev.tideline.transport.Address;
+import dev.tideline.transport.Transport;
+import dev.tideline.transport.tls.Credentials;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The catalog of a real cluster. Raft orders commands among five voters ({@code raft}, behind the
+ * {@code fence}); every node applies them to a copy of its own and reads it after checking with three
+ * voters ({@code copy}); gossip says who is up ({@code liveness}). {@code state} is what is replicated.
+ */
+public final class ReplicatedCatalog implements Catalog, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicatedCatalog.class);
+    private static final List<Integer> FOUNDERS =
+            IntStream.range(0, CatalogSettings.VOTERS).boxed().toList();
+    private static final Duration WRITE_PATIENCE = Duration.ofSeconds(15);
+    private static final Duration WRITE_PATIENCE_AMONG_MANY = Duration.ofSeconds(45);
+    private static final long UPKEEP_MILLIS = 400;
+
+    private final CatalogSettings settings;
+    private final Transport transport;
+    private final LocalCatalog copy = new LocalCatalog();
+    private final CatchUp catchUp;
+    private final QuorumReads reads;
+    private final PatientReads fresh;
+    private final Spread spread;
+    private final Liveness liveness;
+    private final Voter voter;
+    private final Proposals proposals;
+    private final Succession succession;
+    private final Thread upkeep =
+            Thread.ofPlatform().name("catalog-upkeep").daemon().unstarted(this::keepUp);
+    private int addressesKnown;
+    private volatile boolean closed;
+
+    /** Returns at once on a seed. Any other node first waits to be given a number. */
+    public static ReplicatedCatalog start(CatalogSettings settings) throws IOException {
+        return start(settings, Optional.empty());
+    }
+
+    /** With credentials, Raft and all else between nodes goes through TLS. */
+    public static ReplicatedCatalog start(CatalogSettings settings, Optional<Credentials> credentials)
+            throws IOException {
+        int self = Joining.number(settings, credentials);
+        return new ReplicatedCatalog(
+                settings, new Transport(settings.clusterName(), self, settings.address(), credentials));
+    }
+
+    private ReplicatedCatalog(CatalogSettings settings, Transport transport) {
+        this.settings = settings;
+        this.transport = transport;
+        int seeds = settings.seeds().size();
+        for (int node = 0; node < seeds; node++) {
+            transport.addPeer(node, settings.seeds().get(node));
+        }
+        copy.onChange(this::learnAddresses);
+        catchUp = new CatchUp(transport, copy);
+        liveness = new Liveness(transport, copy, catchUp, seeds);
+        var forVoter = new VoterSettings(
+                settings.directory(),
+                settings.founders(),
+                seeds,
+                settings.holdsData(),
+                settings.trustDisk(),
+                settings.replaceVoterAfter(),
+                settings.snapshotEvery());
+        voter = new Voter(forVoter, transport, copy, liveness);
+        reads = new QuorumReads(transport, copy, catchUp, FOUNDERS);
+        var sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, liveness::isUp);
+        fresh = new PatientReads(self(), copy, reads, sharedReads, this::tree, liveness::isUp, () -> closed);
+        spread = new Spread(transport, copy, catchUp, liveness::isUp);
+        proposals = new Proposals(transport, copy, catchUp, liveness, voter, this::tree);
+        succession = new Succession(voter, copy, liveness, settings.replaceVoterAfter(), this::submit);
+        transport.onStranger(question -> Joining.admit(this, question));
+        upkeep.start();
+    }
+
+    public Transport transport() {
+        return transport;
+    }
+
+    /** Blocks until this node has caught up, however long that takes. From then on others see it as up. */
+    public void awaitReady() throws InterruptedException {
+        awaitReady(_ -> {});
+    }
+
+    /** The check may throw, to refuse the catalog before this node has done anything on its word. */
+    public void awaitReady(Consumer<CatalogState> check) throws InterruptedException {
+        CatalogState state = null;
+        while (state == null) {
+            state = fresh.tryReadUnhurried();
+            checkOpen();
+        }
+        if (self() >= state.members().size()
+                || !address(state.members().get(self())).equals(settings.address())) {
+            throw new IllegalStateException("the cluster was not founded with " + settings.address() + " as seed "
+                    + self() + "; start this node with the cluster's first list of seeds, and it will join");
+        }
+        check.accept(state);
+        while (copy.state().voters().contains(self()) && !(reads.vouches() && voter.hasSettled())) {
+            Thread.sleep(10);
+            checkOpen();
+        }
+        liveness.startServing().join();
+    }
+
+    /** Records this node's rack, if that is news. Blocks, however long it takes. */
+    public void nameRack(String rack) throws InterruptedException {
+        while (!local().members().get(self()).rack().equals(rack)) {
+            submit(new Command.NameRack(self(), rack));
+            checkOpen();
+        }
+    }
+
+    /** Before a planned stop: spares the cluster an election, if this node leads. Blocks. */
+    public void handOverLead() throws IOException {
+        succession.handOverLead();
+    }
+
+    private void checkOpen() throws InterruptedException {
+        if (closed) {
+            throw new InterruptedException("the catalog has closed");
+        }
+        voter.checkReadable();
+    }
+
+    @Override
+    public int self() {
+        return transport.self();
+    }
+
+    @Override
+    public CatalogState read() {
+        return read(PatientReads.READ_PATIENCE);
+    }
+
+    /** {@link #read()}, giving up after a time of the caller's choosing. */
+    public CatalogState read(Duration patience) {
+        return fresh.read(patience);
+    }
+
+    @Override
+    public CatalogState readUnhurried() {
+        return fresh.readUnhurried();
+    }
+
+    private Tree tree() {
+        CatalogState state = copy.state();
+        return state.voters().isEmpty() ? new Tree(FOUNDERS, settings.seeds().size()) : Tree.of(state);
+    }
+
+    /** Reads first, so that a node that is cut off can say "not saved"; and again after, so that later reads see it. */
+    @Override
+    public Outcome submit(Command command) {
+        boolean lastPartSent = false;
+        try {
+            if (!(fresh.tryReadUnhurried() instanceof CatalogState before)) {
+                return new Outcome.NotSaved(fresh.unreachable());
+            }
+            List<Entry> entries = Entry.of(command, before.version());
+            for (Entry entry : entries) {
+                lastPartSent = entry == entries.getLast();
+                Fate fate = proposals.commit(entry, tree().hasFarNodes() ? WRITE_PATIENCE_AMONG_MANY : WRITE_PATIENCE);
+                if (fate != Fate.APPLIED) {
+                    return failed(lastPartSent && fate == Fate.UNKNOWN, "the catalog has no leader within reach");
+                }
+            }
+            Outcome outcome = copy.history().outcome(entries.getLast().id()).orElse(null);
+            if (outcome == null) {
+                return failed(true, "the catalog moved on too far during the write");
+            }
+            return fresh.tryReadUnhurried() == null ? failed(true, fresh.unreachable()) : outcome;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return failed(lastPartSent, "interrupted while writing to the catalog");
+        }
+    }
+
+    private static Outcome failed(boolean inDoubt, String why) {
+        return inDoubt ? new Outcome.Unknown(why + "; the write may or may not be saved") : new Outcome.NotSaved(why);
+    }
+
+    @Override
+    public CatalogState local() {
+        return copy.state();
+    }
+
+    @Override
+    public boolean isUp(int node) {
+        return liveness.isUp(node);
+    }
+
+    @Override
+    public OptionalInt leader() {
+        int leader = liveness.lastLeader();
+        return isUp(leader) ? OptionalInt.of(leader) : OptionalInt.empty();
+    }
+
+    @Override
+    public void onChange(Runnable listener) {
+        copy.onChange(listener);
+    }
+
+    @Override
+    public void onRestart(IntConsumer listener) {
+        liveness.onRestart(listener);
+    }
+
+    private synchronized void learnAddresses() {
+        for (List<Member> members = copy.state().members(); addressesKnown < members.size(); addressesKnown++) {
+            transport.addPeer(addressesKnown, address(members.get(addressesKnown)));
+        }
+    }
+
+    private static Address address(Member member) {
+        return new Address(member.host(), member.port());
+    }
+
+    private void keepUp() {
+        var slowLeaders = new SlowLeaders(self(), voter, liveness);
+        while (!closed) {
+            try {
+                earnTheRightToVouch();
+                Thread.sleep(ThreadLocalRandom.current().nextLong(UPKEEP_MILLIS / 2, UPKEEP_MILLIS * 3 / 2));
+                slowLeaders.step();
+                succession.step();
+            } catch (InterruptedException closing) {
+                return;
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("Will try again to look after the voters: {}", e.toString());
+            }
+        }
+    }
+
+    /** A voter commits an entry of its own before it answers readers. A new cluster's first such entry founds it. */
+    private void earnTheRightToVouch() throws InterruptedException {
+        while (!reads.vouches()
+                && (copy.version() == 0 ? FOUNDERS : copy.state().voters()).contains(self())) {
+            Command command = copy.version() == 0 ? founding() : new Command.Nothing();
+            Fate fate = Fate.APPLIED;
+            for (Entry entry : Entry.of(command, Entry.REPEATABLE)) {
+                fate = fate == Fate.APPLIED ? proposals.commit(entry, WRITE_PATIENCE) : fate;
+            }
+            if (fate == Fate.APPLIED) {
+                reads.vouch();
+            }
+        }
+    }
+
+    private Command founding() {
+        List<Address> seeds = settings.seeds();
+        return new Command.Found(
+                new SecureRandom().nextLong(),
+                IntStream.range(0, seeds.size())
+                        .mapToObj(node -> new Member(
+                                node, seeds.get(node).host(), seeds.get(node).port(), FOUNDERS.contains(node)))
+                        .toList());
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        upkeep.interrupt();
+        transport.close();
+        voter.close();
+        reads.close();
+        spread.close();
+        catchUp.close();
+    }
+}

@@ -1,0 +1,193 @@
+package dev.tideline.catalog.copy;
+
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.columns.wire.Codec;
+import dev.tideline.transport.Channel;
+import dev.tideline.transport.Transport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Linearizable reads that need no leader. One rule makes them so: no version is shown to anyone, as
+ * an acknowledgement or as a snapshot, until three voters hold it in their copies. So a reader asks
+ * all five, catches up with any three, and hands over the difference if it is then ahead of them.
+ *
+ * <p>A copy dies with its process, so a voter's word counts only once it {@linkplain #vouch vouches}.
+ * All of this runs on the network thread.
+ */
+public final class QuorumReads implements AutoCloseable {
+    private static final Channel CHANNEL = Channel.urgent(10);
+    private static final long FIRST_RETRY_MILLIS = 10;
+    private static final long USUAL_RETRY_MILLIS = 100;
+    private static final long SLOWEST_RETRY_MILLIS = 1000;
+    private static final long BACKLOG_BYTES = 1 << 20;
+
+    private sealed interface Message {}
+
+    private record Ask(long read, long version, Deltas deltas) implements Message {}
+
+    private record Answer(long read, long version, boolean vouches, Deltas deltas) implements Message {}
+
+    private static final Codec<Message> MESSAGES = Codec.of(Message.class);
+
+    private final Transport transport;
+    private final LocalCatalog copy;
+    private final CatchUp catchUp;
+    private final List<Integer> founders;
+    private final ExecutorService applier = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("catalog-apply").daemon().factory());
+    private final Map<Long, Read> reads = new HashMap<>();
+    private long nextRead = ThreadLocalRandom.current().nextLong();
+    private volatile boolean vouches;
+
+    public QuorumReads(Transport transport, LocalCatalog copy, CatchUp catchUp, List<Integer> founders) {
+        this.transport = transport;
+        this.copy = copy;
+        this.catchUp = catchUp;
+        this.founders = founders;
+        transport.listen(CHANNEL, this::receive);
+        copy.onChange(() -> transport.execute(() -> List.copyOf(reads.values()).forEach(Read::advance)));
+    }
+
+    /** Call once the copy holds an entry proposed after this process began, and so all that an earlier one held. */
+    public void vouch() {
+        vouches = true;
+    }
+
+    public boolean vouches() {
+        return vouches;
+    }
+
+    /** Keeps trying until it succeeds or is cancelled. The result is no older than the copy is now. */
+    public CompletableFuture<CatalogState> read() {
+        var result = new CompletableFuture<CatalogState>();
+        transport.execute(() -> new Read(nextRead++, result).start());
+        return result;
+    }
+
+    private void receive(int from, byte[] bytes) {
+        switch (MESSAGES.decode(bytes)) {
+            case Ask ask -> afterApplying(ask.deltas(), () -> answer(from, ask));
+            case Answer answer -> afterApplying(answer.deltas(), () -> heard(from, answer));
+        }
+    }
+
+    private void afterApplying(Deltas deltas, Runnable then) {
+        if (deltas.entries().isEmpty() || deltas.through() <= copy.version()) {
+            then.run();
+        } else if (!applier.isShutdown()) {
+            applier.execute(() -> {
+                copy.apply(deltas);
+                transport.execute(then);
+            });
+        }
+    }
+
+    private void answer(int reader, Ask ask) {
+        catchUp.heard(reader, ask.version());
+        boolean vouched = vouches; // Before the version, which is thus one that it covers.
+        long version = copy.version();
+        Deltas deltas = version > ask.version() ? copy.after(ask.version(), Deltas.INLINE_BYTES) : Deltas.NONE;
+        transport.send(reader, CHANNEL, MESSAGES.encode(new Answer(ask.read(), version, vouched, deltas)));
+    }
+
+    private void heard(int voter, Answer answer) {
+        catchUp.heard(voter, answer.version());
+        if (answer.vouches() && reads.get(answer.read()) instanceof Read read) {
+            read.tally.record(voter, answer.version());
+            read.advance();
+        }
+    }
+
+    @Override
+    public void close() {
+        applier.shutdownNow();
+    }
+
+    private final class Read {
+        private final long id;
+        private final CompletableFuture<CatalogState> result;
+        private final VouchedVersions tally = new VouchedVersions();
+
+        /** The version last offered to each voter, so that only the timer repeats a message. */
+        private final Map<Integer, Long> offered = new HashMap<>();
+
+        private CatalogState chosen;
+        private long waitedMillis;
+        private Future<?> timer;
+
+        Read(long id, CompletableFuture<CatalogState> result) {
+            this.id = id;
+            this.result = result;
+        }
+
+        void start() {
+            reads.put(id, this);
+            retry(FIRST_RETRY_MILLIS);
+        }
+
+        private void retry(long millis) {
+            if (result.isDone()) {
+                reads.remove(id);
+                return;
+            }
+            // Voters that take long may be overloaded, and asking more often would not help them.
+            waitedMillis += millis;
+            long next = Math.min(2 * millis, Math.clamp(waitedMillis / 4, USUAL_RETRY_MILLIS, SLOWEST_RETRY_MILLIS));
+            timer = transport.loop().schedule(() -> retry(next), millis, TimeUnit.MILLISECONDS);
+            offered.clear();
+            advance();
+        }
+
+        void advance() {
+            if (vouches) {
+                tally.record(transport.self(), copy.version());
+            }
+            CatalogState local = copy.state();
+            if (chosen == null && tally.isFresh(local)) {
+                chosen = local;
+            }
+            if (chosen == null) {
+                askThoseUnheard(local);
+            } else if (tally.isHeld(chosen)) {
+                reads.remove(id);
+                timer.cancel(false);
+                result.complete(chosen);
+            } else {
+                handOver(chosen);
+            }
+        }
+
+        private void askThoseUnheard(CatalogState local) {
+            for (int voter : local.voters().isEmpty() ? founders : local.voters()) {
+                if (!offered.containsKey(voter) && tally.lowest(voter) > local.version()) {
+                    offered.put(voter, -1L);
+                    send(voter, new Ask(id, local.version(), Deltas.NONE));
+                }
+            }
+        }
+
+        private void handOver(CatalogState state) {
+            for (int voter : state.voters()) {
+                long held = tally.highest(voter);
+                if (held < state.version() && !Long.valueOf(held).equals(offered.put(voter, held))) {
+                    Deltas deltas = held < 0 ? Deltas.NONE : copy.after(held, Deltas.INLINE_BYTES);
+                    send(voter, new Ask(id, state.version(), deltas));
+                }
+            }
+        }
+
+        private void send(int voter, Ask ask) {
+            if (voter != transport.self() && transport.queuedBytes(voter, CHANNEL) < BACKLOG_BYTES) {
+                transport.send(voter, CHANNEL, MESSAGES.encode(ask));
+            }
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package dev.tideline.catalog.copy;
+
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.columns.wire.Codec;
+import dev.tideline.transport.Calls;
+import dev.tideline.transport.Channel;
+import dev.tideline.transport.Transport;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+
+/**
+ * Reads for far nodes that are in no hurry, so that a thousand which start or load together do not all call the voters.
+ * A node asks its parent, and one {@linkplain QuorumReads quorum read} answers all who asked before it began. The answer
+ * is just a version, which was fresh and held by three voters.
+ */
+public final class SharedReads {
+    private static final Channel CHANNEL = Channel.urgent(16);
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final long POLL_MILLIS = 25;
+    private static final long RETRY_MILLIS = 250;
+    private static final Codec<Long> VERSIONS = Codec.of(Long.class);
+
+    private final int self;
+    private final LocalCatalog copy;
+    private final CatchUp catchUp;
+    private final QuorumReads reads;
+    private final Supplier<Tree> tree;
+    private final IntPredicate isUp;
+    private final Calls calls;
+
+    /** The read under way, and the one that waits for it to end. Network thread only. */
+    private CompletableFuture<Long> current = CompletableFuture.completedFuture(0L);
+
+    private CompletableFuture<Long> next;
+
+    public SharedReads(
+            Transport transport,
+            LocalCatalog copy,
+            CatchUp catchUp,
+            QuorumReads reads,
+            Supplier<Tree> tree,
+            IntPredicate isUp) {
+        this.self = transport.self();
+        this.copy = copy;
+        this.catchUp = catchUp;
+        this.reads = reads;
+        this.tree = tree;
+        this.isUp = isUp;
+        this.calls = new Calls(transport, CHANNEL, (from, bytes) -> {
+            catchUp.heard(from, VERSIONS.decode(bytes));
+            return nextRead(transport).thenApply(VERSIONS::encode);
+        });
+    }
+
+    /** What {@link QuorumReads#read} would give. Blocks. Null on a near node, and if the tree gave no answer in time. */
+    public CatalogState read(Duration patience) throws InterruptedException {
+        long deadline = System.nanoTime() + patience.toNanos();
+        CatalogState fresh = null;
+        for (int failures = 0; tree.get().isFar(self) && deadline - System.nanoTime() > 0; ) {
+            int uplink = tree.get().uplink(self, failures, isUp);
+            try {
+                long held = ask(uplink).get();
+                while (fresh == null && deadline - System.nanoTime() > 0) {
+                    catchUp.heard(uplink, held);
+                    fresh = copy.await(held, POLL_MILLIS) ? copy.state() : null;
+                }
+                // A copy that is ahead may not be shown until the voters are known to hold as much.
+                if (fresh != null && fresh.version() <= held) {
+                    return fresh;
+                }
+                Thread.sleep(POLL_MILLIS);
+            } catch (ExecutionException unanswered) {
+                failures++;
+                Thread.sleep(RETRY_MILLIS);
+            }
+        }
+        return null;
+    }
+
+    private CompletableFuture<Long> ask(int node) {
+        // A call that the transport's closing cuts short is never completed by it.
+        return calls.call(node, VERSIONS.encode(copy.version()), TIMEOUT)
+                .thenApply(VERSIONS::decode)
+                .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private CompletableFuture<Long> nextRead(Transport transport) {
+        if (next == null) {
+            next = current.handleAsync((_, _) -> begin(), transport::execute).thenCompose(read -> read);
+        }
+        return next;
+    }
+
+    private CompletableFuture<Long> begin() {
+        next = null;
+        Tree now = tree.get();
+        if (now.isFar(self)) {
+            int uplink = now.uplink(self, 0, isUp);
+            current = ask(uplink).thenApply(version -> {
+                catchUp.heard(uplink, version);
+                return version;
+            });
+        } else {
+            current = reads.read()
+                    .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .thenApply(CatalogState::version);
+        }
+        return current;
+    }
+}

@@ -1,0 +1,28 @@
+package dev.tideline.catalog.fence;
+
+import dev.tideline.transport.Address;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a voter tells one that has just started.
+ *
+ * @param groups the voters according to its log: one group, or two during a change
+ */
+public record VoterReport(Standing standing, long term, Position last, List<Map<Integer, Address>> groups) {
+    /** How far the reporter's own disk can be believed. */
+    public enum Standing {
+        /** Empty, as on a cluster's first day. */
+        NEW,
+        /** Known to have lost something, and not yet caught up. */
+        LOST,
+        /** Looks whole, but may be an old copy. */
+        RESTARTED,
+        /** Has caught up since it started. */
+        CURRENT;
+
+        boolean looksWhole() {
+            return this == RESTARTED || this == CURRENT;
+        }
+    }
+}

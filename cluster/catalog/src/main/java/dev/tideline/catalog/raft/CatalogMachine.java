@@ -1,0 +1,149 @@
+package dev.tideline.catalog.raft;
+
+import dev.tideline.catalog.copy.Deltas;
+import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.state.History;
+import dev.tideline.columns.wire.MalformedException;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.util.LifeCycle;
+
+/**
+ * Feeds Raft's committed entries to the node's copy. What comes off the disk at a start is kept apart
+ * until a leader's log agrees with it, since after an operator's override it may not.
+ */
+final class CatalogMachine extends BaseStateMachine {
+    private final LocalCatalog shared;
+    private final SnapshotFiles snapshots;
+    private final Runnable onLeaderReady;
+    private final Consumer<Throwable> onFailure;
+    private volatile LocalCatalog target = new LocalCatalog();
+    private volatile byte[] configuration;
+    private long version;
+
+    CatalogMachine(
+            LocalCatalog shared, SnapshotFiles snapshots, Runnable onLeaderReady, Consumer<Throwable> onFailure) {
+        this.shared = shared;
+        this.snapshots = snapshots;
+        this.onLeaderReady = onLeaderReady;
+        this.onFailure = onFailure;
+    }
+
+    /** Gives the snapshot's configuration entry, or null if there is no snapshot. */
+    synchronized byte[] loadSnapshot() throws IOException {
+        if (snapshots.load().orElse(null) instanceof SnapshotFiles.Content content) {
+            target.adopt(History.decode(content.image()));
+            version = content.version();
+            configuration = content.configuration();
+            setLastAppliedTermIndex(TermIndex.valueOf(content.term(), content.index()));
+        }
+        return configuration;
+    }
+
+    /** The log is the leader's up to this index. */
+    void agreesThrough(long index) {
+        if (target != shared) {
+            synchronized (this) {
+                if (index >= getLastAppliedTermIndex().getIndex()) {
+                    shared.adopt(target.history());
+                    target = shared;
+                }
+            }
+        }
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
+        super.initialize(server, group, storage);
+        getLifeCycle().startAndTransition(() -> snapshots.init(storage), IOException.class);
+    }
+
+    @Override
+    public synchronized void pause() {
+        getLifeCycle().transition(LifeCycle.State.PAUSING);
+        getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+    }
+
+    @Override
+    public SnapshotFiles getStateMachineStorage() {
+        return snapshots;
+    }
+
+    /** Replies with the version that the entry made. */
+    @Override
+    public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+        try {
+            target.apply(new Deltas(version, List.of(bytes)));
+        } catch (MalformedException unreadable) {
+            onFailure.accept(unreadable);
+            throw unreadable;
+        }
+        version++;
+        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        return CompletableFuture.completedFuture(Message.valueOf(Long.toString(version)));
+    }
+
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        updateLastAppliedTermIndex(term, index);
+    }
+
+    /** Also called, out of turn, with the leader's latest when a snapshot arrives. */
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto voters) {
+        if (index == getLastAppliedTermIndex().getIndex() + 1) {
+            configuration = LogEntryProto.newBuilder()
+                    .setTerm(term)
+                    .setIndex(index)
+                    .setConfigurationEntry(voters)
+                    .build()
+                    .toByteArray();
+        }
+    }
+
+    @Override
+    public synchronized long takeSnapshot() throws IOException {
+        TermIndex last = getLastAppliedTermIndex();
+        if (last.getIndex() < 0 || !getLifeCycleState().isRunning()) {
+            return RaftLog.INVALID_LOG_INDEX;
+        }
+        List<byte[]> image = target.history().encode();
+        try {
+            snapshots.save(new SnapshotFiles.Content(last.getTerm(), last.getIndex(), version, configuration, image));
+        } catch (IOException e) {
+            onFailure.accept(e);
+            throw e;
+        }
+        return last.getIndex();
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        agreesThrough(Long.MAX_VALUE);
+        onLeaderReady.run();
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+        onFailure.accept(cause);
+    }
+}

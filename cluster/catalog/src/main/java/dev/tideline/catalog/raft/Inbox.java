@@ -1,0 +1,162 @@
+package dev.tideline.catalog.raft;
+
+import dev.tideline.catalog.fence.Position;
+import dev.tideline.catalog.raft.RaftMessage.Reply;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+
+/** Hands other voters' requests to Ratis, if the fence lets them in. */
+final class Inbox implements AutoCloseable {
+    private final RaftRun run;
+
+    /** One thread, so that a retry never overtakes the append that it repeats. */
+    private final ExecutorService logThread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("raft-log").daemon().factory());
+
+    private final ExecutorService voteThread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("raft-vote").daemon().factory());
+
+    Inbox(RaftRun run) {
+        this.run = run;
+    }
+
+    CompletableFuture<Reply> vote(byte[] bytes) {
+        return on(voteThread, () -> {
+            var request = RequestVoteRequestProto.parseFrom(bytes);
+            Position last = RaftPeers.position(TermIndex.valueOf(request.getCandidateLastEntry()));
+            require(run.fence.allowsVote(request.getPreVote(), request.getCandidateTerm(), last));
+            var reply = run.server().requestVote(request);
+            run.syncNames(!request.getPreVote() && reply.getServerReply().getSuccess());
+            return reply.toByteArray();
+        });
+    }
+
+    CompletableFuture<Reply> takeOver(byte[] bytes) {
+        return on(voteThread, () -> {
+            require(run.fence.hasCaughtUp());
+            return run.server()
+                    .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(bytes))
+                    .toByteArray();
+        });
+    }
+
+    CompletableFuture<Reply> report(int asker, long askersStart) {
+        return on(voteThread, () -> {
+            run.tokens.beforeReport(asker, askersStart);
+            return RaftMessage.REPORTS.encode(run.report());
+        });
+    }
+
+    CompletableFuture<Reply> append(byte[] bytes) {
+        return on(
+                logThread,
+                () -> append(AppendEntriesRequestProto.parseFrom(bytes)).toByteArray());
+    }
+
+    CompletableFuture<Reply> install(byte[] bytes) {
+        return on(logThread, () -> {
+            var request = InstallSnapshotRequestProto.parseFrom(bytes);
+            require(run.fence.allowsLeader(request.getLeaderTerm()));
+            var reply = run.server().installSnapshot(request);
+            if (request.getSnapshotChunk().getDone()) {
+                run.machine.getStateMachineStorage().syncReceived();
+            }
+            return reply.toByteArray();
+        });
+    }
+
+    private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws Exception {
+        if (run.fence.floor() != null && !run.fence.allowsLeader(request.getLeaderTerm())) {
+            // Say why, or a leader could go on for ever without the voters that have heard of a later term.
+            return AppendEntriesReplyProto.newBuilder()
+                    .setResult(AppendResult.NOT_LEADER)
+                    .setTerm(run.fence.floor().term())
+                    .build();
+        }
+        require(run.fence.allowsLeader(request.getLeaderTerm()));
+        checkSameHistory(request);
+        AppendEntriesReplyProto reply = run.server().appendEntriesAsync(request).get();
+        if (reply.getResult() == AppendResult.SUCCESS) {
+            long before = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
+            long matched = before + request.getEntriesCount();
+            awaitDisk(matched);
+            run.machine.agreesThrough(matched);
+        }
+        return reply;
+    }
+
+    /** Ratis answers a heartbeat, or a repeated append, without waiting for the entries that it confirms. */
+    private void awaitDisk(long index) throws IOException, InterruptedException {
+        RaftLog log = run.division().getRaftLog();
+        while (Math.max(log.getFlushIndex(), log.getSnapshotIndex()) < Math.min(index, log.getNextIndex() - 1)) {
+            Thread.sleep(1);
+        }
+        run.syncNames(false);
+    }
+
+    /** Committed entries differ only if the cluster went on without them, by an operator's override. */
+    private void checkSameHistory(AppendEntriesRequestProto request) throws DamagedException {
+        if (request.getLeaderTerm() >= run.division().getInfo().getCurrentTerm()) {
+            if (request.hasPreviousLog()) {
+                checkSameEntry(TermIndex.valueOf(request.getPreviousLog()));
+            }
+            for (LogEntryProto entry : request.getEntriesList()) {
+                checkSameEntry(TermIndex.valueOf(entry));
+            }
+        }
+    }
+
+    private void checkSameEntry(TermIndex leaders) throws DamagedException {
+        RaftLog log = run.division().getRaftLog();
+        if (leaders.getIndex() <= log.getLastCommittedIndex()
+                && log.getTermIndex(leaders.getIndex()) instanceof TermIndex own
+                && own.getTerm() != leaders.getTerm()) {
+            throw new DamagedException("committed entry " + own + " is " + leaders + " in the leader's log");
+        }
+    }
+
+    private static void require(boolean allowed) throws ServerNotReadyException {
+        if (!allowed) {
+            throw new ServerNotReadyException("this voter has not caught up since it started");
+        }
+    }
+
+    /** After any other failure, memory may be ahead of the disk, so Ratis is started afresh. */
+    private CompletableFuture<Reply> on(ExecutorService thread, Callable<byte[]> work) {
+        var reply = new CompletableFuture<Reply>();
+        thread.execute(() -> {
+            try {
+                byte[] body = work.call();
+                require(run.failure() == null);
+                reply.complete(new Reply(run.tokens.own(), body));
+            } catch (ServerNotReadyException | InvalidProtocolBufferException | InterruptedException e) {
+                reply.completeExceptionally(e);
+            } catch (Exception e) {
+                run.fail(e instanceof ExecutionException ? e.getCause() : e);
+                reply.completeExceptionally(e);
+            }
+        });
+        return reply;
+    }
+
+    @Override
+    public void close() {
+        logThread.shutdownNow();
+        voteThread.shutdownNow();
+    }
+}

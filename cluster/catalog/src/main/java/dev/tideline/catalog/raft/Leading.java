@@ -1,0 +1,84 @@
+package dev.tideline.catalog.raft;
+
+import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.state.Entry;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+
+/** The leader's end of a proposal: stamps it with the catalog's clock, checks it and hands it to Ratis. Network thread only. */
+final class Leading {
+    private record Key(long term, String id, int part) {}
+
+    private final LocalCatalog copy;
+    private final Map<Key, CompletableFuture<Long>> underWay = new ConcurrentHashMap<>();
+    private ClientId client;
+    private long term = -1;
+    private long termBeganMillis;
+    private long termBeganNanos;
+
+    Leading(LocalCatalog copy) {
+        this.copy = copy;
+    }
+
+    /** Gives the version that the entry made. A second attempt at an entry shares the first one's fate. */
+    CompletableFuture<Long> append(RaftRun run, Entry entry) {
+        long now = run.division().getInfo().getCurrentTerm();
+        if (now != term) {
+            term = now;
+            client = ClientId.randomId();
+            termBeganMillis = copy.state().clockMillis();
+            termBeganNanos = System.nanoTime();
+            underWay.clear();
+        }
+        Key key = new Key(term, entry.id(), entry.part());
+        CompletableFuture<Long> version = underWay.computeIfAbsent(key, _ -> submit(run, entry));
+        version.whenComplete((_, _) -> underWay.remove(key));
+        return version;
+    }
+
+    private CompletableFuture<Long> submit(RaftRun run, Entry entry) {
+        // Elapsed time only, so that no setting of any wall clock can expire a load id.
+        long clockMillis = termBeganMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - termBeganNanos);
+        byte[] bytes = Entry.CODEC.encode(entry.stamped(clockMillis));
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(client)
+                .setServerId(run.server().getId())
+                .setGroupId(RaftPeers.GROUP)
+                .setCallId(CallId.getAndIncrement())
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(bytes)))
+                .setType(RaftClientRequest.writeRequestType())
+                .build();
+        // A command of many parts takes too long to read on this thread.
+        Executor reader = entry.parts() == 1
+                ? Runnable::run
+                : Thread.ofPlatform().name("catalog-check").daemon()::start;
+        return CompletableFuture.runAsync(() -> copy.history().requireReadable(entry), reader)
+                .thenCompose(_ -> log(run, request));
+    }
+
+    private static CompletableFuture<Long> log(RaftRun run, RaftClientRequest request) {
+        try {
+            return run.server().submitClientRequestAsync(request).thenApply(Leading::version);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private static long version(RaftClientReply reply) {
+        if (!reply.isSuccess()) {
+            throw new CompletionException(reply.getException());
+        }
+        return Long.parseLong(reply.getMessage().getContent().toStringUtf8());
+    }
+}

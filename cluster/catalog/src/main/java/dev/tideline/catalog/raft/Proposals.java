@@ -1,0 +1,172 @@
+package dev.tideline.catalog.raft;
+
+import dev.tideline.catalog.copy.CatchUp;
+import dev.tideline.catalog.copy.Deltas;
+import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.copy.Tree;
+import dev.tideline.catalog.liveness.Liveness;
+import dev.tideline.catalog.state.Entry;
+import dev.tideline.columns.wire.Codec;
+import dev.tideline.transport.Calls;
+import dev.tideline.transport.Channel;
+import dev.tideline.transport.Transport;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Gets an entry into the log from any node: straight to the leader or, if that is silent, by way of other voters. A far node sends it up the {@link Tree} first. */
+public final class Proposals {
+    /** What is known of an entry. */
+    public enum Fate {
+        /** It is committed, and in this node's copy. */
+        APPLIED,
+        NEVER_LOGGED,
+        UNKNOWN
+    }
+
+    private static final Channel CHANNEL = Channel.urgent(14);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+    private static final long POLL_MILLIS = 25;
+    private static final int POLLS_BEFORE_HEDGING = 16;
+
+    private static final int POLLS_BEFORE_HEDGING_IN_TREE = 80;
+    private static final int POLLS_BEFORE_FAR_RETRY = 10;
+
+    /** For a proposal's version: the proposer gets new entries from its parent, so the receipt need bring none. */
+    private static final long WANTS_NO_DELTAS = Long.MAX_VALUE - 1;
+
+    private record Proposal(Entry entry, long version, boolean relayed) {}
+
+    /** The version is 0 if the entry was turned away before it reached any log. */
+    private record Receipt(int leader, long version, Deltas deltas) {
+        static final Receipt TURNED_AWAY = new Receipt(-1, 0, Deltas.NONE);
+    }
+
+    /** The receipt is null if the attempt ended in doubt. */
+    private record Attempt(int node, Receipt receipt) {}
+
+    private static final Codec<Proposal> PROPOSALS = Codec.of(Proposal.class);
+    private static final Codec<Receipt> RECEIPTS = Codec.of(Receipt.class);
+
+    private final int self;
+    private final LocalCatalog copy;
+    private final CatchUp catchUp;
+    private final Liveness liveness;
+    private final Voter voter;
+    private final Supplier<Tree> tree;
+    private final Leading leading;
+    private final Calls calls;
+
+    public Proposals(
+            Transport transport,
+            LocalCatalog copy,
+            CatchUp catchUp,
+            Liveness liveness,
+            Voter voter,
+            Supplier<Tree> tree) {
+        this.self = transport.self();
+        this.copy = copy;
+        this.catchUp = catchUp;
+        this.liveness = liveness;
+        this.voter = voter;
+        this.tree = tree;
+        this.leading = new Leading(copy);
+        this.calls = new Calls(transport, CHANNEL, (_, bytes) -> serve(PROPOSALS.decode(bytes)));
+    }
+
+    /** Patience is counted in polls rather than by the clock, so a pause of this process does not use it up. A far node has it twice: for the tree, and for the voters. */
+    public Fate commit(Entry entry, Duration patience) throws InterruptedException {
+        boolean far = tree.get().isFar(self);
+        byte[] proposal = PROPOSALS.encode(new Proposal(entry, far ? WANTS_NO_DELTAS : copy.version(), false));
+        long polls = patience.toMillis() / POLL_MILLIS;
+        long treeAnsweredAt = 0;
+        BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
+        Set<Integer> waitingOn = new HashSet<>();
+        int inDoubt = 0;
+        int leader = -1;
+        int attempts = 0;
+        long hedgeAt = 0;
+        for (long poll = 0; poll < (far ? 2 * polls : polls); poll++) {
+            // Under overload every receipt may come too late, and each further attempt would add to the load.
+            if (copy.history().outcome(entry.id()).isPresent()) {
+                return Fate.APPLIED;
+            }
+            if (leader != liveness.lastLeader()) {
+                leader = liveness.lastLeader();
+                waitingOn.clear();
+                attempts = 0;
+            }
+            Tree now = tree.get();
+            // Being turned away shows that the tree works. Were all to call the voters then, they might never elect
+            // anyone.
+            boolean inTree = now.isFar(self) && poll - treeAnsweredAt < polls;
+            if (waitingOn.isEmpty() || poll >= hedgeAt) {
+                hedgeAt = poll + (inTree ? POLLS_BEFORE_HEDGING_IN_TREE : POLLS_BEFORE_HEDGING);
+                int node = inTree
+                        ? now.uplink(self, attempts, liveness::isUp)
+                        : attempts % 2 == 0 && leader >= 0 ? leader : anyVoter(attempts / 2);
+                attempts++;
+                if (waitingOn.add(node)) {
+                    inDoubt++;
+                    calls.call(node, proposal, CALL_TIMEOUT)
+                            .thenApply(RECEIPTS::decode)
+                            .whenComplete((receipt, _) -> ended.add(new Attempt(node, receipt)));
+                }
+            }
+            if (ended.poll(POLL_MILLIS, TimeUnit.MILLISECONDS) instanceof Attempt(int node, Receipt receipt)) {
+                if (receipt != null && receipt.version() > 0) {
+                    return catchUpWith(receipt, far, patience) ? Fate.APPLIED : Fate.UNKNOWN;
+                }
+                waitingOn.remove(node);
+                inDoubt -= receipt == null ? 0 : 1;
+                treeAnsweredAt = inTree && receipt != null ? poll : treeAnsweredAt;
+                poll += far ? POLLS_BEFORE_FAR_RETRY : 0;
+                Thread.sleep(POLL_MILLIS * (far ? POLLS_BEFORE_FAR_RETRY : 1));
+            }
+        }
+        return inDoubt == 0 ? Fate.NEVER_LOGGED : Fate.UNKNOWN;
+    }
+
+    private int anyVoter(int turn) {
+        List<Integer> voters = tree.get().voters();
+        return voters.get((self + turn) % voters.size());
+    }
+
+    private boolean catchUpWith(Receipt receipt, boolean far, Duration patience) throws InterruptedException {
+        copy.apply(receipt.deltas());
+        for (long poll = 0; poll < patience.toMillis() / POLL_MILLIS; poll++) {
+            if (!far || poll * POLL_MILLIS > CALL_TIMEOUT.toMillis()) {
+                catchUp.heard(receipt.leader(), receipt.version());
+            }
+            if (copy.await(receipt.version(), POLL_MILLIS)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private CompletableFuture<byte[]> serve(Proposal proposal) {
+        if (voter.run() instanceof RaftRun run && run.leads()) {
+            return leading.append(run, proposal.entry())
+                    .thenApply(
+                            version -> new Receipt(self, version, copy.after(proposal.version(), Deltas.INLINE_BYTES)))
+                    .thenApply(RECEIPTS::encode);
+        }
+        Tree now = tree.get();
+        if (now.isFar(self) && !proposal.relayed()) {
+            return calls.call(now.uplink(self, 0, liveness::isUp), PROPOSALS.encode(proposal), CALL_TIMEOUT);
+        }
+        int leader = liveness.lastLeader();
+        if (proposal.relayed() || leader < 0 || leader == self) {
+            return CompletableFuture.completedFuture(RECEIPTS.encode(Receipt.TURNED_AWAY));
+        }
+        return calls.call(
+                leader, PROPOSALS.encode(new Proposal(proposal.entry(), proposal.version(), true)), CALL_TIMEOUT);
+    }
+}

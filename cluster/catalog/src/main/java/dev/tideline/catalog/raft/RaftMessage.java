@@ -1,0 +1,30 @@
+package dev.tideline.catalog.raft;
+
+import dev.tideline.catalog.fence.VoterReport;
+import dev.tideline.columns.wire.Codec;
+
+/** What voters ask of each other. The arrays hold Ratis's own protocol buffers. */
+sealed interface RaftMessage {
+    Codec<RaftMessage> CODEC = Codec.of(RaftMessage.class);
+    Codec<Reply> REPLIES = Codec.of(Reply.class);
+    Codec<VoterReport> REPORTS = Codec.of(VoterReport.class);
+
+    record Vote(byte[] request) implements RaftMessage {}
+
+    record Append(byte[] request) implements RaftMessage {}
+
+    record Install(byte[] request) implements RaftMessage {}
+
+    record TakeOver(byte[] request) implements RaftMessage {}
+
+    /** The number differs each time that the asker's Raft server starts. */
+    record AskReport(long start) implements RaftMessage {}
+
+    /** Before founding a cluster: does this node know of one? */
+    record AskForCluster() implements RaftMessage {}
+
+    /** The sender finds the leader much slower than the other voters. */
+    record Complain() implements RaftMessage {}
+
+    record Reply(long token, byte[] body) {}
+}

@@ -1,0 +1,191 @@
+package dev.tideline.catalog.raft;
+
+import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.fence.Fence;
+import dev.tideline.catalog.fence.Floor;
+import dev.tideline.catalog.fence.Position;
+import dev.tideline.catalog.fence.StartTokens;
+import dev.tideline.catalog.fence.VoterReport;
+import dev.tideline.catalog.liveness.Liveness;
+import dev.tideline.transport.Address;
+import dev.tideline.transport.Calls;
+import dev.tideline.transport.Transport;
+import java.io.IOException;
+import java.nio.channels.ClosedByInterruptException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One life of this node's Ratis server, from reading the disk to its first failure, behind its own fence. */
+final class RaftRun implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftRun.class);
+    private static final long HANDOVER_MILLIS = 2000;
+
+    final Fence fence = new Fence();
+    final StartTokens tokens = new StartTokens();
+    final Acknowledgements acknowledgements = new Acknowledgements();
+    final Map<Integer, Appender> appenders = new ConcurrentHashMap<>();
+
+    /** When each follower last found this node a slow leader. */
+    final Map<Integer, Long> complaints = new ConcurrentHashMap<>();
+
+    final Inbox inbox = new Inbox(this);
+    final TransportRpc rpc;
+    final CatalogMachine machine;
+
+    private final int self;
+    private final RaftDisk disk;
+    private final AtomicReference<Throwable> failure = new AtomicReference<>();
+    private volatile RaftServer server;
+    private volatile RaftServer.Division division;
+    private RaftGroup founding;
+    private VoterReport.Standing standingAtStart;
+
+    RaftRun(Transport transport, Calls calls, RaftDisk disk, LocalCatalog copy, Liveness liveness) {
+        this.self = transport.self();
+        this.disk = disk;
+        this.rpc = new TransportRpc(transport, calls, this);
+        Runnable announce = () -> liveness.leads(self, division.getInfo().getCurrentTerm());
+        this.machine = new CatalogMachine(copy, new SnapshotFiles(disk.snapshots()), announce, this::fail);
+    }
+
+    void start(VoterSettings settings) throws IOException {
+        founding = RaftPeers.founding(settings.founders());
+        disk.restoreVoters(machine.loadSnapshot());
+        disk.repair(machine.getLastAppliedTermIndex());
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeers.id(self))
+                .setGroup(self < founding.getPeers().size() ? founding : RaftGroup.valueOf(RaftPeers.GROUP))
+                .setStateMachine(machine)
+                .setProperties(settings.ratis(disk.storage()))
+                .setParameters(rpc.asParameters())
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .build();
+        server.start();
+        division = server.getDivision(RaftPeers.GROUP);
+        long firstNeeded = machine.getLatestSnapshot() instanceof SnapshotInfo snapshot ? snapshot.getIndex() + 1 : 0;
+        if (division.getRaftLog().getStartIndex() > firstNeeded) {
+            throw new DamagedException("the log starts after entry " + firstNeeded);
+        }
+        standingAtStart = disk.standing(last().equals(Position.EMPTY));
+    }
+
+    RaftServer server() {
+        return server;
+    }
+
+    RaftServer.Division division() {
+        return division;
+    }
+
+    boolean leads() {
+        return division.getInfo().isLeaderReady();
+    }
+
+    /** Blocks until the heir has been elected, or for two seconds. */
+    void handLeadTo(int heir) throws IOException {
+        server.transferLeadership(new TransferLeadershipRequest(
+                ClientId.randomId(), RaftPeers.id(self), RaftPeers.GROUP, 0, RaftPeers.id(heir), HANDOVER_MILLIS));
+    }
+
+    Position last() {
+        RaftLog log = division.getRaftLog();
+        Position inLog = RaftPeers.position(log.getLastEntryTermIndex());
+        Position inSnapshot = machine.getLatestSnapshot() instanceof SnapshotInfo snapshot
+                ? RaftPeers.position(snapshot.getTermIndex())
+                : Position.EMPTY;
+        return inLog.reaches(inSnapshot) ? inLog : inSnapshot;
+    }
+
+    /** One group of voters, or the new and the old during a change. */
+    List<Map<Integer, Address>> groups() {
+        RaftConfiguration voters = division.getRaftConf();
+        if (voters.getCurrentPeers().isEmpty()) {
+            return List.of(RaftPeers.addresses(founding.getPeers()));
+        }
+        return Stream.of(voters.getCurrentPeers(), voters.getPreviousPeers())
+                .filter(peers -> !peers.isEmpty())
+                .map(RaftPeers::addresses)
+                .toList();
+    }
+
+    VoterReport report() {
+        VoterReport.Standing standing = fence.hasCaughtUp() ? VoterReport.Standing.CURRENT : standingAtStart;
+        Position last = last();
+        long term = Math.max(division.getInfo().getCurrentTerm(), last.term());
+        return new VoterReport(
+                standing, fence.floor() instanceof Floor floor ? Math.max(term, floor.term()) : term, last, groups());
+    }
+
+    /** Notes that the disk is whole again, if it has reached the floor. */
+    void checkCaughtUp() throws IOException {
+        if (fence.isReachedBy(division.getInfo().getCurrentTerm(), last())) {
+            disk.markWhole();
+            fence.markCaughtUp();
+            LOG.info("Voter {} has caught up to {}", self, fence.floor());
+        }
+    }
+
+    /** Ratis has no way to set a term but to ask it for a vote in that term, which it may then refuse. */
+    void raiseTerm(long term) throws IOException {
+        var fromItself = RaftRpcRequestProto.newBuilder()
+                .setRequestorId(server.getId().toByteString())
+                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(RaftPeers.GROUP.toByteString()));
+        if (division.getInfo().getLifeCycleState().isRunning()) {
+            server.requestVote(RequestVoteRequestProto.newBuilder()
+                    .setServerRequest(fromItself)
+                    .setCandidateTerm(term)
+                    .build());
+        }
+    }
+
+    void syncNames(boolean voted) throws IOException {
+        try {
+            disk.syncNames(division.getInfo().getCurrentTerm(), voted);
+        } catch (ClosedByInterruptException stopping) {
+            throw stopping;
+        } catch (IOException e) {
+            fail(e);
+            throw e;
+        }
+    }
+
+    void fail(Throwable cause) {
+        failure.compareAndSet(null, cause);
+    }
+
+    /** Null while all is well. */
+    Throwable failure() {
+        if (!division.getInfo().isAlive() || !division.getRaftLog().isOpened()) {
+            fail(new IOException("Ratis has stopped"));
+        }
+        return failure.get();
+    }
+
+    @Override
+    public void close() {
+        inbox.close();
+        try {
+            if (server != null) {
+                server.close();
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Could not close Ratis", e);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package dev.tideline.catalog.raft;
+
+import dev.tideline.catalog.fence.Position;
+import dev.tideline.catalog.raft.RaftMessage.Reply;
+import dev.tideline.transport.Calls;
+import dev.tideline.transport.Transport;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/** Carries Ratis's requests over the node's transport, if the fence lets them out. {@link Inbox} is the way in. */
+final class TransportRpc implements RaftServerRpc, ServerFactory {
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final String KEY = "tideline.rpc";
+
+    /** Ratis makes its transport from a class name. */
+    public static final class Type implements RpcType {
+        @Override
+        public String name() {
+            return Type.class.getName();
+        }
+
+        @Override
+        public RpcFactory newFactory(Parameters parameters) {
+            return parameters.getNonNull(KEY, TransportRpc.class);
+        }
+    }
+
+    private final Transport transport;
+    private final Calls calls;
+    private final RaftRun run;
+
+    TransportRpc(Transport transport, Calls calls, RaftRun run) {
+        this.transport = transport;
+        this.calls = calls;
+        this.run = run;
+    }
+
+    Parameters asParameters() {
+        var parameters = new Parameters();
+        parameters.put(KEY, this, TransportRpc.class);
+        return parameters;
+    }
+
+    CompletableFuture<Reply> send(int node, RaftMessage message, Duration timeout) {
+        return calls.call(node, RaftMessage.CODEC.encode(message), timeout).thenApply(bytes -> {
+            Reply reply = RaftMessage.REPLIES.decode(bytes);
+            run.tokens.learn(node, reply.token());
+            return reply;
+        });
+    }
+
+    Reply call(int node, RaftMessage message) throws IOException {
+        try {
+            return send(node, message, TIMEOUT).get();
+        } catch (ExecutionException e) {
+            throw new IOException(e.getCause().getMessage());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        Position last = RaftPeers.position(TermIndex.valueOf(request.getCandidateLastEntry()));
+        if (!run.fence.allowsVote(request.getPreVote(), request.getCandidateTerm(), last)) {
+            throw new IOException("this voter has not caught up since it started");
+        }
+        run.syncNames(false);
+        int voter = RaftPeers.node(request.getServerRequest().getReplyId());
+        Map<Integer, Long> known = request.getPreVote() ? null : run.tokens.knownBefore(request.getCandidateTerm());
+        Reply reply = call(voter, new RaftMessage.Vote(request.toByteArray()));
+        if (known != null && !Long.valueOf(reply.token()).equals(known.get(voter))) {
+            throw new IOException("a voter may have restarted during this election");
+        }
+        // Ratis discounts votes from empty logs. The fence covers those, and an override needs them.
+        return RequestVoteReplyProto.parseFrom(reply.body()).toBuilder()
+                .clearLastEntry()
+                .build();
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        int node = RaftPeers.node(request.getServerRequest().getReplyId());
+        return StartLeaderElectionReplyProto.parseFrom(
+                call(node, new RaftMessage.TakeOver(request.toByteArray())).body());
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+        throw new UnsupportedOperationException("Appender sends entries itself, as it needs the reply's token");
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        int node = RaftPeers.node(request.getServerRequest().getReplyId());
+        return InstallSnapshotReplyProto.parseFrom(
+                call(node, new RaftMessage.Install(request.toByteArray())).body());
+    }
+
+    @Override
+    public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+        return new Appender(division, leader, follower, run);
+    }
+
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+        return this;
+    }
+
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> peers) {
+        RaftPeers.addresses(peers).forEach(transport::addPeer);
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return new Type();
+    }
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return new InetSocketAddress(0);
+    }
+
+    // The transport outlives Ratis, and mends its own connections.
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void close() {}
+
+    @Override
+    public void handleException(RaftPeerId peer, Exception e, boolean reconnect) {}
+}

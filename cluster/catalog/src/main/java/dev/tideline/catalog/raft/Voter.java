@@ -1,0 +1,237 @@
+package dev.tideline.catalog.raft;
+
+import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.liveness.Liveness;
+import dev.tideline.catalog.raft.RaftMessage.Reply;
+import dev.tideline.transport.Calls;
+import dev.tideline.transport.Channel;
+import dev.tideline.transport.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps Ratis running on this node for as long as it is a voter, or other voters treat it as one.
+ * Whatever goes wrong, the cure is the same: start again behind the fence, with no files if need be.
+ * The exception is whole files that this build cannot read. They are left as they are, and the voter stops for good.
+ */
+public final class Voter implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
+    private static final Channel CHANNEL = Channel.urgent(13);
+    private static final long FENCED_TICK_MILLIS = 25;
+    private static final long TICK_MILLIS = 500;
+    private static final long RESTART_MILLIS = 1000;
+    private static final Duration RETIRE_AFTER = Duration.ofSeconds(30);
+
+    private final VoterSettings settings;
+    private final Transport transport;
+    private final LocalCatalog copy;
+    private final Liveness liveness;
+    private final RaftDisk disk;
+    private final Calls calls;
+    private final OldClusters oldClusters;
+
+    private final CountDownLatch closing = new CountDownLatch(1);
+    private final Thread supervisor =
+            Thread.ofPlatform().name("raft-supervisor").daemon().unstarted(this::supervise);
+    private volatile RaftRun run;
+    private volatile long wantedNanos;
+    private volatile boolean diskFailing;
+    private volatile Throwable unreadable;
+    private boolean override;
+    private boolean knownDamaged;
+
+    public Voter(VoterSettings settings, Transport transport, LocalCatalog copy, Liveness liveness) {
+        this.settings = settings;
+        this.transport = transport;
+        this.copy = copy;
+        this.liveness = liveness;
+        this.disk = new RaftDisk(settings.directory());
+        this.override = settings.trustDisk();
+        boolean likelyVoter = transport.self() < settings.founders().size() || disk.exists();
+        this.wantedNanos = System.nanoTime() - (likelyVoter ? 0 : RETIRE_AFTER.toNanos());
+        this.calls = new Calls(
+                transport,
+                CHANNEL,
+                (from, bytes) -> serve(from, RaftMessage.CODEC.decode(bytes)).thenApply(RaftMessage.REPLIES::encode));
+        this.oldClusters = new OldClusters(calls, settings);
+        supervisor.start();
+    }
+
+    /** Whether this node takes its full part in Raft, or cannot because its disk takes no writes. */
+    public boolean hasSettled() {
+        return diskFailing || (run instanceof RaftRun running && running.fence.hasCaughtUp());
+    }
+
+    /** Throws if this voter has stopped for good. */
+    public void checkReadable() {
+        if (unreadable != null) {
+            throw new IllegalStateException(
+                    "Node %d cannot read what its catalog has committed: %s. Use the build that wrote %s; see docs/restarts.md."
+                            .formatted(transport.self(), unreadable.getMessage(), settings.directory()));
+        }
+    }
+
+    /** Null unless Ratis is running here. */
+    RaftRun run() {
+        return run;
+    }
+
+    private CompletableFuture<Reply> serve(int from, RaftMessage message) {
+        return switch (message) {
+            case RaftMessage.Vote(byte[] request) -> inbox().vote(request);
+            case RaftMessage.Append(byte[] request) -> inbox().append(request);
+            case RaftMessage.Install(byte[] request) -> inbox().install(request);
+            case RaftMessage.TakeOver(byte[] request) -> inbox().takeOver(request);
+            case RaftMessage.AskReport(long start) -> inbox().report(from, start);
+            case RaftMessage.AskForCluster _ ->
+                oldClusters
+                        .oneIsKnownBelow(transport.self())
+                        .thenCompose(below -> aside(new byte[below || knowsACluster() ? 1 : 0]));
+            case RaftMessage.Complain _ -> {
+                if (run instanceof RaftRun running) {
+                    running.complaints.put(from, System.nanoTime());
+                }
+                yield aside(new byte[0]);
+            }
+        };
+    }
+
+    private boolean knowsACluster() {
+        return settings.holdsData()
+                || copy.version() > 0
+                || (run instanceof RaftRun running && running.last().index() > 0);
+    }
+
+    private CompletableFuture<Reply> aside(byte[] body) {
+        return CompletableFuture.completedFuture(
+                new Reply(run instanceof RaftRun running ? running.tokens.own() : 0, body));
+    }
+
+    /** Being addressed as a voter is what starts Ratis on a node that is to become one. */
+    private Inbox inbox() {
+        wantedNanos = System.nanoTime();
+        if (run instanceof RaftRun running) {
+            return running.inbox;
+        }
+        throw new IllegalStateException("Raft is not running here yet");
+    }
+
+    private boolean isWanted() {
+        boolean noLeader = !liveness.isUp(liveness.lastLeader());
+        return copy.state().voters().contains(transport.self())
+                || System.nanoTime() - wantedNanos < RETIRE_AFTER.toNanos()
+                || (noLeader && disk.exists());
+    }
+
+    private void supervise() {
+        while (pause(0)) {
+            try {
+                if (isWanted()) {
+                    live();
+                }
+                pause(TICK_MILLIS);
+            } catch (Exception | OutOfMemoryError e) {
+                if (Failures.unreadable(e).orElse(null) instanceof Throwable cause) {
+                    LOG.error(
+                            "Node {} cannot read what its catalog has committed, and stops voting",
+                            transport.self(),
+                            cause);
+                    unreadable = cause;
+                    return;
+                }
+                LOG.warn("Raft has stopped on node {}, and will start again: {}", transport.self(), e.toString());
+                pause(RESTART_MILLIS);
+                awaitWritableDisk();
+            }
+        }
+    }
+
+    private void live() throws IOException {
+        try (RaftRun started = start()) {
+            run = started;
+            var canvass = new Canvass(started, transport, copy, oldClusters, override);
+            var scrubber = new LogScrubber(started, disk);
+            while (started.failure() == null && isWanted()) {
+                scrubber.stepIfDue();
+                if (!started.fence.hasCaughtUp()) {
+                    canvass.step();
+                    started.checkCaughtUp();
+                    override &= !started.fence.hasCaughtUp();
+                }
+                if (!pause(started.fence.hasCaughtUp() ? TICK_MILLIS : FENCED_TICK_MILLIS)) {
+                    return;
+                }
+            }
+            if (started.failure() instanceof Throwable failure) {
+                knownDamaged = failure instanceof DamagedException;
+                throw new IOException(failure);
+            }
+        } finally {
+            run = null;
+        }
+    }
+
+    /** Files are blamed only if they fail twice on a disk that takes writes. */
+    private RaftRun start() throws IOException {
+        for (int attempt = 0; ; attempt++) {
+            if (knownDamaged) {
+                LOG.error(
+                        "The catalog's files on node {} are damaged; they are now in {}",
+                        transport.self(),
+                        disk.setAside());
+                knownDamaged = false;
+            }
+            var starting = new RaftRun(transport, calls, disk, copy, liveness);
+            try {
+                starting.start(settings);
+                return starting;
+            } catch (IOException | RuntimeException e) {
+                starting.close();
+                LOG.warn("Could not start Raft on node {}: {}", transport.self(), e.toString());
+                if (attempt == 2 || !Failures.mayBeDamage(e)) {
+                    throw e;
+                }
+                disk.probe();
+                knownDamaged = attempt == 1 && disk.exists();
+            }
+        }
+    }
+
+    private void awaitWritableDisk() {
+        do {
+            try {
+                disk.probe();
+                diskFailing = false;
+            } catch (IOException e) {
+                if (!diskFailing) {
+                    LOG.error("Node {} cannot vote until its disk takes writes: {}", transport.self(), e.toString());
+                }
+                diskFailing = true;
+            }
+        } while (diskFailing && pause(RESTART_MILLIS));
+    }
+
+    /** False once the node is closing. */
+    private boolean pause(long millis) {
+        try {
+            return !closing.await(millis, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            return closing.getCount() > 0;
+        }
+    }
+
+    @Override
+    public void close() {
+        closing.countDown();
+        try {
+            supervisor.join(Duration.ofSeconds(10));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package dev.tideline.catalog.state;
+
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.TableSnapshot;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/** The whole catalog after some number of commands. Immutable, and shares most of itself with the state before. */
+public final class CatalogState {
+    public static final CatalogState EMPTY = new CatalogState(
+            0,
+            0,
+            0,
+            List.of(),
+            Tables.EMPTY,
+            TreePMap.empty(),
+            TreePMap.empty(),
+            LoadIds.EMPTY,
+            Views.EMPTY,
+            Users.NONE);
+
+    /** A state, and the outcome of the command that led to it. */
+    public record Step(CatalogState state, Outcome outcome) {}
+
+    private final long identity;
+    private final long version;
+    private final long clockMillis;
+    private final List<Member> members;
+    private final List<Integer> voters;
+    private final PSortedMap<String, byte[]> aggregates;
+    private final PSortedMap<Long, Upload> uploads;
+    final Tables tables;
+    final Views views;
+    private final Users users;
+    final LoadIds loads;
+
+    private volatile Snapshot snapshot;
+
+    CatalogState(
+            long identity,
+            long version,
+            long clockMillis,
+            List<Member> members,
+            Tables tables,
+            PSortedMap<String, byte[]> aggregates,
+            PSortedMap<Long, Upload> uploads,
+            LoadIds loads,
+            Views views,
+            Users users) {
+        this.identity = identity;
+        this.version = version;
+        this.clockMillis = clockMillis;
+        this.members = members;
+        this.voters = members.stream().filter(Member::voter).map(Member::number).toList();
+        this.tables = tables;
+        this.aggregates = aggregates;
+        this.uploads = uploads;
+        this.loads = loads;
+        this.views = views;
+        this.users = users;
+    }
+
+    /** The next version. The same on every node, since it depends on nothing but its arguments. */
+    public Step apply(Command command, long clockMillis) {
+        return CommandRules.apply(this, command, clockMillis);
+    }
+
+    /** Drawn at the founding. It tells this catalog from any other that was founded at the same addresses. */
+    public long identity() {
+        return identity;
+    }
+
+    public long version() {
+        return version;
+    }
+
+    /** Time for which the cluster has had a leader, up to the last command. Never faster than real time, whatever clocks say. */
+    public long clockMillis() {
+        return clockMillis;
+    }
+
+    /** Indexed by number. */
+    public List<Member> members() {
+        return members;
+    }
+
+    public List<Integer> voters() {
+        return voters;
+    }
+
+    public Snapshot snapshot() {
+        if (snapshot == null) {
+            Map<String, TableSnapshot> byName = new HashMap<>();
+            tables.byId().values().forEach(stored -> byName.put(stored.table().name(), stored.snapshot()));
+            snapshot = new Snapshot(version, Collections.unmodifiableMap(byName));
+        }
+        return snapshot;
+    }
+
+    public Optional<TableSnapshot> table(String name) {
+        return Optional.ofNullable(tables.ids().get(name)).flatMap(this::table);
+    }
+
+    public Optional<TableSnapshot> table(long id) {
+        return Optional.ofNullable(tables.byId().get(id)).map(StoredTable::snapshot);
+    }
+
+    public Optional<Segment> segment(long id) {
+        return Optional.ofNullable(tables.segment(id));
+    }
+
+    /** What CREATE AGGREGATE has saved, by name. */
+    public PSortedMap<String, byte[]> aggregates() {
+        return aggregates;
+    }
+
+    public Map<String, StoredView> views() {
+        return views.byName();
+    }
+
+    public Users users() {
+        return users;
+    }
+
+    /** The uploads that may still commit, by id. */
+    public PSortedMap<Long, Upload> uploads() {
+        return uploads;
+    }
+
+    /** Whether an upload has committed or been aborted. Sound on a stale state too, which says no. */
+    public boolean hasEnded(long upload) {
+        return upload <= version && !uploads.containsKey(upload);
+    }
+
+    public boolean hasLoad(String loadId) {
+        return loads.contains(loadId);
+    }
+}

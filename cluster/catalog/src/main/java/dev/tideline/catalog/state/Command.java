@@ -1,0 +1,86 @@
+package dev.tideline.catalog.state;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.table.Segment;
+import java.util.List;
+
+/** A change to the catalog: all or nothing, and of any size. {@link CommandRules} says what each does. */
+public sealed interface Command {
+    /** Changes nothing. Once it is saved, so is all that was committed before it. */
+    record Nothing() implements Command {}
+
+    /** Saved with the table's id. */
+    record CreateTable(String name, List<Column> columns, List<Integer> partitionKey, int partitions)
+            implements Command {}
+
+    /** With {@code cascade}, the views that depend on them go too. */
+    record DropTable(List<String> names, boolean ifExists, boolean cascade) implements Command {
+        public DropTable(String name) {
+            this(List.of(name), false, false);
+        }
+    }
+
+    /** Saved with the id of a new {@link Upload}. */
+    record BeginUpload(int owner) implements Command {}
+
+    /** After this the upload can never commit. Saved as a repeat if it had already ended, either way. */
+    record AbortUpload(long upload) implements Command {}
+
+    /** Appends segments and ends the upload. The load id may be null; a known one is saved as a repeat and adds nothing. */
+    record CommitLoad(long upload, long table, List<Segment> segments, String loadId) implements Command {}
+
+    record CreateAndLoad(long upload, CreateTable table, List<Segment> segments, String loadId) implements Command {}
+
+    /** Compaction. Ends the upload. Skips a merge if any of its parts is gone. */
+    record MergeSegments(long upload, long table, List<Merge> merges) implements Command {}
+
+    /** The merged segment takes the place of the first of its parts. */
+    record Merge(List<Long> parts, Segment merged) {}
+
+    /** Skips segments that are gone. Ends the upload, unless that is 0. */
+    record ChangeReplicas(long upload, List<ReplicaChange> changes) implements Command {}
+
+    /** Adds replicas, then removes others in the order given for as long as more than {@code fewest} are left. */
+    record ReplicaChange(long segment, List<Integer> added, List<Integer> removed, int fewest) {
+        public ReplicaChange(long segment, List<Integer> added, List<Integer> removed) {
+            this(segment, added, removed, 1);
+        }
+    }
+
+    /** Saved with the number of the member at that address, new or not. */
+    record Join(String host, int port) implements Command {}
+
+    /** The first command of a cluster: its identity and its seeds. Later ones change nothing. */
+    record Found(long identity, List<Member> members) implements Command {}
+
+    /** A change to where a member stands or what it is for. {@link MemberRules} has the rules. */
+    sealed interface Repost extends Command {
+        int node();
+    }
+
+    record NameRack(int node, String rack) implements Repost {}
+
+    /** Refused if too few nodes would be left. */
+    record Drain(int node) implements Repost {}
+
+    /** Changes nothing unless the drain that began at that version is still going on, and the node has no vote. */
+    record FinishDrain(int node, long began) implements Repost {}
+
+    /** Takes a draining or drained node back into service. */
+    record Resume(int node) implements Repost {}
+
+    /** Adds or removes one voter, if the voters are still as expected. */
+    record ChangeVoter(List<Integer> expected, int node, boolean voter) implements Command {}
+
+    /** The catalog keeps the definition without reading it. */
+    record CreateAggregate(String name, byte[] definition) implements Command {}
+
+    record DropAggregate(String name, boolean ifExists) implements Command {}
+
+    /** Refused with 40001 if anything was dropped after the version at which the query was checked. */
+    record CreateView(StoredView view, boolean replace, long checkedAt) implements Command {}
+
+    record DropView(List<String> names, boolean ifExists, boolean cascade) implements Command {}
+
+    record ChangeUsers(Users.Change change) implements Command {}
+}

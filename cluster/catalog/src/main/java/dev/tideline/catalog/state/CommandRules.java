@@ -1,0 +1,299 @@
+package dev.tideline.catalog.state;
+
+import dev.tideline.catalog.state.Command.AbortUpload;
+import dev.tideline.catalog.state.Command.BeginUpload;
+import dev.tideline.catalog.state.Command.ChangeReplicas;
+import dev.tideline.catalog.state.Command.ChangeVoter;
+import dev.tideline.catalog.state.Command.CommitLoad;
+import dev.tideline.catalog.state.Command.CreateAggregate;
+import dev.tideline.catalog.state.Command.CreateAndLoad;
+import dev.tideline.catalog.state.Command.CreateTable;
+import dev.tideline.catalog.state.Command.DropAggregate;
+import dev.tideline.catalog.state.Command.DropTable;
+import dev.tideline.catalog.state.Command.Found;
+import dev.tideline.catalog.state.Command.Join;
+import dev.tideline.catalog.state.Command.Merge;
+import dev.tideline.catalog.state.Command.MergeSegments;
+import dev.tideline.catalog.state.Command.Nothing;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.pcollections.PSortedMap;
+
+/** What each command does. A rule refuses by throwing, which discards all that it had changed. */
+final class CommandRules {
+    private static final Duration LOAD_IDS_KEPT = Duration.ofDays(8);
+
+    /** Also the id of any table or upload that this command makes. */
+    private final long version;
+
+    private final long clockMillis;
+    private long identity;
+    private List<Member> members;
+    private Tables tables;
+    private Views views;
+    private Users users;
+    private PSortedMap<String, byte[]> aggregates;
+    private PSortedMap<Long, Upload> uploads;
+    private LoadIds loads;
+
+    private CommandRules(CatalogState before, long clockMillis) {
+        this.version = before.version() + 1;
+        this.clockMillis = Math.max(before.clockMillis(), clockMillis);
+        this.identity = before.identity();
+        this.members = before.members();
+        this.tables = before.tables;
+        this.views = before.views;
+        this.users = before.users();
+        this.aggregates = before.aggregates();
+        this.uploads = before.uploads();
+        this.loads = before.loads.forgetBefore(this.clockMillis - LOAD_IDS_KEPT.toMillis());
+    }
+
+    static CatalogState.Step apply(CatalogState before, Command command, long clockMillis) {
+        try {
+            WellFormed.check(command);
+            CommandRules commandRules = new CommandRules(before, clockMillis);
+            return commandRules.finish(commandRules.run(command));
+        } catch (SqlException refusal) {
+            return new CommandRules(before, clockMillis)
+                    .finish(new Outcome.Refused(refusal.state(), refusal.getMessage()));
+        } catch (RuntimeException bug) {
+            // A logged command is replayed for ever, so it must never stop a node.
+            String message = "a malformed command raised " + bug.getClass().getName();
+            return new CommandRules(before, clockMillis).finish(new Outcome.Refused(SqlState.INTERNAL, message));
+        }
+    }
+
+    private CatalogState.Step finish(Outcome outcome) {
+        return new CatalogState.Step(
+                new CatalogState(
+                        identity, version, clockMillis, members, tables, aggregates, uploads, loads, views, users),
+                outcome);
+    }
+
+    private Outcome run(Command command) {
+        return switch (command) {
+            case Nothing _ -> saved(0);
+            case CreateTable create -> saved(create(create));
+            case DropTable(List<String> names, boolean ifExists, boolean cascade) -> drop(names, ifExists, cascade);
+            case BeginUpload(int owner) -> begin(owner);
+            case AbortUpload(long upload) -> abort(upload);
+            case CommitLoad load when isKnown(load.loadId()) -> repeat(load.upload());
+            case CommitLoad load -> load(load.upload(), load.table(), load.segments(), load.loadId());
+            case CreateAndLoad load when isKnown(load.loadId()) -> repeat(load.upload());
+            case CreateAndLoad load -> load(load.upload(), create(load.table()), load.segments(), load.loadId());
+            case MergeSegments merge -> merge(merge);
+            case ChangeReplicas change -> changeReplicas(change);
+            case Join(String host, int port) -> join(host, port);
+            case Found founding -> found(founding);
+            case Command.FinishDrain(int node, long _) when holdsAnything(node) -> saved(node);
+            case Command.Repost repost -> {
+                members = new MemberRules(members, version).after(repost);
+                yield saved(repost.node());
+            }
+            case ChangeVoter change -> changeVoter(change);
+            case CreateAggregate(String name, byte[] definition) -> createAggregate(name, definition);
+            case Command.ChangeUsers(Users.Change change) -> {
+                users = users.apply(change, version);
+                yield saved(0);
+            }
+            case DropAggregate(String name, boolean ifExists) -> dropAggregate(name, ifExists);
+            case Command.CreateView create -> createView(create);
+            case Command.DropView drop -> dropViews(drop);
+        };
+    }
+
+    private long create(CreateTable create) {
+        if (tables.ids().containsKey(create.name()) || views.byName().containsKey(create.name())) {
+            throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
+        }
+        require(
+                create.partitions() > 0
+                        && create.partitions() <= Table.MOST_PARTITIONS
+                        && create.partitionKey().stream()
+                                .allMatch(column ->
+                                        column >= 0 && column < create.columns().size()),
+                "a table's partitions are impossible");
+        tables = tables.create(
+                new Table(version, create.name(), create.columns(), create.partitionKey(), create.partitions()));
+        return version;
+    }
+
+    private Outcome drop(List<String> names, boolean ifExists, boolean cascade) {
+        for (String name : names.stream().distinct().toList()) {
+            Long table = tables.ids().get(name);
+            if (table != null) {
+                tables = tables.drop(table);
+            } else if (views.byName().containsKey(name)) {
+                throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table. Use DROP VIEW.");
+            } else if (!ifExists) {
+                throw new SqlException(SqlState.UNDEFINED_TABLE, "table \"" + name + "\" does not exist");
+            }
+        }
+        views = views.dropRelations(names, cascade, version);
+        return saved(0);
+    }
+
+    private Outcome createView(Command.CreateView create) {
+        String name = create.view().name();
+        if (tables.ids().containsKey(name)) {
+            throw new SqlException(
+                    create.replace() ? SqlState.WRONG_OBJECT_TYPE : SqlState.DUPLICATE_TABLE,
+                    "table \"" + name + "\" already exists");
+        }
+        views = views.create(create, version);
+        return saved(0);
+    }
+
+    private Outcome dropViews(Command.DropView drop) {
+        for (String name : drop.names()) {
+            if (tables.ids().containsKey(name)) {
+                throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a view. Use DROP TABLE.");
+            }
+            if (!views.byName().containsKey(name) && !drop.ifExists()) {
+                throw new SqlException(SqlState.UNDEFINED_TABLE, "view \"" + name + "\" does not exist");
+            }
+        }
+        views = views.dropRelations(drop.names(), drop.cascade(), version);
+        return saved(0);
+    }
+
+    private Outcome createAggregate(String name, byte[] definition) {
+        if (aggregates.containsKey(name)) {
+            throw new SqlException(SqlState.DUPLICATE_FUNCTION, "aggregate \"" + name + "\" already exists");
+        }
+        aggregates = aggregates.plus(name, definition);
+        return saved(0);
+    }
+
+    private Outcome dropAggregate(String name, boolean ifExists) {
+        if (!aggregates.containsKey(name) && !ifExists) {
+            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "aggregate \"" + name + "\" does not exist");
+        }
+        aggregates = aggregates.minus(name);
+        views = views.dropAggregate(name, version);
+        return saved(0);
+    }
+
+    private Outcome begin(int owner) {
+        uploads = uploads.plus(version, new Upload(version, owner));
+        return saved(version);
+    }
+
+    private Outcome abort(long upload) {
+        boolean open = uploads.containsKey(upload);
+        uploads = uploads.minus(upload);
+        return new Outcome.Saved(version, upload, !open);
+    }
+
+    private boolean isKnown(String loadId) {
+        return loadId != null && loads.contains(loadId);
+    }
+
+    private Outcome repeat(long upload) {
+        uploads = uploads.minus(upload);
+        return new Outcome.Saved(version, 0, true);
+    }
+
+    private Outcome load(long upload, long table, List<Segment> segments, String loadId) {
+        end(upload, table, segments);
+        tables = tables.append(table, segments);
+        if (loadId != null) {
+            loads = loads.plus(loadId, clockMillis);
+        }
+        return saved(table);
+    }
+
+    private Outcome merge(MergeSegments command) {
+        end(
+                command.upload(),
+                command.table(),
+                command.merges().stream().map(Merge::merged).toList());
+        tables = new SegmentRules(tables, members).merge(command);
+        return saved(command.table());
+    }
+
+    private void end(long upload, long table, List<Segment> segments) {
+        end(upload);
+        if (!tables.byId().containsKey(table)) {
+            throw new SqlException(SqlState.UNDEFINED_TABLE, "the table was dropped during the write");
+        }
+        Set<Long> seen = new HashSet<>();
+        for (Segment segment : segments) {
+            require(Upload.of(segment.id()) == upload && seen.add(segment.id()), "a segment's id is not its own");
+            require(
+                    !segment.replicas().isEmpty() && segment.replicas().stream().allMatch(node -> node >= 0),
+                    "a segment is nowhere");
+        }
+    }
+
+    private boolean holdsAnything(int node) {
+        return tables.byId().values().stream()
+                .flatMap(table -> table.snapshot().pages())
+                .anyMatch(page -> page.isHeldBy(node));
+    }
+
+    private void end(long upload) {
+        if (!uploads.containsKey(upload)) {
+            throw new SqlException(SqlState.UNREACHABLE, "the write was abandoned before it could commit");
+        }
+        uploads = uploads.minus(upload);
+    }
+
+    private Outcome changeReplicas(ChangeReplicas command) {
+        if (command.upload() != 0) {
+            end(command.upload());
+        }
+        tables = new SegmentRules(tables, members).changeReplicas(command);
+        return saved(0);
+    }
+
+    private Outcome join(String host, int port) {
+        require(!members.isEmpty(), "the cluster has not been founded");
+        for (Member member : members) {
+            if (member.host().equals(host) && member.port() == port) {
+                return new Outcome.Saved(version, member.number(), true);
+            }
+        }
+        List<Member> grown = new ArrayList<>(members);
+        var posting = new Member.Posting(version, Member.NO_RACK, Member.Duty.ACTIVE);
+        grown.add(new Member(members.size(), host, port, false, List.of(posting)));
+        members = List.copyOf(grown);
+        return saved(members.size() - 1);
+    }
+
+    private Outcome found(Found founding) {
+        if (members.isEmpty()) {
+            identity = founding.identity();
+            members = List.copyOf(founding.members());
+        }
+        return saved(0);
+    }
+
+    private Outcome changeVoter(ChangeVoter change) {
+        List<Integer> voters =
+                members.stream().filter(Member::voter).map(Member::number).toList();
+        require(voters.equals(change.expected()), "the voters have changed meanwhile");
+        List<Member> changed = new ArrayList<>(members);
+        changed.set(change.node(), members.get(change.node()).withVote(change.voter()));
+        members = List.copyOf(changed);
+        return saved(change.node());
+    }
+
+    private Outcome saved(long id) {
+        return new Outcome.Saved(version, id, false);
+    }
+
+    static void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw new SqlException(SqlState.INTERNAL, otherwise);
+        }
+    }
+}

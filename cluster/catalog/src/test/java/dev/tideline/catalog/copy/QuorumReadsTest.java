@@ -1,0 +1,128 @@
+package dev.tideline.catalog.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tideline.catalog.FreePorts;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Entry;
+import dev.tideline.catalog.state.Member;
+import dev.tideline.transport.Address;
+import dev.tideline.transport.Transport;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Five voters and two other nodes with no Raft at all: the test hands out commits, to whom it likes. */
+class QuorumReadsTest {
+    private static final List<Integer> VOTERS = List.of(0, 1, 2, 3, 4);
+
+    private record Node(Transport transport, LocalCatalog copy, CatchUp catchUp, QuorumReads reads) {}
+
+    private final List<Node> nodes = new ArrayList<>();
+    private final List<byte[]> log = new ArrayList<>();
+
+    @BeforeEach
+    void start() throws IOException {
+        List<Address> addresses =
+                IntStream.range(0, 7).mapToObj(_ -> FreePorts.address()).toList();
+        for (int node = 0; node < 7; node++) {
+            var transport = new Transport("reads", node, addresses.get(node));
+            IntStream.range(0, 7).forEach(peer -> transport.addPeer(peer, addresses.get(peer)));
+            var copy = new LocalCatalog();
+            var catchUp = new CatchUp(transport, copy);
+            nodes.add(new Node(transport, copy, catchUp, new QuorumReads(transport, copy, catchUp, VOTERS)));
+        }
+        var members = IntStream.range(0, 7).mapToObj(node -> new Member(node, "host", node, node < 5));
+        commit(new Command.Found(1, members.toList()), 0, 1, 2, 3, 4, 5, 6);
+    }
+
+    @AfterEach
+    void stop() {
+        for (Node node : nodes) {
+            node.transport().close();
+            node.reads().close();
+            node.catchUp().close();
+        }
+    }
+
+    private long commit(Command command, int... knownTo) {
+        Entry.of(command, Entry.REPEATABLE).forEach(entry -> log.add(Entry.CODEC.encode(entry)));
+        for (int node : knownTo) {
+            nodes.get(node).copy().apply(new Deltas(0, List.copyOf(log)));
+        }
+        return log.size();
+    }
+
+    private void vouch(int... voters) {
+        IntStream.of(voters).forEach(voter -> nodes.get(voter).reads().vouch());
+    }
+
+    private void silence(Integer... silent) {
+        nodes.forEach(node -> node.transport().ignore(Set.of(silent)::contains));
+    }
+
+    private long read(int node) throws Exception {
+        return nodes.get(node).reads().read().get().version();
+    }
+
+    private void assertCannotRead(int node) {
+        var read = nodes.get(node).reads().read();
+        assertThatThrownBy(() -> read.get(500, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+        read.cancel(false);
+    }
+
+    @Test
+    void whatOneReaderSawFromTheLeaderAloneTheNextSeesWithoutIt() throws Exception {
+        vouch(0, 1, 2, 3, 4);
+        for (String name : List.of("small", "large".repeat(200_000))) {
+            long version = commit(new Command.DropTable(name), 0);
+            silence(3, 4, 6);
+            assertThat(read(5)).isEqualTo(version);
+            silence(0, 1, 5);
+            assertThat(read(6)).isEqualTo(version);
+        }
+    }
+
+    @Test
+    void aVoterThatDoesNotVouchIsNotCounted() throws Exception {
+        vouch(0, 1);
+        assertCannotRead(5);
+        assertCannotRead(2);
+        vouch(2);
+        assertThat(read(5)).isEqualTo(1);
+    }
+
+    @Test
+    void threeOfSixVotersAreNotEnough() throws Exception {
+        vouch(0, 1, 2, 3, 4, 5);
+        commit(new Command.ChangeVoter(VOTERS, 5, true), 0, 1, 2, 3, 4, 5, 6);
+        long version = commit(new Command.ChangeVoter(List.of(0, 1, 2, 3, 4, 5), 4, false), 0, 1, 5);
+
+        silence(0, 1, 5);
+        assertCannotRead(6);
+        silence(0, 1);
+        assertThat(read(6)).isEqualTo(version);
+    }
+
+    @Test
+    void aReaderThatSleptThroughAChangeOfVotersIsNotSatisfiedByTheOldOnes() throws Exception {
+        vouch(0, 1, 2, 3, 4, 5);
+        commit(new Command.ChangeVoter(VOTERS, 4, false), 0, 1, 2);
+        commit(new Command.ChangeVoter(List.of(0, 1, 2, 3), 5, true), 0, 1, 5);
+        long version = commit(new Command.Nothing(), 0, 1, 5);
+
+        silence(0, 1, 5);
+        assertCannotRead(6);
+        silence(0, 1);
+        nodes.get(6).catchUp().heard(5, version);
+        assertThat(read(6)).isEqualTo(version);
+    }
+}

@@ -1,0 +1,184 @@
+package dev.tideline.storage;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Member;
+import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.cluster.PeerHealth;
+import dev.tideline.storage.cluster.Pins;
+import dev.tideline.storage.cluster.Uploads;
+import dev.tideline.storage.disk.Intake;
+import dev.tideline.storage.disk.SegmentStore;
+import dev.tideline.storage.ingest.LoadMemory;
+import dev.tideline.storage.ingest.Staging;
+import dev.tideline.storage.placement.Placement;
+import dev.tideline.storage.shipping.Replicas;
+import dev.tideline.storage.shipping.Replicator;
+import dev.tideline.storage.upkeep.CompactionPolicy;
+import dev.tideline.storage.upkeep.Compactor;
+import dev.tideline.storage.upkeep.Drains;
+import dev.tideline.storage.upkeep.Maintenance;
+import dev.tideline.storage.upkeep.Mover;
+import dev.tideline.storage.upkeep.Preloader;
+import dev.tideline.storage.upkeep.Reconciler;
+import dev.tideline.storage.upkeep.Scrubber;
+import dev.tideline.storage.upkeep.Survey;
+import dev.tideline.storage.upkeep.Sweeper;
+import dev.tideline.transport.Transport;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One node's part in keeping the cluster's rows. Queries {@link #pinSnapshot pin a snapshot} and
+ * {@link #open open} its segments; a {@link Write} adds rows. In the background, the {@link Scrubber}
+ * finds damage, the {@link Reconciler} reports it, the {@link Maintenance} repairs and compacts, and the
+ * {@link Sweeper} deletes what nothing can need again.
+ */
+public final class Storage implements SegmentSource, AutoCloseable {
+    private static final String SEGMENTS = "segments";
+    private static final int DISK_THREADS = 4;
+    private static final int SYNC_THREADS = 8;
+
+    private final Catalog catalog;
+    private final Path scratch;
+    private final Background background;
+    private final SegmentStore store;
+    private final LoadMemory memory;
+    private final PeerHealth peers;
+    private final Pins pins;
+    private final Uploads uploads;
+    private final Replicas replicas;
+    private final Replicator replicator;
+    private final Scrubber scrubber;
+    private final Reconciler reconciler;
+
+    /** Starts serving other nodes, and its background work. Does not wait for the catalog. */
+    public Storage(Path directory, Transport transport, Catalog catalog, ChunkCache cache, StorageOptions options) {
+        this.catalog = catalog;
+        scratch = directory.resolve("scratch");
+        background = new Background(options.beat());
+        store = new SegmentStore(directory.resolve(SEGMENTS), cache);
+        memory = new LoadMemory(options.bufferBytes(), options.segmentBytes());
+        peers = new PeerHealth(catalog);
+        pins = new Pins(transport, catalog, peers);
+        uploads = new Uploads(catalog, peers);
+        Intake intake = new Intake(store, scratch, background.pool("sync", SYNC_THREADS));
+        replicas = new Replicas(transport, store, intake, background.pool("disk", DISK_THREADS));
+        replicator = new Replicator(replicas, peers);
+        scrubber = new Scrubber(store, cache);
+        reconciler = new Reconciler(catalog, peers, uploads, store);
+        Sweeper sweeper = new Sweeper(catalog, peers, pins, store, intake);
+        Maintenance maintenance = new Maintenance(
+                catalog,
+                peers,
+                new Mover(catalog, peers, uploads, store, replicator),
+                new Compactor(catalog, uploads, store, replicator, memory),
+                options.segmentBytes());
+
+        background.everyBeat("watch", peers::beat, scrubber::scrub);
+        background.everyBeat("preload", new Preloader(store, cache)::preload);
+        background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
+        background.everyBeat("sweep", whenServing(sweeper::sweep), pins::pollIfWanted);
+        background.everyBeat("drains", whenServing(new Drains(catalog, pins)::finish));
+        background.everyBeat("steward", whenServing(maintenance::tend));
+    }
+
+    /** Whether there are segment files in a folder, before a storage is started on it. */
+    public static boolean holdsSegments(Path directory) {
+        String[] names = directory.resolve(SEGMENTS).toFile().list();
+        return names != null && names.length > 0;
+    }
+
+    /**
+     * Tells the catalog now what this disk has lost, so that {@code system.replicas} is true by the time
+     * that a restarted node takes clients. Blocks; fails with 58000 or 40003, after which it happens in the background.
+     */
+    public void reconcile() {
+        scrubber.scrub();
+        reconciler.reconcile();
+    }
+
+    @Override
+    public SegmentReader open(long id, long checksum) {
+        return store.open(id, checksum);
+    }
+
+    /** The latest snapshot, with its files kept from deletion. Blocks, and fails with 58000 if the catalog cannot be read. */
+    public PinnedSnapshot pinSnapshot() {
+        Pins.Pin pin = pins.pin();
+        try {
+            return new PinnedSnapshot(catalog.read(), pin::release);
+        } catch (RuntimeException failure) {
+            pin.release();
+            throw failure;
+        }
+    }
+
+    /** Begins adding rows to a table. At most one write ever commits under a load id. */
+    public Write beginWrite(Table table, Optional<String> loadId) {
+        return begin(
+                table, (upload, segments) -> new Command.CommitLoad(upload, table.id(), segments, loadId.orElse(null)));
+    }
+
+    /** Begins a write whose commit also creates its table. */
+    public Write beginCreate(Command.CreateTable create, Optional<String> loadId) {
+        return begin(
+                new Table(0, create.name(), create.columns(), create.partitionKey(), create.partitions()),
+                (upload, segments) -> new Command.CreateAndLoad(upload, create, segments, loadId.orElse(null)));
+    }
+
+    /** What is left to do for each table, by name. Blocks to read the catalog. */
+    public List<TableHealth> health() {
+        return health(catalog.read());
+    }
+
+    public List<TableHealth> health(CatalogState state) {
+        return state.snapshot().tables().values().stream()
+                .map(table -> health(table, state.members()))
+                .sorted(Comparator.comparing(TableHealth::table))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        background.close();
+    }
+
+    private Write begin(Table table, Write.Commit commit) {
+        Staging staging = new Staging(table, catalog, uploads, replicator, replicas, memory);
+        return new Write(table, catalog, commit, staging, memory, scratch);
+    }
+
+    private TableHealth health(TableSnapshot table, List<Member> members) {
+        Survey survey = new Survey(table, members, peers, CompactionPolicy.AT_REST, memory.segmentBytes(), _ -> true);
+        long underReplicated = table.pages()
+                .flatMap(page -> page.segments().stream())
+                .filter(segment ->
+                        segment.replicas().stream().filter(peers::isUp).count() < Placement.COPIES)
+                .count();
+        return new TableHealth(
+                table.table().name(),
+                table.segmentCount(),
+                survey.merges().stream()
+                        .mapToInt(merge -> merge.segments().size())
+                        .sum(),
+                survey.moves().size(),
+                (int) underReplicated);
+    }
+
+    /** Until this node has caught up, its copy of the catalog is too old to act on. */
+    private Background.Chore whenServing(Background.Chore chore) {
+        return () -> {
+            if (catalog.isUp(catalog.self())) {
+                chore.run();
+            }
+        };
+    }
+}

@@ -1,0 +1,106 @@
+package dev.tideline.storage.cluster;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.copy.Tree;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * How other nodes have behaved lately. Time is counted in this node's own beats, so neither a clock
+ * that jumps nor a pause of this node can make another look long gone.
+ */
+public final class PeerHealth {
+    /** Thirty seconds at the usual beat: a restart or a long pause moves no data. */
+    private static final int GONE_BEATS = 60;
+
+    /** Five minutes: only then are a silent gateway's queries given up for dead. */
+    private static final int ABANDONED_BEATS = 600;
+
+    private static final int SUSPECTED_BEATS = 20;
+
+    private final Catalog catalog;
+    private final Map<Integer, Integer> beatsDown = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> suspectedUntil = new ConcurrentHashMap<>();
+    private volatile long beats;
+    private volatile long changes;
+
+    public PeerHealth(Catalog catalog) {
+        this.catalog = catalog;
+        catalog.onRestart(suspectedUntil::remove);
+    }
+
+    /** Called by one thread, once a beat. */
+    public void beat() {
+        beats++;
+        CatalogState state = catalog.local();
+        // Without a majority in sight, it is more likely this node that is cut off.
+        boolean connected = state.voters().stream().filter(this::isUp).count() * 2
+                > state.voters().size();
+        for (int node = 0; node < state.members().size(); node++) {
+            if (isUp(node)) {
+                changes += beatsDown.remove(node) == null ? 0 : 1;
+            } else if (connected) {
+                int down = beatsDown.merge(node, 1, Integer::sum);
+                changes += down == 1 || down == GONE_BEATS ? 1 : 0;
+            }
+        }
+    }
+
+    public boolean areMany() {
+        return Tree.of(catalog.local()).hasFarNodes();
+    }
+
+    public long beats() {
+        return beats;
+    }
+
+    /** Rises whenever a node goes down, is gone or returns. */
+    public long changes() {
+        return changes;
+    }
+
+    public boolean isUp(int node) {
+        return node == catalog.self() || catalog.isUp(node);
+    }
+
+    /** Down for so long that its copies are made again elsewhere. */
+    public boolean isGone(int node) {
+        return isDownFor(node, GONE_BEATS);
+    }
+
+    /** Down for so long that its snapshots and uploads are no longer kept. One that was sent away is not waited for. */
+    public boolean isAbandoned(int node) {
+        List<Member> members = catalog.local().members();
+        return node < members.size()
+                && switch (members.get(node).duty()) {
+                    case ACTIVE -> isDownFor(node, ABANDONED_BEATS);
+                    case DRAINING -> isGone(node);
+                    case DRAINED -> !isUp(node);
+                };
+    }
+
+    /** Neither draining nor drained. */
+    public boolean isActive(int node) {
+        return catalog.local().members().get(node).isActive();
+    }
+
+    /** Up, and not lately slow to store files or unable to. */
+    public boolean isGoodTarget(int node) {
+        return isUp(node) && suspectedUntil.getOrDefault(node, 0L) <= beats;
+    }
+
+    public void suspect(int node) {
+        suspectedUntil.put(node, beats + SUSPECTED_BEATS);
+    }
+
+    public void trust(int node) {
+        suspectedUntil.remove(node);
+    }
+
+    private boolean isDownFor(int node, int leastBeats) {
+        return !isUp(node) && beatsDown.getOrDefault(node, 0) >= leastBeats;
+    }
+}

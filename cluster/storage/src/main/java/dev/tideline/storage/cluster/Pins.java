@@ -1,0 +1,141 @@
+package dev.tideline.storage.cluster;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.copy.Tree;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.columns.wire.Codec;
+import dev.tideline.transport.Calls;
+import dev.tideline.transport.Channel;
+import dev.tideline.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Finds the horizon: a catalog version that no query reads from before, now or ever again. One node
+ * reads the current version and then asks every gateway, by way of the {@link Tree}, for its oldest pin. A query pinned before
+ * the question is in the answer, and one pinned after it reads at least that version. No clock is
+ * involved, and a horizon never stops being true, so any node may work one out and pass it on.
+ */
+public final class Pins {
+    /** Holds back the horizon until it is released. */
+    public final class Pin {
+        private final long version = catalog.local().version();
+
+        public void release() {
+            pins.remove(this);
+        }
+    }
+
+    sealed interface Question {
+        /** Of the node that is asked, and of all below it. */
+        record OldestPin(Tree tree) implements Question {}
+
+        /** A far node asks its parent, which is to pass the wish on and not to poll. */
+        record Horizon(long wanted, boolean passOn) implements Question {}
+    }
+
+    private static final Channel CHANNEL = Channel.urgent(21);
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /** A larger cluster is polled less often: every five seconds at 1,000 nodes. */
+    private static final int NODES_POLLED_PER_BEAT = 100;
+
+    private static final Codec<Question> QUESTIONS = Codec.of(Question.class);
+    private static final Codec<Long> VERSIONS = Codec.of(Long.class);
+
+    private final Catalog catalog;
+    private final PeerHealth peers;
+    private final Calls calls;
+    private final Set<Pin> pins = ConcurrentHashMap.newKeySet();
+    private final AtomicLong horizon = new AtomicLong();
+    private final AtomicBoolean pollWanted = new AtomicBoolean();
+
+    private final AtomicLong wantedBelow = new AtomicLong();
+    private long nextPollBeat;
+
+    public Pins(Transport transport, Catalog catalog, PeerHealth peers) {
+        this.catalog = catalog;
+        this.peers = peers;
+        this.calls = new Calls(
+                transport,
+                CHANNEL,
+                (_, question) -> answer(QUESTIONS.decode(question)).thenApply(VERSIONS::encode));
+    }
+
+    /** To be called before the snapshot is read, which is then no older than the pin. */
+    public Pin pin() {
+        Pin pin = new Pin();
+        pins.add(pin);
+        return pin;
+    }
+
+    public long horizon() {
+        return horizon.get();
+    }
+
+    /** Asks, without waiting, for a newer horizon. The leader polls for all, which spares nodes asking each other. */
+    public void wantHorizon(long version) {
+        if (horizon() < version) {
+            Tree tree = Tree.of(catalog.local());
+            int self = catalog.self();
+            int source = tree.isFar(self)
+                    ? tree.uplink(self, 0, peers::isUp)
+                    : catalog.leader().orElse(self);
+            ask(source, new Question.Horizon(version, tree.isFar(self)), TIMEOUT)
+                    .thenAccept(this::advance);
+        }
+    }
+
+    /** Polls the gateways, if some node is waiting for that. Blocks. */
+    public void pollIfWanted() {
+        wantHorizon(wantedBelow.getAndSet(0));
+        if (peers.beats() < nextPollBeat || !pollWanted.getAndSet(false)) {
+            return;
+        }
+        CatalogState state = catalog.read();
+        Tree tree = Tree.of(state);
+        nextPollBeat = peers.beats() + tree.size() / NODES_POLLED_PER_BEAT;
+        advance(oldestPin(tree, tree.near(), state.version()).join());
+    }
+
+    /** A silent node holds the horizon back until it is given up, and then its children answer for themselves. */
+    private CompletableFuture<Long> oldestPin(Tree tree, List<Integer> nodes, long atMost) {
+        return nodes.stream()
+                .map(node -> ask(node, new Question.OldestPin(tree), tree.patience(node, TIMEOUT))
+                        .exceptionallyCompose(_ -> peers.isAbandoned(node)
+                                ? oldestPin(tree, tree.farChildren(node), atMost)
+                                : CompletableFuture.completedFuture(0L)))
+                .reduce(CompletableFuture.completedFuture(atMost), (one, other) -> one.thenCombine(other, Math::min));
+    }
+
+    private CompletableFuture<Long> answer(Question question) {
+        return switch (question) {
+            case Question.OldestPin(Tree tree) ->
+                oldestPin(
+                        tree,
+                        tree.farChildren(catalog.self()),
+                        pins.stream().mapToLong(pin -> pin.version).min().orElse(Long.MAX_VALUE));
+            case Question.Horizon(long wanted, boolean passOn) -> {
+                if (passOn) {
+                    wantedBelow.accumulateAndGet(wanted, Math::max);
+                } else if (horizon() < wanted) {
+                    pollWanted.set(true);
+                }
+                yield CompletableFuture.completedFuture(horizon());
+            }
+        };
+    }
+
+    private CompletableFuture<Long> ask(int node, Question question, Duration timeout) {
+        return calls.call(node, QUESTIONS.encode(question), timeout).thenApply(VERSIONS::decode);
+    }
+
+    private void advance(long version) {
+        horizon.accumulateAndGet(version, Math::max);
+    }
+}

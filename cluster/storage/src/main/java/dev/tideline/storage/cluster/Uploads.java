@@ -1,0 +1,82 @@
+package dev.tideline.storage.cluster;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Upload;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The uploads that this node is using. Any other that the catalog lists under its name, from an
+ * earlier run or a failed write, is aborted there; only then may its files be deleted.
+ */
+public final class Uploads {
+    /** An upload in use. Closing it gives it up, unless a command has ended it already. */
+    public final class Ticket implements AutoCloseable {
+        private final long versionBefore = catalog.local().version();
+        private volatile long upload;
+        private int segments;
+
+        public long upload() {
+            return upload;
+        }
+
+        public long nextSegmentId() {
+            return Upload.segmentId(upload, segments++);
+        }
+
+        @Override
+        public void close() {
+            tickets.remove(this);
+        }
+
+        /** Until the catalog has answered, any later upload could be this one. */
+        private boolean mayBe(long id) {
+            long known = upload;
+            return known == 0 ? id > versionBefore : id == known;
+        }
+    }
+
+    private final Catalog catalog;
+    private final PeerHealth peers;
+    private final Set<Ticket> tickets = ConcurrentHashMap.newKeySet();
+
+    public Uploads(Catalog catalog, PeerHealth peers) {
+        this.catalog = catalog;
+        this.peers = peers;
+    }
+
+    public Ticket begin() {
+        Ticket ticket = new Ticket();
+        tickets.add(ticket);
+        try {
+            Outcome outcome = catalog.submit(new Command.BeginUpload(catalog.self()));
+            if (outcome instanceof Outcome.Unknown(String message)) {
+                throw new SqlException(
+                        SqlState.UNREACHABLE, "The catalog did not answer, so nothing was saved: " + message);
+            }
+            ticket.upload = outcome.orThrow().id();
+            return ticket;
+        } finally {
+            if (ticket.upload == 0) {
+                ticket.close();
+            }
+        }
+    }
+
+    /** Always safe: if an upload's owner is alive after all, its commit is refused. */
+    public void abortAbandoned() {
+        boolean leads = catalog.leader().orElse(-1) == catalog.self();
+        for (Upload upload : catalog.local().uploads().values()) {
+            boolean abandoned = upload.owner() == catalog.self()
+                    ? tickets.stream().noneMatch(ticket -> ticket.mayBe(upload.id()))
+                    : leads && peers.isAbandoned(upload.owner());
+            if (abandoned) {
+                catalog.submit(new Command.AbortUpload(upload.id())).orThrow();
+            }
+        }
+    }
+}

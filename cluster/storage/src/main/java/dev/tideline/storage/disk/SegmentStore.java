@@ -1,0 +1,199 @@
+package dev.tideline.storage.disk;
+
+import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.segment.NotReadException;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.columns.segment.SegmentUnavailableException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The segment files on this node's disk. Files are named by id and checksum, and all that is read is
+ * verified, so an old or damaged disk can lack a segment but never pass off a wrong one.
+ */
+public final class SegmentStore implements SegmentSource {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentStore.class);
+    private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{16})-([0-9a-f]{16})\\.segment");
+
+    private final Path directory;
+    private final ChunkCache cache;
+    private final Map<Long, ReplicaFile> copies = new ConcurrentHashMap<>();
+    private final AtomicLong changes = new AtomicLong();
+    private final AtomicLong healthChanges = new AtomicLong();
+    private long quietUntilNanos = System.nanoTime();
+
+    public SegmentStore(Path directory, ChunkCache cache) {
+        this.directory = directory;
+        this.cache = cache;
+        if (!Files.exists(directory)) {
+            return;
+        }
+        try (Stream<Path> files = Files.list(directory)) {
+            files.forEach(this::discover);
+        } catch (AccessDeniedException failure) {
+            throw new UncheckedIOException("This user may not read " + directory, failure);
+        } catch (IOException | UncheckedIOException failure) {
+            LOG.warn("Cannot list {}; its segments count as lost", directory, failure);
+        }
+    }
+
+    /** A damaged copy may still be read: if it is the last one, its sound columns are better than none. */
+    @Override
+    public SegmentReader open(long id, long checksum) {
+        ReplicaFile copy = copies.get(id);
+        if (copy == null || copy.checksum() != checksum) {
+            throw new SegmentUnavailableException("This node has no copy of segment " + id);
+        }
+        return SegmentReader.open(copy.path(), checksum, cache, () -> markDamaged(copy));
+    }
+
+    /** The copy of a segment, unless there is none or it is known to be damaged. */
+    public Optional<ReplicaFile> goodCopy(long id, long checksum) {
+        return Optional.ofNullable(copies.get(id)).filter(copy -> copy.checksum() == checksum && !copy.damaged);
+    }
+
+    /** The whole verified file, read past the cache; empty if this node has no good copy after all, or cannot read it now. */
+    public Optional<byte[]> read(long id, long checksum) {
+        return goodCopy(id, checksum).flatMap(copy -> {
+            try {
+                byte[] bytes = SegmentReader.bytesOf(copy.path());
+                if (SegmentReader.verify(bytes, checksum)) {
+                    return Optional.of(bytes);
+                }
+                markDamaged(copy);
+            } catch (NotReadException failure) {
+                warn(copy, failure);
+            } catch (IOException _) {
+                markDamaged(copy);
+            }
+            return Optional.empty();
+        });
+    }
+
+    /** Gives a copy that a read failed on a second chance, since some faults of a disk pass. */
+    public boolean holds(long id, long checksum) {
+        ReplicaFile copy = copies.get(id);
+        return copy != null && copy.checksum() == checksum && (!copy.damaged || verify(copy));
+    }
+
+    /** Reads the whole file and records the verdict. False, with nothing recorded, if it cannot be read now. */
+    public boolean verify(ReplicaFile copy) {
+        boolean sound;
+        try {
+            sound = SegmentReader.verify(copy.path(), copy.checksum());
+        } catch (NotReadException failure) {
+            warn(copy, failure);
+            return false;
+        }
+        if (!sound) {
+            markDamaged(copy);
+        } else if (copy.damaged) {
+            copy.damaged = false;
+            healthChanges.incrementAndGet();
+        }
+        return sound;
+    }
+
+    public long bytes(ReplicaFile copy) {
+        return copy.path().toFile().length();
+    }
+
+    public Collection<ReplicaFile> copies() {
+        return Collections.unmodifiableCollection(copies.values());
+    }
+
+    /** False once the file has been deleted, written again or claimed. */
+    public boolean isCurrent(ReplicaFile copy) {
+        return copies.get(copy.segment()) == copy;
+    }
+
+    /** Treats an existing file as if the upload had just written it. */
+    public synchronized Optional<ReplicaFile> claim(long id, long upload) {
+        return Optional.ofNullable(copies.get(id)).map(copy -> record(id, copy.checksum(), upload, copy.path()));
+    }
+
+    /** Rises whenever a copy is found to be damaged, or sound after all. */
+    public long healthChanges() {
+        return healthChanges.get();
+    }
+
+    /** Rises whenever a copy is added, so that idle checks can be skipped. */
+    public long changes() {
+        return changes.get();
+    }
+
+    /** Does nothing if the file has been written again since: the reasons to delete it no longer hold. */
+    public synchronized void delete(ReplicaFile copy) throws IOException {
+        if (isCurrent(copy)) {
+            Files.deleteIfExists(copy.path());
+            copies.remove(copy.segment());
+            cache.forget(copy.path(), copy.checksum());
+        }
+    }
+
+    Path directory() {
+        return directory;
+    }
+
+    /** Renames a verified, synced file into place. The caller syncs the directory. */
+    synchronized void install(Path finished, long id, long checksum, long upload) throws IOException {
+        Path path = directory.resolve("%016x-%016x.segment".formatted(id, checksum));
+        Files.move(finished, path, StandardCopyOption.ATOMIC_MOVE);
+        ReplicaFile previous = copies.get(id);
+        record(id, checksum, upload, path);
+        // Ids repeat only after an operator has forced the catalog back to an older state.
+        if (previous != null && !previous.path().equals(path)) {
+            Files.deleteIfExists(previous.path());
+        }
+    }
+
+    private ReplicaFile record(long id, long checksum, long upload, Path path) {
+        ReplicaFile previous = copies.get(id);
+        long newestUpload = previous == null ? upload : Math.max(upload, previous.newestUpload());
+        ReplicaFile copy = new ReplicaFile(id, checksum, newestUpload, path);
+        copies.put(id, copy);
+        changes.incrementAndGet();
+        return copy;
+    }
+
+    private synchronized void markDamaged(ReplicaFile copy) {
+        if (!copy.damaged && isCurrent(copy)) {
+            LOG.warn("{} is damaged or missing", copy.path());
+            copy.damaged = true;
+            healthChanges.incrementAndGet();
+        }
+    }
+
+    /** Every file may meet this at once, so it must not fill the log. */
+    private synchronized void warn(ReplicaFile copy, NotReadException failure) {
+        if (System.nanoTime() - quietUntilNanos >= 0) {
+            quietUntilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(10);
+            LOG.warn("{} cannot be read now, and is kept: {}", copy.path(), failure.getMessage());
+        }
+    }
+
+    private void discover(Path file) {
+        Matcher name = FILE_NAME.matcher(file.getFileName().toString());
+        if (name.matches()) {
+            long id = Long.parseUnsignedLong(name.group(1), 16);
+            copies.put(id, new ReplicaFile(id, Long.parseUnsignedLong(name.group(2), 16), 0, file));
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tideline.storage.shipping;
+
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.wire.Codec;
+import dev.tideline.storage.disk.FilePart;
+import dev.tideline.storage.disk.Intake;
+import dev.tideline.storage.disk.SegmentStore;
+import dev.tideline.transport.Calls;
+import dev.tideline.transport.Channel;
+import dev.tideline.transport.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+
+/** The calls by which nodes reach each other's disks: both ends. */
+public final class Replicas {
+    record Name(long segment, long checksum) {}
+
+    sealed interface Request {
+        record Store(long upload, List<FilePart> pieces) implements Request {}
+
+        record Confirm(List<Name> names) implements Request {}
+
+        record Fetch(Name name) implements Request {}
+    }
+
+    /** How long a node may sit on one request before it counts as failed. */
+    static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+    private static final Channel CHANNEL = Channel.bulk(20);
+    private static final Codec<Request> REQUESTS = Codec.of(Request.class);
+    private static final Codec<long[]> SEGMENT_IDS = Codec.of(long[].class);
+
+    private final SegmentStore store;
+    private final Intake intake;
+    private final Calls calls;
+
+    public Replicas(Transport transport, SegmentStore store, Intake intake, Executor diskThreads) {
+        this.store = store;
+        this.intake = intake;
+        this.calls = new Calls(
+                transport, CHANNEL, (_, request) -> CompletableFuture.supplyAsync(() -> serve(request), diskThreads));
+    }
+
+    /** Completes once the files that the pieces finish are durable on that node. */
+    CompletableFuture<?> store(int node, long upload, List<FilePart> pieces) {
+        return call(node, new Request.Store(upload, pieces));
+    }
+
+    /** The ids of those segments of which the node still has a good copy. */
+    public CompletableFuture<Set<Long>> confirm(int node, List<Segment> segments) {
+        return call(
+                        node,
+                        new Request.Confirm(
+                                segments.stream().map(Replicas::name).toList()))
+                .thenApply(reply ->
+                        Arrays.stream(SEGMENT_IDS.decode(reply)).boxed().collect(Collectors.toSet()));
+    }
+
+    public CompletableFuture<byte[]> fetch(int node, Segment segment) {
+        return call(node, new Request.Fetch(name(segment)));
+    }
+
+    private CompletableFuture<byte[]> call(int node, Request request) {
+        return calls.call(node, REQUESTS.encode(request), TIMEOUT);
+    }
+
+    private byte[] serve(byte[] request) {
+        return switch (REQUESTS.decode(request)) {
+            case Request.Store(long upload, List<FilePart> pieces) -> {
+                try {
+                    intake.accept(upload, pieces);
+                } catch (IOException | InterruptedException failure) {
+                    throw new CompletionException(failure);
+                }
+                yield new byte[0];
+            }
+            case Request.Confirm(List<Name> names) ->
+                SEGMENT_IDS.encode(names.stream()
+                        .filter(name -> store.goodCopy(name.segment(), name.checksum())
+                                .filter(copy -> store.bytes(copy) > 0)
+                                .isPresent())
+                        .mapToLong(Name::segment)
+                        .toArray());
+            case Request.Fetch(Name name) ->
+                store.read(name.segment(), name.checksum()).orElseThrow();
+        };
+    }
+
+    private static Name name(Segment segment) {
+        return new Name(segment.id(), segment.checksum());
+    }
+}

@@ -1,0 +1,29 @@
+package dev.tideline.storage.shipping;
+
+import dev.tideline.columns.table.Segment;
+import dev.tideline.storage.cluster.PeerHealth;
+import java.util.List;
+
+/** Puts files on other nodes' disks, for writes, repair and compaction alike. */
+public final class Replicator {
+    /** Callers gather about this many bytes of files before they ship, which batches messages and syncs. */
+    public static final long USUAL_BYTES = 16 << 20;
+
+    private final Replicas replicas;
+    private final PeerHealth peers;
+    private final TransferPace transferPace = new TransferPace();
+
+    public Replicator(Replicas replicas, PeerHealth peers) {
+        this.replicas = replicas;
+        this.peers = peers;
+    }
+
+    /**
+     * Blocks until each file is on as many nodes as it wants, or no more can be found.
+     *
+     * @return the segments in the same order, each with the nodes that now hold it durably
+     */
+    public List<Segment> ship(long upload, List<ReplicationFile> cargo) {
+        return new ReplicationRun(replicas, peers, transferPace, upload, cargo).run();
+    }
+}

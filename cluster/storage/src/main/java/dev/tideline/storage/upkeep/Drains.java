@@ -1,0 +1,66 @@
+package dev.tideline.storage.upkeep;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Member;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.cluster.Pins;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Says when a draining node may be switched off. Emptying it is no special work: placement leaves it out, so the
+ * maintenance loops find its copies astray. The leader does the saying, though any node safely could.
+ */
+public final class Drains {
+    private static final Logger LOG = LoggerFactory.getLogger(Drains.class);
+
+    private final Catalog catalog;
+    private final Pins pins;
+    private Map<Command.FinishDrain, Long> emptyAtVersion = Map.of();
+
+    public Drains(Catalog catalog, Pins pins) {
+        this.catalog = catalog;
+        this.pins = pins;
+    }
+
+    public void finish() {
+        if (catalog.leader().orElse(-1) != catalog.self()) {
+            return;
+        }
+        CatalogState state = catalog.local();
+        Map<Command.FinishDrain, Long> empty = new HashMap<>();
+        for (Member member : state.members()) {
+            long began = member.postings().getLast().version();
+            // An earlier write may yet commit copies there. The catalog itself guards against late moves and merges.
+            if (member.duty() == Member.Duty.DRAINING
+                    && !member.voter()
+                    && state.uploads().floorKey(began) == null
+                    && holdsNothing(member.number(), state)) {
+                var finish = new Command.FinishDrain(member.number(), began);
+                empty.put(finish, emptyAtVersion.getOrDefault(finish, state.version()));
+            }
+        }
+        emptyAtVersion = empty;
+        empty.forEach((finish, version) -> {
+            // A query with an older snapshot may still be reading its files.
+            pins.wantHorizon(version);
+            if (pins.horizon() >= version || !catalog.isUp(finish.node())) {
+                catalog.submit(finish).orThrow();
+                LOG.info(
+                        "Node {} is {}",
+                        finish.node(),
+                        catalog.local().members().get(finish.node()).duty());
+            }
+        });
+    }
+
+    private static boolean holdsNothing(int node, CatalogState state) {
+        return state.snapshot().tables().values().stream()
+                .flatMap(TableSnapshot::pages)
+                .noneMatch(page -> page.isHeldBy(node));
+    }
+}

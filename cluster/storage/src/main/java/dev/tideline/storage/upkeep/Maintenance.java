@@ -1,0 +1,172 @@
+package dev.tideline.storage.upkeep;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Member;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.cluster.PeerHealth;
+import dev.tideline.storage.shipping.Replicator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Does this node's share of repair, compaction and moving, in that order and a batch at a time. A
+ * table is looked at again only when it or the cluster has changed.
+ */
+public final class Maintenance {
+    /** A table is at rest when no rows have been added for this long. */
+    private static final int REST_BEATS = 4;
+
+    /** In a large cluster each round of merging is hundreds of commits, so it must not fit between two frequent loads. */
+    private static final int REST_BEATS_AMONG_MANY = 30;
+
+    private static final int RETRY_BEATS = 10;
+    private static final int BATCH_FILES = 2048;
+    private static final long BATCH_ROWS = 4 << 20;
+    private static final long COPIED_BYTES_PER_SECOND = 32 << 20;
+
+    /** Surveying a huge table that keeps changing may take at most one part in this many of a thread. */
+    private static final int SURVEY_SHARE = 20;
+
+    private static final long MOST_REST_MILLIS = 2000;
+
+    /** All that a survey depends on. Table snapshots compare by identity. */
+    private record Circumstances(
+            TableSnapshot content, List<Member> members, long peerChanges, CompactionPolicy policy) {}
+
+    private static final class Watch {
+        TableSnapshot content;
+        long rows;
+        long grewAtBeat;
+        Circumstances surveyed;
+        long retryAtBeat = Long.MAX_VALUE;
+    }
+
+    private final Catalog catalog;
+    private final PeerHealth peers;
+    private final Mover mover;
+    private final Compactor compactor;
+    private final long mergeBytes;
+    private final Map<Long, Watch> watches = new HashMap<>();
+
+    public Maintenance(Catalog catalog, PeerHealth peers, Mover mover, Compactor compactor, long mergeBytes) {
+        this.catalog = catalog;
+        this.peers = peers;
+        this.mover = mover;
+        this.compactor = compactor;
+        this.mergeBytes = mergeBytes;
+    }
+
+    /** Works until nothing is left that can be done now. */
+    public void tend() throws InterruptedException {
+        for (boolean progressed = true; progressed; ) {
+            progressed = false;
+            CatalogState state = catalog.local();
+            watches.keySet().removeIf(table -> state.table(table).isEmpty());
+            for (TableSnapshot content : state.snapshot().tables().values()) {
+                progressed |= tend(content.table().id());
+            }
+        }
+    }
+
+    private boolean tend(long table) throws InterruptedException {
+        CatalogState state = catalog.local();
+        TableSnapshot content = state.table(table).orElse(null);
+        if (content == null) {
+            return false;
+        }
+        Watch watch = watches.computeIfAbsent(table, _ -> new Watch());
+        var now = new Circumstances(content, state.members(), peers.changes(), policy(watch, content));
+        if (now.equals(watch.surveyed) && peers.beats() < watch.retryAtBeat) {
+            return false;
+        }
+        watch.surveyed = now;
+        watch.retryAtBeat = peers.beats() + RETRY_BEATS;
+
+        int self = catalog.self();
+        long startNanos = System.nanoTime();
+        Survey survey =
+                new Survey(content, now.members(), peers, now.policy(), mergeBytes, page -> page.isHeldBy(self));
+        Duration surveyTime = Duration.ofNanos(System.nanoTime() - startNanos);
+        List<Survey.Move> moves =
+                survey.moves().stream().filter(move -> move.worker() == self).toList();
+        List<Survey.Merge> merges =
+                survey.merges().stream().filter(merge -> merge.worker() == self).toList();
+        if (moves.isEmpty() && merges.isEmpty()) {
+            watch.retryAtBeat = Long.MAX_VALUE;
+        }
+        boolean progressed = move(moves, true) || merge(content.table(), merges) || move(moves, false);
+        if (surveyTime.toMillis() > 20) {
+            // The time may have gone to a pause or to cold code, and a repair must not wait twenty times as long.
+            Thread.sleep(Math.min(surveyTime.toMillis() * SURVEY_SHARE, MOST_REST_MILLIS));
+        }
+        return progressed;
+    }
+
+    private CompactionPolicy policy(Watch watch, TableSnapshot content) {
+        if (watch.content != content) {
+            long rows = content.rows();
+            watch.grewAtBeat = rows == watch.rows ? watch.grewAtBeat : peers.beats();
+            watch.rows = rows;
+            watch.content = content;
+        }
+        return peers.beats() - watch.grewAtBeat >= (peers.areMany() ? REST_BEATS_AMONG_MANY : REST_BEATS)
+                ? CompactionPolicy.AT_REST
+                : CompactionPolicy.WHILE_LOADING;
+    }
+
+    private boolean move(List<Survey.Move> moves, boolean urgent) throws InterruptedException {
+        List<Survey.Move> batch = firstBatch(
+                moves.stream()
+                        .filter(move -> move.urgent() == urgent && mover.canStart(move))
+                        .sorted(Comparator.comparingLong(move -> move.segment().replicas().stream()
+                                .filter(peers::isUp)
+                                .count()))
+                        .toList(),
+                move -> List.of(move.segment()));
+        if (batch.isEmpty()) {
+            return false;
+        }
+        boolean progressed = mover.move(batch);
+        long bytes = batch.stream().mapToLong(move -> move.segment().bytes()).sum();
+        Thread.sleep(bytes * 1000 / COPIED_BYTES_PER_SECOND);
+        return progressed;
+    }
+
+    /** Rests for half as long as it worked, which leaves queries a good part of a single core. */
+    private boolean merge(Table table, List<Survey.Merge> merges) throws InterruptedException {
+        if (merges.isEmpty()) {
+            return false;
+        }
+        long startNanos = System.nanoTime();
+        boolean progressed = compactor.merge(table, firstBatch(merges, Survey.Merge::segments));
+        Thread.sleep(Duration.ofNanos(Math.min((System.nanoTime() - startNanos) / 2, 1_000_000_000)));
+        return progressed;
+    }
+
+    private static <T> List<T> firstBatch(List<T> jobs, Function<T, List<Segment>> segmentsOf) {
+        List<T> batch = new ArrayList<>();
+        long bytes = 0;
+        long rows = 0;
+        int files = 0;
+        for (T job : jobs) {
+            if (bytes >= Replicator.USUAL_BYTES || rows >= BATCH_ROWS || files >= BATCH_FILES) {
+                break;
+            }
+            batch.add(job);
+            for (Segment segment : segmentsOf.apply(job)) {
+                bytes += segment.bytes();
+                rows += segment.rows();
+                files++;
+            }
+        }
+        return batch;
+    }
+}

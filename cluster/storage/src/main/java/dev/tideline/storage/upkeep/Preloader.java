@@ -1,0 +1,49 @@
+package dev.tideline.storage.upkeep;
+
+import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.storage.disk.ReplicaFile;
+import dev.tideline.storage.disk.SegmentStore;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Fills the cache while it has room to spare. Queries warm only the copies that they usually read, and a
+ * hedge goes to one of the others, at the moment when a slow read costs most.
+ */
+public final class Preloader {
+    private static final long BYTES_PER_BEAT = 48 << 20;
+
+    /** Files that are still arriving may soon be compacted, and a load needs the processor more. */
+    private static final int QUIET_BEATS = 2;
+
+    private final SegmentStore store;
+    private final ChunkCache cache;
+    private final Deque<ReplicaFile> unread = new ArrayDeque<>();
+    private long changesSeen = -1;
+    private int quietBeats;
+
+    public Preloader(SegmentStore store, ChunkCache cache) {
+        this.store = store;
+        this.cache = cache;
+    }
+
+    public void preload() {
+        if (store.changes() != changesSeen) {
+            changesSeen = store.changes();
+            quietBeats = 0;
+            unread.clear();
+        } else if (++quietBeats == QUIET_BEATS && cache.hasRoomToSpare()) {
+            unread.addAll(store.copies());
+        }
+        long enough = cache.usedBytes() + BYTES_PER_BEAT;
+        while (!unread.isEmpty() && cache.hasRoomToSpare() && cache.usedBytes() < enough) {
+            ReplicaFile copy = unread.remove();
+            try {
+                store.open(copy.segment(), copy.checksum()).preload();
+            } catch (SegmentUnavailableException _) {
+                // It was deleted, or the store now knows that it is damaged.
+            }
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package dev.tideline.storage.upkeep;
+
+import static dev.tideline.storage.placement.Placement.COPIES;
+
+import dev.tideline.catalog.state.Member;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SegmentPage;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.cluster.PeerHealth;
+import dev.tideline.storage.placement.Placement;
+import dev.tideline.storage.placement.Shards;
+import dev.tideline.storage.shipping.ReplicationFile;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * What one table needs done, and by whom. Every node works it out alike from the catalog, so work
+ * is shared with no coordinator. Where two disagree, the catalog's checks make the overlap harmless.
+ */
+public final class Survey {
+    /** Small segments that the worker should merge into one. */
+    public record Merge(int worker, List<Segment> segments, ReplicationFile.Targets targets) {}
+
+    /**
+     * A segment that the worker should copy, or whose surplus copies it should strike off.
+     *
+     * @param home where it belongs, given which nodes are gone
+     * @param urgent it has fewer than three copies, so any node will do
+     */
+    public record Move(
+            int worker, Segment segment, List<Integer> home, boolean urgent, ReplicationFile.Targets targets) {}
+
+    private final Table table;
+    private final Placement placement;
+    private final PeerHealth peers;
+    private final long mergeBytes;
+    private final List<Merge> merges = new ArrayList<>();
+    private final List<Move> moves = new ArrayList<>();
+    private final long tableRows;
+
+    /** Looks at the partitions that have a page of interest. */
+    public Survey(
+            TableSnapshot content,
+            List<Member> members,
+            PeerHealth peers,
+            CompactionPolicy policy,
+            long mergeBytes,
+            Predicate<SegmentPage> ofInterest) {
+        this.table = content.table();
+        this.placement = Placement.of(table.partitions(), members);
+        this.peers = peers;
+        this.mergeBytes = mergeBytes;
+        this.tableRows = content.rows();
+        for (int partition = 0; partition < table.partitions(); partition++) {
+            if (content.pages(partition).stream().anyMatch(ofInterest)) {
+                survey(partition, content.segments(partition), policy);
+            }
+        }
+    }
+
+    public List<Merge> merges() {
+        return merges;
+    }
+
+    public List<Move> moves() {
+        return moves;
+    }
+
+    private void survey(int partition, List<Segment> segments, CompactionPolicy policy) {
+        int shards = Shards.count(rows(segments), tableRows, placement.nodes());
+        List<CompactionPolicy.Run> runs = new ArrayList<>(policy.runs(segments, mergeBytes, peers::isUp));
+        Set<Long> merging = new HashSet<>();
+        long rowsBefore = 0;
+        for (Segment segment : segments) {
+            if (!runs.isEmpty() && runs.getFirst().segments().getFirst() == segment) {
+                CompactionPolicy.Run run = runs.removeFirst();
+                run.segments().forEach(merged -> merging.add(merged.id()));
+                int shard = Shards.of(rowsBefore, (int) rows(run.segments()), shards);
+                merges.add(new Merge(pick(run.holders(), partition), run.segments(), targets(partition, shard)));
+            }
+            ReplicationFile.Targets targets = targets(partition, Shards.of(rowsBefore, segment.rows(), shards));
+            considerMove(segment, targets, merging.contains(segment.id()));
+            rowsBefore += segment.rows();
+        }
+    }
+
+    private void considerMove(Segment segment, ReplicationFile.Targets targets, boolean aboutToMerge) {
+        List<Integer> replicas = segment.replicas();
+        List<Integer> sources = replicas.stream().filter(peers::isUp).toList();
+        List<Integer> home = targets.choose(COPIES, List.of(), node -> !peers.isGone(node));
+        boolean urgent = replicas.stream().filter(node -> !peers.isGone(node)).count() < COPIES;
+        boolean astray = !home.containsAll(replicas) && home.stream().allMatch(peers::isUp) && !aboutToMerge;
+        if (!sources.isEmpty() && (urgent || astray)) {
+            // Both survivors share a repair, since a node of a large cluster has only a few partitions.
+            moves.add(new Move(
+                    pick(sources, segment.partition() + (urgent ? Long.hashCode(segment.checksum()) : 0)),
+                    segment,
+                    home,
+                    urgent,
+                    targets));
+        }
+    }
+
+    private ReplicationFile.Targets targets(int partition, int shard) {
+        return (count, holders, usable) -> placement.choose(partition, shard, count, holders, usable);
+    }
+
+    private static int pick(List<Integer> candidates, int lot) {
+        return candidates.stream().sorted().toList().get(Math.floorMod(lot, candidates.size()));
+    }
+
+    private static long rows(List<Segment> segments) {
+        return segments.stream().mapToLong(Segment::rows).sum();
+    }
+}

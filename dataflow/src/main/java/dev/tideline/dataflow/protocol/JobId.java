@@ -1,4 +1,0 @@
-package dev.tideline.dataflow.protocol;
-
-/** Names one coordinator's request for some units of work. Its results go back to that coordinator. */
-public record JobId(QueryId query, int coordinator, int number) {}

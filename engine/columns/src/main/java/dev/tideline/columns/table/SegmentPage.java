@@ -1,0 +1,336 @@
+package dev.tideline.columns.table;
+
+import dev.tideline.columns.RowHash;
+import dev.tideline.columns.wire.MalformedException;
+import dev.tideline.columns.wire.WireReader;
+import dev.tideline.columns.wire.WireWriter;
+import java.lang.ref.SoftReference;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.RandomAccess;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
+
+/**
+ * The records of some neighbouring segments of one partition, packed column by column into one array. Immutable, so
+ * snapshots share it, and the same bytes serve in memory, on disk and on the wire.
+ */
+public final class SegmentPage {
+    public static final int MOST_SEGMENTS = 128;
+
+    /** A smaller page is summarised when asked, since its summaries would outweigh it. */
+    private static final int FEWEST_TO_SUMMARISE = 24;
+
+    /** A segment, and its place in the order in which the table's rows arrived. */
+    record Placed(long place, Segment segment) {}
+
+    /** A summary is null until it is wanted. */
+    private record Unpacked(List<Placed> entries, int[] rowCounts, Summary[] summaries) {}
+
+    private final byte[] packed;
+    private final int partition;
+    private final int size;
+    private final int columns;
+    private final long rows;
+    private final long bytes;
+    private final long lowestId;
+    private final long highestId;
+    private final List<Integer> holders;
+    private final boolean together;
+    private final Summary[] summaries;
+    private final ZoneMaps[] marks;
+    private volatile long digest;
+
+    /** A small page as queries last unpacked it. A table has many, and each query would unpack them all again. */
+    private volatile SoftReference<Unpacked> kept;
+
+    private SegmentPage(byte[] packed) {
+        this.packed = packed;
+        WireReader in = new WireReader(packed);
+        partition = in.readBelow(Integer.MAX_VALUE);
+        size = in.readBelow(MOST_SEGMENTS + 1);
+        columns = in.readCount();
+        if (size == 0) {
+            throw new MalformedException("A page has no segments");
+        }
+        long allRows = 0;
+        long allBytes = 0;
+        long lowest = Long.MAX_VALUE;
+        long highest = Long.MIN_VALUE;
+        IntStream.Builder nodes = IntStream.builder();
+        List<Integer> replicas = null;
+        int fewestReplicas = Integer.MAX_VALUE;
+        for (Segment segment : segments()) {
+            allRows += segment.rows();
+            allBytes += segment.bytes();
+            lowest = Math.min(lowest, segment.id());
+            highest = Math.max(highest, segment.id());
+            if (segment.replicas() != replicas) {
+                replicas = segment.replicas();
+                replicas.forEach(nodes::add);
+                fewestReplicas = Math.min(fewestReplicas, replicas.size());
+            }
+        }
+        rows = allRows;
+        bytes = allBytes;
+        lowestId = lowest;
+        highestId = highest;
+        holders = nodes.build().sorted().distinct().boxed().toList();
+        together = fewestReplicas == holders.size();
+        summaries = isSmall() ? null : new Summary[columns];
+        marks = summaries == null ? null : new ZoneMaps[columns];
+        if (summaries != null) {
+            Arrays.setAll(summaries, column -> Summary.of(column(column)));
+        }
+    }
+
+    /** Keeps the array, which must not change afterwards. */
+    public static SegmentPage decode(byte[] encoded) {
+        return new SegmentPage(encoded);
+    }
+
+    static SegmentPage of(List<Placed> entries) {
+        List<Segment> segments = entries.stream().map(Placed::segment).toList();
+        int columns = segments.getFirst().statistics().size();
+        WireWriter out = new WireWriter();
+        out.writeUnsigned(segments.getFirst().partition());
+        out.writeUnsigned(segments.size());
+        out.writeUnsigned(columns);
+        out.writeInts(segments.stream().mapToInt(Segment::rows).toArray(), segments.size());
+        out.writeSizedBytes(packIdentities(entries));
+        for (int column = 0; column < columns; column++) {
+            out.writeSizedBytes(StatisticsFormat.pack(segments, column));
+        }
+        return new SegmentPage(out.toBytes());
+    }
+
+    /** Not a copy. */
+    public byte[] encoded() {
+        return packed;
+    }
+
+    /** Equal for equal pages on any node, and almost never for others. */
+    public long digest() {
+        long hash = digest;
+        if (hash == 0) {
+            WireReader in = new WireReader(packed);
+            for (hash = packed.length; in.remaining() > 0; ) {
+                hash = RowHash.mix(hash + (in.remaining() >= Long.BYTES ? in.readFixed() : in.readByte()) + 1);
+            }
+            digest = hash;
+        }
+        return hash;
+    }
+
+    public int partition() {
+        return partition;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public long rows() {
+        return rows;
+    }
+
+    /** Of the segments' files. */
+    public long bytes() {
+        return bytes;
+    }
+
+    /** The nodes that hold any of the segments, in rising order. */
+    public List<Integer> holders() {
+        return holders;
+    }
+
+    /** Whether each of the holders has all of the segments, as is usual. */
+    public boolean isTogether() {
+        return together;
+    }
+
+    public boolean isHeldBy(int node) {
+        return holders.contains(node);
+    }
+
+    public ColumnStatistics statistics(int column) {
+        return keptSummary(column).merged();
+    }
+
+    /** As {@link TableSnapshot#overlap}. */
+    public ColumnStatistics overlap(int column) {
+        return keptSummary(column).overlap();
+    }
+
+    /** Made when a query first filters on the column, and then kept, at four bytes a segment. */
+    public synchronized ZoneMaps marks(int column) {
+        if (marks == null || column == columns) {
+            return ZoneMaps.NONE;
+        }
+        if (marks[column] == null) {
+            marks[column] = ZoneMaps.of(statistics(column), column(column));
+        }
+        return marks[column];
+    }
+
+    /** How many rows each segment has. Perhaps not a copy. */
+    int[] rowCounts() {
+        return isSmall() ? unpacked().rowCounts() : afterHeader().readInts(size);
+    }
+
+    /** As {@link #column}, for queries. Perhaps not a copy. */
+    public ColumnStatistics[] keptColumn(int column) {
+        return isSmall() && column < columns
+                ? ((Statistics) unpacked().entries().getFirst().segment().statistics()).ofAll(column)
+                : column(column);
+    }
+
+    /** Unpacks each segment's statistics of one column. */
+    public ColumnStatistics[] column(int column) {
+        WireReader in = afterHeader();
+        int[] rowCounts = in.readInts(size);
+        if (column == columns) {
+            // Table.PLACE, of which only this much is known.
+            return Arrays.stream(rowCounts)
+                    .mapToObj(rows -> new ColumnStatistics(null, null, rows, 0, rows))
+                    .toArray(ColumnStatistics[]::new);
+        }
+        for (int skipped = 0; skipped <= column; skipped++) {
+            in.skip(in.readCount());
+        }
+        in.readCount();
+        return StatisticsFormat.unpack(in, rowCounts);
+    }
+
+    /** Unpacks the segments, in arrival order. Their statistics wait until they are wanted. */
+    public List<Segment> segments() {
+        return entries().stream().map(Placed::segment).toList();
+    }
+
+    boolean mayHave(long id) {
+        return lowestId <= id && id <= highestId;
+    }
+
+    Summary summary(int column) {
+        return summaries == null || column == columns ? Summary.of(column(column)) : summaries[column];
+    }
+
+    /** As {@link #entries}, for queries. */
+    List<Placed> keptEntries() {
+        return isSmall() ? unpacked().entries() : entries();
+    }
+
+    List<Placed> entries() {
+        WireReader in = afterHeader();
+        int[] rowCounts = in.readInts(size);
+        in.readCount();
+        var unpacked = new AtomicReferenceArray<ColumnStatistics[]>(columns);
+        List<Placed> entries = new ArrayList<>(size);
+        List<Integer> replicas = List.of();
+        long place = 0;
+        long id = 0;
+        for (int index = 0; index < size; index++) {
+            place += in.readSigned();
+            id += in.readSigned();
+            long checksum = in.readFixed();
+            long fileBytes = in.readSigned();
+            if (in.readBoolean()) {
+                Integer[] nodes = new Integer[in.readCount()];
+                Arrays.setAll(nodes, _ -> (int) in.readSigned());
+                replicas = List.of(nodes);
+            }
+            var statistics = new Statistics(unpacked, index);
+            entries.add(new Placed(
+                    place, new Segment(id, checksum, partition, rowCounts[index], fileBytes, statistics, replicas)));
+        }
+        return entries;
+    }
+
+    private boolean isSmall() {
+        return size < FEWEST_TO_SUMMARISE;
+    }
+
+    private Summary keptSummary(int column) {
+        if (!isSmall() || column == columns) {
+            return summary(column);
+        }
+        // Threads may race here, and each then makes the same immutable summary.
+        Summary[] known = unpacked().summaries();
+        Summary summary = known[column];
+        if (summary == null) {
+            known[column] = summary = summary(column);
+        }
+        return summary;
+    }
+
+    private Unpacked unpacked() {
+        Unpacked unpacked = kept == null ? null : kept.get();
+        if (unpacked == null) {
+            unpacked = new Unpacked(List.copyOf(entries()), afterHeader().readInts(size), new Summary[columns]);
+            kept = new SoftReference<>(unpacked);
+        }
+        return unpacked;
+    }
+
+    private static byte[] packIdentities(List<Placed> entries) {
+        WireWriter out = new WireWriter();
+        List<Integer> replicas = List.of();
+        long place = 0;
+        long id = 0;
+        for (Placed entry : entries) {
+            Segment segment = entry.segment();
+            out.writeSigned(entry.place() - place);
+            out.writeSigned(segment.id() - id);
+            out.writeFixed(segment.checksum());
+            out.writeSigned(segment.bytes());
+            boolean elsewhere = !segment.replicas().equals(replicas);
+            out.writeBoolean(elsewhere);
+            if (elsewhere) {
+                out.writeUnsigned(segment.replicas().size());
+                segment.replicas().forEach(out::writeSigned);
+            }
+            place = entry.place();
+            id = segment.id();
+            replicas = segment.replicas();
+        }
+        return out.toBytes();
+    }
+
+    private WireReader afterHeader() {
+        WireReader in = new WireReader(packed);
+        in.readUnsigned();
+        in.readUnsigned();
+        in.readUnsigned();
+        return in;
+    }
+
+    /** One segment's. A column is unpacked once for all the segments that were unpacked together. */
+    private final class Statistics extends AbstractList<ColumnStatistics> implements RandomAccess {
+        private final AtomicReferenceArray<ColumnStatistics[]> unpacked;
+        private final int index;
+
+        Statistics(AtomicReferenceArray<ColumnStatistics[]> unpacked, int index) {
+            this.unpacked = unpacked;
+            this.index = index;
+        }
+
+        @Override
+        public ColumnStatistics get(int column) {
+            return ofAll(column)[index];
+        }
+
+        ColumnStatistics[] ofAll(int column) {
+            if (unpacked.get(column) == null) {
+                unpacked.set(column, column(column));
+            }
+            return unpacked.get(column);
+        }
+
+        @Override
+        public int size() {
+            return columns;
+        }
+    }
+}

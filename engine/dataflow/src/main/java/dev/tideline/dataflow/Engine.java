@@ -1,0 +1,138 @@
+package dev.tideline.dataflow;
+
+import dev.tideline.columns.Heap;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.gateway.RunningQuery;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.layout.Layout;
+import dev.tideline.dataflow.layout.Surprises;
+import dev.tideline.dataflow.measure.Analysis;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Outbox;
+import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.dataflow.schedule.FailureDetector;
+import dev.tideline.dataflow.schedule.JobRegistry;
+import dev.tideline.dataflow.worker.Worker;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certificate.Certificate;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * One node's part in running queries. Start reading here.
+ *
+ * <p>On a client's gateway, {@code layout} cuts a certified plan into stages, and {@code gateway} runs
+ * each stage as jobs and feeds their results through the last operators. For each job, {@code schedule}
+ * hands splits to replicas, retries and hedges them, and counts each once in a ledger. On every
+ * node, {@code worker} does those splits. The packages speak {@code protocol}, and reach the world only
+ * through {@code host}.
+ */
+public final class Engine {
+    private final Host host;
+    private final Outbox post;
+    private final FailureDetector suspicion;
+    private final JobRegistry jobRegistry;
+    private final Worker worker;
+    private final MemoryBudget budget;
+    private final Set<QueryId> running = new HashSet<>();
+
+    public Engine(Host host, SegmentSource segments, MemoryBudget budget) {
+        this.host = host;
+        this.budget = budget;
+        this.post = new Outbox(host, message -> handle(host.self(), message));
+        this.suspicion = new FailureDetector(post);
+        this.jobRegistry = new JobRegistry(post, suspicion);
+        this.worker = new Worker(jobRegistry, segments, budget, this::forget);
+    }
+
+    /** Starts a query, from any thread. The snapshot's files must be kept until it ends. */
+    public RunningQuery start(Certificate certificate, Snapshot snapshot, QueryOptions options) {
+        return start(0, certificate, snapshot, options);
+    }
+
+    /** Likewise, under a number by which the nodes' logs name it. */
+    public RunningQuery start(long number, Certificate certificate, Snapshot snapshot, QueryOptions options) {
+        RunningQuery results = new RunningQuery(budget.child());
+        run(number, certificate, snapshot, options, results, Set.of());
+        return results;
+    }
+
+    /** A query whose steps outgrow the gateway may start over, knowing that they are large. */
+    private void run(
+            long number,
+            Certificate certificate,
+            Snapshot snapshot,
+            QueryOptions options,
+            RunningQuery results,
+            Set<Plan> large) {
+        QueryId id = new QueryId(host.self(), number, host.random());
+        host.control(() -> {
+            running.add(id);
+            jobRegistry.open(id);
+            vouchLater(id);
+        });
+        Analysis analysis = options.measured() ? new Analysis(certificate.plan(), host::nanos) : Analysis.OFF;
+        Query query = new Query(id, jobRegistry, options, budget, results, analysis, () -> {
+            running.remove(id);
+            forget(id);
+        });
+        Surprises surprises =
+                new Surprises(query, large, more -> run(number, certificate, snapshot, options, results, more));
+        query.start(() -> new Layout(query, snapshot, surprises).connect(certificate));
+    }
+
+    /** Call on the control thread. */
+    public void receive(int from, byte[] message) {
+        Message decoded;
+        try {
+            decoded = Outbox.MESSAGES.decode(message);
+        } catch (OutOfMemoryError tooLarge) {
+            // Any message may be lost.
+            throw Heap.survive(tooLarge);
+        }
+        handle(from, decoded);
+    }
+
+    /** The connection to a node broke or was refused. Call on the control thread. */
+    public void peerLost(int node) {
+        suspicion.lost(node);
+    }
+
+    private void handle(int from, Message message) {
+        suspicion.heardFrom(from);
+        switch (message) {
+            case Message.ToWorker request -> worker.receive(from, request);
+            case Message.ToRelay request -> worker.receive(request);
+            case Message.ToCoordinator report -> jobRegistry.receive(from, report);
+            case Message.Close(QueryId query) -> forget(query);
+            case Message.Inquire(QueryId query) ->
+                post.send(
+                        from,
+                        running.contains(query) ? new Message.Running(query, host.nanos()) : new Message.Close(query));
+            case Message.Running news -> worker.stillRunning(news);
+            case Message.Ping(long sentAt) -> post.send(from, new Message.Pong(sentAt));
+            case Message.Pong pong -> suspicion.answered(from, pong);
+        }
+    }
+
+    /** Sent down the tree, this spares the gateway a question from every worker. */
+    private void vouchLater(QueryId query) {
+        host.controlAfter(Worker.INQUIRY_INTERVAL / 2, () -> {
+            if (running.contains(query)) {
+                jobRegistry.passOn(new Message.Running(query, host.nanos()));
+                vouchLater(query);
+            }
+        });
+    }
+
+    private void forget(QueryId query) {
+        if (!running.contains(query)) {
+            worker.close(query);
+            jobRegistry.close(query);
+        }
+    }
+}

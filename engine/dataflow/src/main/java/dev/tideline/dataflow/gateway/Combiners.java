@@ -1,0 +1,94 @@
+package dev.tideline.dataflow.gateway;
+
+import dev.tideline.columns.table.Cells;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.dataflow.protocol.SplitData.Buckets;
+import dev.tideline.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The first hop of a wide shuffle. If every reducer fetched from every holder, messages would cost more than rows.
+ * So neighbouring holders form a district, whose combiners each gather one stripe of its buckets, and merge them if
+ * they are states. A reducer then fetches from one node in each district. Both hops touch about √n nodes.
+ *
+ * @param stripes how many combiners each district has
+ */
+record Combiners(List<Split> splits, int stripes, int cellsPerDistrict) {
+    private static final int MOST_DIRECT_HOLDERS = 2 * Cells.NODES_PER_CELL;
+
+    /** Plain rows do not shrink on the way. In larger slices than this, sending them twice costs more than it saves. */
+    private static final long MOST_SLICE_BYTES = 64 << 10;
+
+    /** Empty if reducers are better off fetching these pieces as they are. */
+    static Optional<Combiners> of(Query query, List<MapOutput> holdings, OutputSpec.Form form) {
+        long holders = holdings.stream()
+                .mapToInt(holding -> holding.held().node())
+                .distinct()
+                .count();
+        if (holders <= MOST_DIRECT_HOLDERS) {
+            return Optional.empty();
+        }
+        int cellsPerDistrict = (int) Math.max(1, Math.round(Math.sqrt(query.nodeCount()) / Cells.NODES_PER_CELL));
+        Map<Integer, List<MapOutput>> districts = new TreeMap<>();
+        holdings.forEach(holding -> districts
+                .computeIfAbsent(districtOf(holding, query, cellsPerDistrict), _ -> new ArrayList<>())
+                .add(holding));
+        Volume whole = Volume.of(holdings);
+        if (!(form instanceof OutputSpec.Form.Partials) && whole.bytes() / holders / holders > MOST_SLICE_BYTES) {
+            return Optional.empty();
+        }
+        long mostBytes = query.sizes().memory().mostReducerBytes();
+        int seats = cellsPerDistrict * ReducerPlacement.PER_CELL;
+        long needed = Math.ceilDiv(whole.bytes() * 5 / 4 / districts.size(), mostBytes);
+        long wanted = needed > seats
+                ? Math.ceilDiv(needed, seats) * seats
+                : Math.clamp(
+                        whole.rows() / districts.size() / query.sizes().leastReducerRows(), Math.max(1, needed), seats);
+        int stripes = (int) Math.min(wanted, Buckets.COUNT);
+        List<Split> splits = new ArrayList<>();
+        for (Map.Entry<Integer, List<MapOutput>> district : districts.entrySet()) {
+            Volume volume = Volume.of(district.getValue());
+            ReducerPlacement nodes =
+                    ReducerPlacement.inCells(query, district.getKey() * cellsPerDistrict, cellsPerDistrict);
+            SplitData.Share share = new SplitData.Share(Job.SOURCE, district.getKey(), query.nodeCount());
+            for (int stripe = 0; stripe < stripes; stripe++) {
+                int from = Math.ceilDiv(stripe * Buckets.COUNT, stripes);
+                int to = Math.ceilDiv((stripe + 1) * Buckets.COUNT, stripes);
+                if (volume.bytesIn(from, to) > 2 * mostBytes) {
+                    // A hot key, or more than a district can hold, which only reducers know how to split.
+                    return Optional.empty();
+                }
+                long weight = Reducers.WEIGHT_PER_ROW * volume.rows() / stripes;
+                SplitData work = new Buckets(from * Buckets.WIDTH, to * Buckets.WIDTH, share, weight);
+                splits.add(new Split(work, nodes.replicas(stripe, stripes)));
+            }
+        }
+        return Optional.of(new Combiners(splits, stripes, cellsPerDistrict));
+    }
+
+    /** What combiners do with pieces that were made in this way. */
+    static Job job(OutputSpec madeAs, Job.Policy policy) {
+        OutputSpec.Form form = madeAs.form() instanceof OutputSpec.Form.Partials(var grouping)
+                ? new OutputSpec.Form.States(grouping)
+                : madeAs.form();
+        Plan unchanged = new Plan.RemoteSource(Job.SOURCE, List.of());
+        return new Job(
+                new Job.Source.Shuffle(false), unchanged, Map.of(), new OutputSpec(form, madeAs.route()), policy);
+    }
+
+    /** Which combiners take a piece: it is their lot. */
+    int districtOf(MapOutput holding, Query query) {
+        return districtOf(holding, query, cellsPerDistrict);
+    }
+
+    private static int districtOf(MapOutput holding, Query query, int cellsPerDistrict) {
+        return Cells.of(holding.held().node(), query.nodeCount()) / cellsPerDistrict;
+    }
+}

@@ -1,0 +1,264 @@
+package dev.tideline.dataflow.gateway;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.SqlException;
+import dev.tideline.dataflow.measure.JobMeter;
+import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.dataflow.protocol.Delay;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.protocol.ShuffleInputs;
+import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.protocol.TaskOutput;
+import dev.tideline.dataflow.schedule.StageScheduler;
+import dev.tideline.plan.Plan;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** A pipeline over fixed ranges of its inputs. Nothing about it can change, so any of its splits can be done again. */
+public final class Pass {
+    private final Query query;
+    private final Job job;
+    private final JobMeter meter;
+    private final Map<Integer, OutputSpec> madeAs = new TreeMap<>();
+    private final Map<Integer, List<MapOutput>> shuffled = new TreeMap<>();
+    private final ArrayDeque<Runnable> waitingRedos = new ArrayDeque<>();
+    private final IntUnaryOperator lotOf;
+    private final Supplier<List<Split>> chooseSplits;
+    private List<Split> splits;
+    private long freeRedos;
+    private int stripes = 1;
+    private int beingCombined;
+    private boolean rollCall;
+    private Attempt main;
+
+    Pass(Query query, Pipeline pipeline, OutputSpec output, int[] from, int[] to) {
+        Map<Integer, List<Batch>> broadcasts = new HashMap<>();
+        Plan fragment = pipeline.fragment();
+        for (int i = 0; i < from.length; i++) {
+            Pipeline.Input input = pipeline.inputs().get(i);
+            take(input.id(), input.side(), from[i], Math.min(to[i], input.side().entries()), broadcasts);
+            fragment = pipeline.forParts(fragment, input, from[i], to[i]);
+            if (pipeline.needsEarlier(input, from[i], to[i])) {
+                take(Job.earlier(input.id()), input.side(), 0, from[i], broadcasts);
+            }
+        }
+        this.query = query;
+        this.job = new Job(pipeline.sourceOfParts(from, to), fragment, broadcasts, output, query.policy());
+        this.meter = query.analysis().meter(pipeline.source(), pipeline.fragment(), output.form());
+        // Each redo is a job, with a copy of the broadcasts on every node that it uses.
+        long broadcastBytes = broadcasts.values().stream()
+                .flatMap(List::stream)
+                .mapToLong(Batches::bytes)
+                .sum();
+        this.freeRedos = 1 + query.sizes().mostBytesUnasked() / (1 + broadcastBytes);
+        this.lotOf = index -> index;
+        this.chooseSplits = () -> pipeline.source() instanceof Job.Source.Table
+                ? pipeline.scanSplits()
+                : new Reducers(query, shuffled, pipeline.divisibleInputs()).splits(output, stripes);
+    }
+
+    /** A pass that only combines another's input. */
+    private Pass(Query query, List<MapOutput> holdings, OutputSpec madeAs, Combiners combiners, JobMeter meter) {
+        this.query = query;
+        this.job = Combiners.job(madeAs, query.policy().unmeasured());
+        this.meter = meter;
+        this.shuffled.put(Job.SOURCE, holdings);
+        this.freeRedos = Integer.MAX_VALUE;
+        this.lotOf = index -> combiners.districtOf(holdings.get(index), query);
+        this.chooseSplits = combiners::splits;
+    }
+
+    void start(OutputConsumer outputConsumer, boolean asRollCall, Runnable whenDone) {
+        rollCall |= asRollCall;
+        meter.started();
+        Runnable oneLess = () -> {
+            if (--beingCombined == 0) {
+                run(outputConsumer, whenDone);
+            }
+        };
+        beingCombined = madeAs.size() + 1;
+        madeAs.keySet().forEach(input -> combineIfWide(input, oneLess));
+        oneLess.run();
+    }
+
+    void rollCall() {
+        rollCall = true;
+        if (main != null) {
+            main.coordinator.rollCall();
+        }
+    }
+
+    /** Does some splits again, away from the node that holds their first result. */
+    void redo(int[] numbers, int holder, boolean lost, Consumer<TaskOutput> onPiece, Runnable whenDone) {
+        count(new Counts(0, lost ? numbers.length : 0, lost ? 0 : numbers.length, 0));
+        List<Split> again = Arrays.stream(numbers).mapToObj(splits::get).toList();
+        Runnable thenNext = () -> {
+            freeRedos++;
+            whenDone.run();
+            startRedos();
+        };
+        waitingRedos.add(() -> new Attempt(
+                        again, Set.of(holder), (piece, _) -> onPiece.accept(piece.renumbered(numbers)), thenNext)
+                .coordinator.start());
+        startRedos();
+    }
+
+    private void combineIfWide(int input, Runnable whenDone) {
+        List<MapOutput> holdings = shuffled.get(input);
+        Optional<Combiners> combiners =
+                Combiners.of(query, holdings, madeAs.get(input).form());
+        if (combiners.isEmpty()) {
+            whenDone.run();
+            return;
+        }
+        stripes = Math.max(stripes, combiners.get().stripes());
+        Shuffle combined = new Shuffle(1, madeAs.get(input), Optional.empty());
+        new Pass(query, holdings, madeAs.get(input), combiners.get(), meter).run(combined, () -> {
+            shuffled.put(input, combined.holdings(0, combined.entries()));
+            whenDone.run();
+        });
+    }
+
+    private void run(OutputConsumer outputConsumer, Runnable whenDone) {
+        splits = chooseSplits.get();
+        BiConsumer<TaskOutput, int[]> onPiece = (piece, counted) -> {
+            meter.accepted(piece.readings());
+            outputConsumer.accept(this, piece, counted);
+        };
+        main = new Attempt(splits, Set.of(), onPiece, whenDone);
+        query.results().follow(main.tally);
+        if (rollCall) {
+            main.coordinator.rollCall();
+        }
+        main.coordinator.start();
+    }
+
+    private void count(Counts counts) {
+        query.results().count(counts);
+        meter.attempted(counts);
+    }
+
+    private void startRedos() {
+        while (freeRedos > 0 && !waitingRedos.isEmpty()) {
+            freeRedos--;
+            waitingRedos.poll().run();
+        }
+    }
+
+    private void take(int input, Side side, int from, int to, Map<Integer, List<Batch>> broadcasts) {
+        switch (side) {
+            case Broadcast broadcast -> broadcasts.put(input, broadcast.batches(from, to));
+            case Shuffle shuffle -> {
+                shuffled.put(input, shuffle.holdings(from, to));
+                madeAs.put(input, shuffle.output());
+            }
+        }
+    }
+
+    private Stream<MapOutput> holdings() {
+        return shuffled.values().stream().flatMap(List::stream).flatMap(MapOutput::current);
+    }
+
+    /** One job over some of the pass's splits. */
+    private final class Attempt implements StageScheduler.Client {
+        final StageScheduler coordinator;
+        private final Set<Integer> shunned;
+        private final BiConsumer<TaskOutput, int[]> onPiece;
+        private final Runnable whenDone;
+        private final Recomputation recomputation;
+        final PassProgress tally;
+
+        Attempt(List<Split> splits, Set<Integer> shunned, BiConsumer<TaskOutput, int[]> onPiece, Runnable whenDone) {
+            this.coordinator = query.coordinate(job, splits, this);
+            this.tally = new PassProgress(job, splits);
+            this.shunned = shunned;
+            this.onPiece = onPiece;
+            this.whenDone = whenDone;
+            this.recomputation = new Recomputation(query, Pass.this::holdings, coordinator::rerouted);
+        }
+
+        @Override
+        public void accepted(TaskOutput piece, int[] counted) {
+            query.progressed();
+            tally.count(counted);
+            onPiece.accept(piece, counted);
+        }
+
+        @Override
+        public void delayed(List<Delay> delays) {
+            tally.delayed(delays);
+            meter.isLate(!delays.isEmpty());
+        }
+
+        @Override
+        public void completed() {
+            meter.isLate(false);
+            whenDone.run();
+        }
+
+        @Override
+        public void failed(SqlException error) {
+            query.fail(error);
+        }
+
+        @Override
+        public void attempted(Counts counts) {
+            count(counts);
+        }
+
+        @Override
+        public boolean isShortOfMemory() {
+            return query.budget().isTight();
+        }
+
+        @Override
+        public boolean congested() {
+            return job.output().route() instanceof OutputSpec.Route.Send && query.isCongested();
+        }
+
+        @Override
+        public void progressed() {
+            query.progressed();
+        }
+
+        @Override
+        public Set<Integer> shunned() {
+            return shunned;
+        }
+
+        @Override
+        public ShuffleInputs shuffled() {
+            Map<Integer, List<TaskOutput.Location>> located = new TreeMap<>();
+            shuffled.forEach((input, holdings) -> located.put(input, MapOutput.locate(holdings, lotOf)));
+            return new ShuffleInputs(located);
+        }
+
+        @Override
+        public void unserved(List<Long> pieces, boolean lost) {
+            recomputation.remake(pieces, lost);
+        }
+
+        @Override
+        public void outdated() {
+            recomputation.resendList();
+        }
+
+        @Override
+        public long queryAgeNanos() {
+            return query.ageNanos();
+        }
+    }
+}

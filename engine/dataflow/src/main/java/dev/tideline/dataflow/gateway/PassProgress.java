@@ -1,0 +1,57 @@
+package dev.tideline.dataflow.gateway;
+
+import dev.tideline.columns.table.Table;
+import dev.tideline.dataflow.protocol.Delay;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.roster.SplitSource;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What is noted of a pass, so that its {@link Progress} can be worked out if anyone asks. Any thread may. */
+final class PassProgress {
+    private final Table table;
+    private final List<Split> splits;
+    private final BitSet counted = new BitSet();
+    private final Map<Integer, Delay> hedged = new TreeMap<>();
+    private List<Delay> delays = List.of();
+
+    PassProgress(Job job, List<Split> splits) {
+        this.table =
+                job.source() instanceof Job.Source.Table source ? source.scan().table() : null;
+        this.splits = splits;
+    }
+
+    synchronized void count(int[] numbers) {
+        for (int number : numbers) {
+            counted.set(number);
+        }
+    }
+
+    synchronized void delayed(List<Delay> now) {
+        delays = now;
+        now.stream()
+                .filter(delay -> !delay.alsoAsked().isEmpty())
+                .forEach(delay -> hedged.putIfAbsent(delay.node(), delay));
+    }
+
+    synchronized Progress.Read read() {
+        int[] all = new int[table == null ? 0 : table.partitions()];
+        int[] done = new int[all.length];
+        if (table != null) {
+            SplitSource.of(splits).forEachPartition((partition, from, to) -> {
+                all[partition] += to - from;
+                done[partition] += counted.get(from, to).cardinality();
+            });
+        }
+        boolean complete = counted.cardinality() == splits.size();
+        return new Progress.Read(
+                table == null ? "" : table.name(),
+                all,
+                done,
+                complete ? List.of() : delays,
+                List.copyOf(hedged.values()));
+    }
+}

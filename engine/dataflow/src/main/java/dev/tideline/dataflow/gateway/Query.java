@@ -1,0 +1,284 @@
+package dev.tideline.dataflow.gateway;
+
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.dataflow.host.Durations;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.measure.Analysis;
+import dev.tideline.dataflow.protocol.Errors;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.Outbox;
+import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.roster.SplitSource;
+import dev.tideline.dataflow.schedule.FailureDetector;
+import dev.tideline.dataflow.schedule.JobRegistry;
+import dev.tideline.dataflow.schedule.StageScheduler;
+import dev.tideline.dataflow.spill.Spill;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** One query on its gateway. Stages are decided on the control thread, and operators run on the strand. */
+public final class Query {
+    /** Unwinds the operators of a query that has started over. */
+    private static final class Superseded extends RuntimeException {}
+
+    private static final long LOOK_FOR_ROOM = 2 * Durations.MILLISECOND;
+
+    private final QueryId id;
+    private final JobRegistry jobRegistry;
+    private final QueryOptions options;
+    private final MemoryBudget budget;
+    private final Runnable whenOver;
+    private final Strand strand;
+    private final RunningQuery results;
+    private final Queue<Spill> spills = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> fallbacks = new ConcurrentLinkedQueue<>();
+    private final List<Stage> newStages = new ArrayList<>();
+    private final List<StageScheduler> coordinators = new ArrayList<>();
+    private final AtomicLong unmergedBytes = new AtomicLong();
+    private final Analysis analysis;
+    private final long startedAt;
+    private long progressedAt;
+    private boolean over;
+    private volatile boolean superseded;
+
+    public Query(
+            QueryId id,
+            JobRegistry jobRegistry,
+            QueryOptions options,
+            MemoryBudget nodeBudget,
+            RunningQuery results,
+            Analysis analysis,
+            Runnable whenOver) {
+        this.id = id;
+        this.jobRegistry = jobRegistry;
+        this.options = options;
+        this.budget = nodeBudget.child();
+        this.whenOver = whenOver;
+        this.strand = new Strand(host(), this::failNow);
+        this.results = results;
+        this.startedAt = host().nanos();
+        this.progressedAt = startedAt;
+        this.analysis = analysis;
+        results.follow(analysis);
+        results.onCancel(this::end);
+    }
+
+    /** Runs the wiring on the strand, and then starts the stages that it added. */
+    public void start(Runnable wiring) {
+        later(() -> {
+            List<Stage> added = wire(wiring);
+            decide(() -> added.forEach(Stage::start));
+        });
+    }
+
+    /** Like {@link #start}, for stages that turn out to be needed while others run. The wiring may only add stages. */
+    public void extend(Runnable wiring) {
+        decide(() -> wire(wiring).forEach(Stage::start));
+    }
+
+    /** On the strand: if the client has had no row, ends this query in favour of another, and does not return. */
+    public void startOverIfUnseen(Runnable startOther) {
+        if (!results.hasGivenRows()) {
+            note(Tactic.START_OVER);
+            superseded = true;
+            end();
+            startOther.run();
+            throw new Superseded();
+        }
+    }
+
+    /** Call while wiring. If some node finds no room for the query, this may start it over before it fails. */
+    public void ifOutOfRoom(Runnable fallback) {
+        fallbacks.add(fallback);
+    }
+
+    /** A file that is deleted with the query, if not before. */
+    public Spill newSpill() {
+        note(Tactic.SPILL);
+        Spill spill = new Spill(host());
+        spills.add(spill);
+        if (budget.isClosed()) {
+            spill.close();
+        }
+        return spill;
+    }
+
+    /** Like {@link #later}, once the client has caught up. */
+    public void whenThereIsRoom(Runnable event) {
+        if (isCongested()) {
+            host().controlAfter(LOOK_FOR_ROOM, () -> decide(() -> whenThereIsRoom(event)));
+        } else {
+            later(event);
+        }
+    }
+
+    public void note(Tactic tactic) {
+        results.note(tactic);
+    }
+
+    public RunningQuery results() {
+        return results;
+    }
+
+    /** Where the plan's last operator sends its rows. Finishing it is what makes the answer final. */
+    public Sink client() {
+        return Sink.of(results::add, () -> {
+            results.complete();
+            end();
+        });
+    }
+
+    public Analysis analysis() {
+        return analysis;
+    }
+
+    public QueryOptions options() {
+        return options;
+    }
+
+    public Sizes sizes() {
+        return host().sizes();
+    }
+
+    public int nodeCount() {
+        return host().nodeCount();
+    }
+
+    public MemoryBudget budget() {
+        return budget;
+    }
+
+    /** Runs something on the strand, after what is already there. */
+    public void later(Runnable event) {
+        strand.post(event);
+    }
+
+    /** Runs something on the control thread, unless the query is over by then. */
+    public void decide(Runnable decision) {
+        host().control(() -> {
+            try {
+                if (!over) {
+                    decision.run();
+                }
+            } catch (RuntimeException | Error failure) {
+                failNow(failure);
+            }
+        });
+    }
+
+    void add(Stage stage) {
+        newStages.add(stage);
+    }
+
+    Host host() {
+        return jobRegistry.host();
+    }
+
+    FailureDetector suspicion() {
+        return jobRegistry.suspicion();
+    }
+
+    Job.Policy policy() {
+        return new Job.Policy(
+                options.hedging(),
+                options.taskFailureRate(),
+                options.partitionDeadline().toNanos(),
+                false,
+                options.measured());
+    }
+
+    StageScheduler coordinate(Job job, List<Split> splits, StageScheduler.Client client) {
+        StageScheduler coordinator =
+                jobRegistry.coordinate(id, job, Outbox.JOBS.encode(job), SplitSource.of(splits), client);
+        coordinators.add(coordinator);
+        return coordinator;
+    }
+
+    /** Lets go of a coordinator that has stopped. */
+    void forget(StageScheduler coordinator) {
+        coordinators.remove(coordinator);
+    }
+
+    /** Like {@link #later}, for an event that keeps rows alive until it has run. */
+    void merge(long bytes, Runnable event) {
+        try {
+            budget.reserve(bytes);
+        } catch (SqlException noRoom) {
+            // The pieces ahead of it may yet show that the query should start over.
+            fail(noRoom);
+            return;
+        }
+        unmergedBytes.addAndGet(bytes);
+        later(() -> {
+            unmergedBytes.addAndGet(-bytes);
+            budget.reserve(-bytes);
+            event.run();
+        });
+    }
+
+    /** While this holds no more work is handed out, so a slow client slows only its own query. */
+    boolean isCongested() {
+        return unmergedBytes.get() + results.waitingBytes() > 4 * sizes().mostBytesUnasked();
+    }
+
+    boolean isOver() {
+        return over;
+    }
+
+    void progressed() {
+        progressedAt = host().nanos();
+    }
+
+    long nanosSinceProgress() {
+        return host().nanos() - progressedAt;
+    }
+
+    long ageNanos() {
+        return host().nanos() - startedAt;
+    }
+
+    /** Fails once the pieces already accepted have given their rows. */
+    void fail(SqlException error) {
+        later(() -> {
+            if (error.state() == SqlState.RESOURCE_LIMIT) {
+                fallbacks.forEach(Runnable::run);
+            }
+            failNow(error);
+        });
+    }
+
+    private synchronized List<Stage> wire(Runnable wiring) {
+        wiring.run();
+        List<Stage> added = List.copyOf(newStages);
+        newStages.clear();
+        return added;
+    }
+
+    private void failNow(Throwable failure) {
+        if (!superseded) {
+            SqlException error = Errors.forClient(id.toString(), failure);
+            Spill full = spills.stream().filter(Spill::hasRefused).findFirst().orElse(null);
+            results.fail(full == null ? error : full.explain(error));
+            end();
+        }
+    }
+
+    private void end() {
+        strand.stop();
+        decide(() -> {
+            over = true;
+            List.copyOf(coordinators).forEach(StageScheduler::stop);
+            budget.close();
+            spills.forEach(Spill::close);
+            whenOver.run();
+        });
+    }
+}

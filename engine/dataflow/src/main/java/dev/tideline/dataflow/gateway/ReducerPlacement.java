@@ -1,0 +1,85 @@
+package dev.tideline.dataflow.gateway;
+
+import dev.tideline.columns.table.Cells;
+import dev.tideline.dataflow.schedule.RelayTree;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Which nodes reduce. Any node can, so this is only about speed: one split for each, none for a node that was slow
+ * lately, and stand-ins that have nothing else to do. Different gateways start at different nodes.
+ */
+final class ReducerPlacement {
+    /** The rest of a cell is its relay and two stand-ins. */
+    static final int PER_CELL = Cells.NODES_PER_CELL - 3;
+
+    private final List<Integer> nodes = new ArrayList<>();
+    private final List<List<Integer>> standIns = new ArrayList<>();
+    private final int self;
+
+    private ReducerPlacement(Query query) {
+        this.self = query.host().self();
+    }
+
+    static ReducerPlacement inCluster(Query query) {
+        int cells = Cells.count(query.nodeCount());
+        if (cells > 1) {
+            return inCells(query, 0, cells);
+        }
+        ReducerPlacement seats = new ReducerPlacement(query);
+        seats.nodes.addAll(healthy(query, 0, query.nodeCount(), seats.self + 1));
+        return seats;
+    }
+
+    static ReducerPlacement inCells(Query query, int firstCell, int count) {
+        ReducerPlacement seats = new ReducerPlacement(query);
+        int nodeCount = query.nodeCount();
+        int cells = Math.min(count, Cells.count(nodeCount) - firstCell);
+        for (int turn = 0; turn < cells; turn++) {
+            int cell = firstCell + (Cells.of(seats.self, nodeCount) + turn) % cells;
+            int relay = RelayTree.usualRelay(cell, seats.self);
+            int from = cell * Cells.NODES_PER_CELL;
+            int to = cell == Cells.count(nodeCount) - 1 ? nodeCount : from + Cells.NODES_PER_CELL;
+            List<Integer> members = healthy(query, from, to, relay + 1);
+            members.remove(Integer.valueOf(relay));
+            int seated = Math.max(0, members.size() - 2);
+            for (int node : members.subList(0, seated)) {
+                seats.nodes.add(node);
+                seats.standIns.add(members.subList(seated, members.size()));
+            }
+        }
+        return seats;
+    }
+
+    int size() {
+        return Math.max(1, nodes.size());
+    }
+
+    /** Where one of so many splits may run, best first. */
+    List<Integer> replicas(int split, int outOf) {
+        if (nodes.isEmpty()) {
+            return List.of(self);
+        }
+        int seat = split % nodes.size();
+        Stream<Integer> others = standIns.isEmpty()
+                ? Stream.of(split + outOf, split + outOf + 1).map(next -> nodes.get(next % nodes.size()))
+                : standIns.get(seat).stream();
+        return Stream.concat(Stream.of(nodes.get(seat)), others).distinct().toList();
+    }
+
+    private static List<Integer> healthy(Query query, int from, int to, int startingAt) {
+        List<Integer> healthy = new ArrayList<>();
+        for (int offset = 0; offset < to - from; offset++) {
+            int node = from + (startingAt - from + offset) % (to - from);
+            boolean slow = query.options().hedging() && query.suspicion().isSlow(node);
+            if (node != query.host().self()
+                    && !query.host().isLeaving(node)
+                    && !slow
+                    && !query.suspicion().isDown(node)) {
+                healthy.add(node);
+            }
+        }
+        return healthy;
+    }
+}

@@ -1,0 +1,130 @@
+package dev.tideline.dataflow.gateway;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.dataflow.protocol.SplitData.Buckets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Chooses a shuffle's reducers from its actual size: enough that each one's input fits, and more for a hot key. */
+final class Reducers {
+    /** Fetching and hashing a row costs about as much as scanning this many. */
+    static final long WEIGHT_PER_ROW = 8;
+
+    private final Query query;
+    private final Map<Integer, List<MapOutput>> inputs;
+    private final Set<Integer> divisible;
+    private final Map<Integer, double[]> bytesByBucket = new TreeMap<>();
+    private long rows;
+    private long bytes;
+
+    Reducers(Query query, Map<Integer, List<MapOutput>> inputs, Set<Integer> divisible) {
+        this.query = query;
+        this.inputs = inputs;
+        this.divisible = divisible;
+        inputs.forEach((input, holdings) -> {
+            Volume volume = Volume.of(holdings);
+            rows += volume.rows();
+            bytes += volume.bytes();
+            bytesByBucket.put(input, volume.bytesByBucket());
+        });
+    }
+
+    /** @param stripes how the inputs are already cut, so that no reducer need lie across two stripes */
+    List<Split> splits(OutputSpec output, int stripes) {
+        ReducerPlacement seats = ReducerPlacement.inCluster(query);
+        long mostBytes = query.sizes().memory().mostReducerBytes();
+        // Every node's result may reach the gateway at the same moment.
+        boolean sendsRows =
+                output.route() instanceof OutputSpec.Route.Send && output.form() instanceof OutputSpec.Form.Rows;
+        List<Buckets> work = cut(seats.size() * query.host().cores(), stripes, sendsRows ? mostBytes / 3 : mostBytes);
+        int count = work.size();
+        List<Split> splits = new ArrayList<>();
+        for (int reducer = 0; reducer < count; reducer++) {
+            // A lone reducer's rows are best left on the gateway.
+            List<Integer> replicas = new ArrayList<>(seats.replicas(reducer, count));
+            if (count == 1) {
+                replicas.set(0, query.host().self());
+            }
+            splits.add(new Split(work.get(reducer), replicas.stream().distinct().toList()));
+        }
+        return splits;
+    }
+
+    private List<Buckets> cut(int cores, int stripes, long mostBytes) {
+        long needed = Math.ceilDiv(bytes, mostBytes);
+        long wanted = needed > cores
+                ? Math.ceilDiv(needed, cores) * cores
+                : Math.clamp(rows / query.sizes().leastReducerRows(), Math.max(1, needed), cores);
+        wanted -= wanted > stripes && wanted - wanted % stripes >= needed ? wanted % stripes : 0;
+        double fairBytes = (double) bytes / wanted;
+        double usualBucket = IntStream.range(0, Buckets.COUNT)
+                .mapToDouble(this::bytesIn)
+                .sorted()
+                .toArray()[Buckets.COUNT / 2];
+        int parts = Math.clamp(
+                Math.max((long) Math.ceil(usualBucket / mostBytes), wanted / Buckets.COUNT), 1, Buckets.WIDTH);
+        wanted *=
+                stripes > 1 ? 1 : Math.clamp(rows / wanted / cachedRows(cores), 1, Math.max(1, Buckets.COUNT / wanted));
+        long weight = WEIGHT_PER_ROW * rows / wanted;
+        List<Buckets> work = new ArrayList<>();
+        int from = 0;
+        for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
+            List<SplitData.Share> shares = shares(bucket, usualBucket, fairBytes);
+            if (shares.size() > 1 && from < bucket) {
+                work.add(new Buckets(from * Buckets.WIDTH, bucket * Buckets.WIDTH, SplitData.Share.WHOLE, weight));
+                from = bucket;
+            }
+            if (shares.size() > 1 || (bucket + 1) * wanted / Buckets.COUNT > bucket * wanted / Buckets.COUNT) {
+                int start = from * Buckets.WIDTH;
+                int width = (bucket + 1 - from) * Buckets.WIDTH;
+                for (int part = 0; part < parts; part++) {
+                    for (SplitData.Share share : shares) {
+                        work.add(new Buckets(
+                                start + part * width / parts, start + (part + 1) * width / parts, share, weight));
+                    }
+                }
+                from = bucket + 1;
+            }
+        }
+        return work;
+    }
+
+    /** Several small splits are quicker than one whose tables leave the cache, so long as each fetch is worth its message. */
+    private long cachedRows(int cores) {
+        return Math.max(2 * query.sizes().leastReducerRows(), (long) cores * Batch.USUAL_ROWS);
+    }
+
+    /** What a bucket has beyond the usual is a few keys' rows, so only cutting up an input can spread it. */
+    private List<SplitData.Share> shares(int bucket, double usualBytes, double fairBytes) {
+        int input = inputs.keySet().stream()
+                .filter(divisible::contains)
+                .max(Comparator.comparingDouble(candidate -> bytesByBucket.get(candidate)[bucket]))
+                .orElse(Job.SOURCE);
+        double excess = divisible.isEmpty() ? 0 : bytesByBucket.get(input)[bucket] - usualBytes;
+        if (excess <= fairBytes) {
+            return List.of(SplitData.Share.WHOLE);
+        }
+        int count =
+                (int) Math.min(Math.ceil(excess / fairBytes), inputs.get(input).size());
+        return IntStream.range(0, count)
+                .mapToObj(number -> new SplitData.Share(input, number, count))
+                .toList();
+    }
+
+    private double bytesIn(int bucket) {
+        double sum = 0;
+        for (double[] input : bytesByBucket.values()) {
+            sum += input[bucket];
+        }
+        return sum;
+    }
+}

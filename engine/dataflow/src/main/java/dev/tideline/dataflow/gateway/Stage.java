@@ -1,0 +1,187 @@
+package dev.tideline.dataflow.gateway;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.OutputSpec;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Runs a pipeline, in one pass if its other inputs arrive promptly. A join never waits for the last of
+ * a piecemeal input: it starts with what is there, and later passes cover exactly the combinations of
+ * entries that earlier ones did not.
+ */
+public final class Stage {
+    /** A query that has stood still this long has idle nodes, so an extra pass delays nothing. */
+    private static final long STANDSTILL = 50 * MILLISECOND;
+
+    private static final long LONGEST_STANDSTILL = 400 * MILLISECOND;
+    private static final long FIRST_HEAD_START = 2 * SECOND;
+    private static final long WATCH_INTERVAL = 20 * MILLISECOND;
+
+    private final Query query;
+    private final Pipeline pipeline;
+    private final OutputSpec output;
+    private final OutputConsumer outputConsumer;
+    private final List<Pass> running = new ArrayList<>();
+    private final ArrayDeque<Pass> waiting = new ArrayDeque<>();
+
+    /** For each input, how many entries earlier passes have covered. */
+    private int[] covered;
+
+    private long headStart = FIRST_HEAD_START;
+    private boolean anyLaunched;
+    private boolean allLaunched;
+    private boolean rollCall;
+    private Turns turns;
+
+    public Stage(Query query, Pipeline pipeline, OutputSpec output, OutputConsumer outputConsumer) {
+        this.query = query;
+        this.pipeline = pipeline;
+        this.output = output;
+        this.outputConsumer = outputConsumer;
+        this.covered = new int[pipeline.inputs().size()];
+        pipeline.inputs().forEach(input -> input.side().whenComplete(this::launchIfComplete));
+        query.add(this);
+    }
+
+    /** Call while wiring. */
+    public void takeTurns(Turns shared) {
+        turns = shared;
+    }
+
+    /** No more of this stage's rows are needed. */
+    public void rollCall() {
+        rollCall = true;
+        List.copyOf(running).forEach(Pass::rollCall);
+    }
+
+    void start() {
+        launchIfComplete();
+        if (pipeline.inputs().stream().anyMatch(Pipeline.Input::piecemeal)) {
+            watch();
+        }
+    }
+
+    private void launchIfComplete() {
+        if (!allLaunched
+                && pipeline.inputs().stream().allMatch(input -> input.side().isComplete())) {
+            allLaunched = true;
+            launch();
+            if (!anyLaunched && pipeline.source() instanceof Job.Source.Table) {
+                // An empty side leaves nothing to match, but final still means that every partition has answered.
+                rollCall = true;
+                launch(new int[covered.length], new int[covered.length]);
+            }
+            finishIfDone();
+        }
+    }
+
+    private void watch() {
+        if (allLaunched || query.isOver()) {
+            return;
+        }
+        boolean possible = pipeline.inputs().stream()
+                .allMatch(input -> input.piecemeal() || input.side().isComplete());
+        boolean standstill =
+                query.nanosSinceProgress() > Math.min(STANDSTILL + query.ageNanos() / 4, LONGEST_STANDSTILL);
+        if (possible && !query.isCongested() && (standstill || query.ageNanos() > headStart)) {
+            headStart = Math.max(headStart, 4 * query.ageNanos());
+            launch();
+        }
+        query.host().controlAfter(WATCH_INTERVAL, () -> query.decide(this::watch));
+    }
+
+    /** With old entries A, B and new ones a, b, what is new is a with B, and then A and a with b. */
+    private void launch() {
+        List<Pipeline.Input> inputs = pipeline.inputs();
+        int[] present = inputs.stream().mapToInt(pipeline::parts).toArray();
+        int[] to = covered.clone();
+        for (int input = 0; input < inputs.size(); input++) {
+            to[input] = inputs.get(input).piecemeal() ? covered[input] : present[input];
+        }
+        boolean anyPiecemeal = false;
+        for (int input = 0; input < inputs.size(); input++) {
+            if (inputs.get(input).piecemeal()) {
+                anyPiecemeal = true;
+                int[] from = new int[inputs.size()];
+                from[input] = covered[input];
+                if (from[input] > 0 && present[input] > inputs.get(input).side().entries()) {
+                    // A left join's last matches and its padding take a pass each.
+                    to[input] = Math.max(from[input], present[input] - 1);
+                    launchUnlessEmpty(from.clone(), to.clone());
+                    from[input] = to[input];
+                }
+                to[input] = present[input];
+                launchUnlessEmpty(from, to.clone());
+            }
+        }
+        if (!anyPiecemeal) {
+            launchUnlessEmpty(new int[inputs.size()], to);
+        }
+        covered = present;
+    }
+
+    private void launchUnlessEmpty(int[] from, int[] to) {
+        for (int input = 0; input < from.length; input++) {
+            if (pipeline.inputs().get(input).piecemeal() && from[input] == to[input]) {
+                return;
+            }
+        }
+        launch(from, to);
+    }
+
+    private void launch(int[] from, int[] to) {
+        anyLaunched = true;
+        Pass pass = new Pass(query, pipeline, output, from, to);
+        query.progressed();
+        if (running.isEmpty() || !crowdsReducers()) {
+            start(pass);
+        } else {
+            waiting.add(pass);
+        }
+    }
+
+    /** Reducers are sized for one pass at a time. If a single pass may already fill them, passes take turns. */
+    private boolean crowdsReducers() {
+        long bytes = pipeline.inputs().stream()
+                .mapToLong(input -> input.side() instanceof Shuffle shuffle ? shuffle.bytes() : 0)
+                .sum();
+        return bytes
+                > query.sizes().memory().mostReducerBytes()
+                        * query.nodeCount()
+                        * query.host().cores();
+    }
+
+    private void start(Pass pass) {
+        running.add(pass);
+        Runnable start = () -> pass.start(outputConsumer, rollCall, () -> {
+            running.remove(pass);
+            if (turns != null) {
+                turns.giveBack();
+            }
+            if (running.isEmpty() && !waiting.isEmpty()) {
+                start(waiting.remove());
+            }
+            if (running.isEmpty() && pipeline.source() instanceof Job.Source.Settling) {
+                outputConsumer.settled(((Shuffle) pipeline.inputs().getFirst().side()).settledBy(covered[0]));
+            }
+            finishIfDone();
+        });
+        // Not at once: a pass with no splits ends as it starts, which must not look like the end of all passes.
+        if (turns == null) {
+            query.decide(start);
+        } else {
+            turns.take(start);
+        }
+    }
+
+    private void finishIfDone() {
+        if (allLaunched && running.isEmpty()) {
+            outputConsumer.finish();
+        }
+    }
+}

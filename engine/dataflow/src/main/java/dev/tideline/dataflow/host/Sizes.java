@@ -1,0 +1,64 @@
+package dev.tideline.dataflow.host;
+
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * The sizes at which dataflow changes its ways. None can change an answer, which the simulation
+ * shows by shrinking them until small tables take every path.
+ *
+ * @param leastPortionRows less work than this is not worth a message
+ * @param mostPortionRows the most work that one core is given at a time
+ * @param mostSplitRows a larger partition is not one split, since redoing it would take too long
+ * @param mostGatewayGroups more groups are merged by reducers
+ * @param mostGatewayJoinRows a larger left side is joined where it lies
+ * @param mostBroadcastRows a larger right side is shuffled
+ * @param leastReducerRows fewer rows are not worth the messages that another reducer costs
+ * @param mostBytesUnasked what a node may send before it is asked for more; a gateway holds four times this
+ */
+public record Sizes(
+        long leastPortionRows,
+        long mostPortionRows,
+        long mostSplitRows,
+        long mostGatewayGroups,
+        long mostGatewayJoinRows,
+        long mostBroadcastRows,
+        long leastReducerRows,
+        long mostBytesUnasked,
+        Memory memory) {
+    public static final Sizes USUAL =
+            new Sizes(1 << 18, 1 << 22, 1 << 22, 8192, 20_000, 500_000, 40_000, 4 << 20, Memory.USUAL);
+
+    /** A recursion over more edges goes to them. Edges are gathered to one node, so more may be than are broadcast. */
+    public long mostGatheredEdges() {
+        return 8 * mostBroadcastRows;
+    }
+
+    /** What a recursion that has proved deep will try to gather after all. */
+    public long mostShortcutEdges() {
+        return 32 * mostBroadcastRows;
+    }
+
+    /** For tests of real nodes, through the property {@code tideline.sizes}: all twelve numbers in order, with commas. */
+    static Optional<Sizes> parse(String text) {
+        if (text.isEmpty()) {
+            return Optional.empty();
+        }
+        long[] all = Arrays.stream(text.split(",")).mapToLong(Long::parseLong).toArray();
+        Memory memory = new Memory(all[8], all[9], all[10], all[11]);
+        return Optional.of(new Sizes(all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7], memory));
+    }
+
+    public Sizes with(Memory other) {
+        return new Sizes(
+                leastPortionRows,
+                mostPortionRows,
+                mostSplitRows,
+                mostGatewayGroups,
+                mostGatewayJoinRows,
+                mostBroadcastRows,
+                leastReducerRows,
+                mostBytesUnasked,
+                other);
+    }
+}

@@ -1,0 +1,168 @@
+package dev.tideline.dataflow.host;
+
+import dev.tideline.columns.Heap;
+import dev.tideline.columns.table.Snapshot;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The host of a real node: the network's thread for control, and one compute thread for each core. */
+public final class ThreadedHost implements Host, AutoCloseable {
+    /** The rest of the node. No method may block. */
+    public interface Cluster {
+        int self();
+
+        int nodeCount();
+
+        boolean isLeaving(int node);
+
+        void send(int node, byte[] message);
+
+        Snapshot latestSnapshot();
+    }
+
+    private static final long TURN_NANOS = 500_000;
+    /** Enough to keep a disk busy. With many more, a slow disk's answers would take so long that it passed for hung. */
+    private static final int READERS_PER_CORE = 3;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ThreadedHost.class);
+
+    private final Cluster cluster;
+    private final Sizes sizes;
+    private final Path spillFolder;
+    private final ScheduledExecutorService controlLoop;
+    private final int cores;
+    private final ComputePool pool;
+    private final ExecutorService readers;
+
+    public ThreadedHost(
+            Cluster cluster, ScheduledExecutorService controlLoop, int cores, long budgetBytes, Path spillFolder) {
+        this.sizes = Sizes.parse(System.getProperty("tideline.sizes", ""))
+                .orElse(Sizes.USUAL.with(Memory.of(budgetBytes, cores)));
+        this.spillFolder = spillFolder;
+        this.cluster = cluster;
+        this.controlLoop = controlLoop;
+        this.cores = cores;
+        this.pool = new ComputePool(cores, controlLoop);
+        this.readers = Executors.newFixedThreadPool(
+                READERS_PER_CORE * cores,
+                Thread.ofPlatform().name("read-ahead").daemon().factory());
+    }
+
+    @Override
+    public int self() {
+        return cluster.self();
+    }
+
+    @Override
+    public int nodeCount() {
+        return cluster.nodeCount();
+    }
+
+    @Override
+    public boolean isLeaving(int node) {
+        return cluster.isLeaving(node);
+    }
+
+    @Override
+    public int cores() {
+        return cores;
+    }
+
+    @Override
+    public Sizes sizes() {
+        return sizes;
+    }
+
+    @Override
+    public long nanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long random() {
+        return ThreadLocalRandom.current().nextLong();
+    }
+
+    @Override
+    public void send(int node, byte[] message) {
+        cluster.send(node, message);
+    }
+
+    @Override
+    public void control(Runnable task) {
+        controlLoop.execute(() -> runDecision(task));
+    }
+
+    @Override
+    public void controlAfter(long delayNanos, Runnable task) {
+        controlLoop.schedule(() -> runDecision(task), delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void compute(Runnable task) {
+        pool.addLast(() -> runLogged(task));
+    }
+
+    @Override
+    public void computeFirst(Runnable task) {
+        pool.addFirst(() -> runLogged(task));
+    }
+
+    @Override
+    public void read(Runnable task) {
+        readers.execute(() -> runLogged(task));
+    }
+
+    @Override
+    public int computeBacklog() {
+        return pool.backlog();
+    }
+
+    @Override
+    public boolean isTurnOver(long startedAt) {
+        return nanos() - startedAt > TURN_NANOS;
+    }
+
+    @Override
+    public Snapshot latestSnapshot() {
+        return cluster.latestSnapshot();
+    }
+
+    @Override
+    public SpillFile newSpillFile() throws IOException {
+        return new TemporaryFile(spillFolder);
+    }
+
+    @Override
+    public void close() {
+        pool.close();
+        readers.shutdownNow();
+    }
+
+    /** Half a decision could count a split and lose its rows. */
+    private static void runDecision(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error failure) {
+            Heap.haltIfOutOfMemory(failure);
+            LOG.error("A dataflow decision failed", failure);
+        }
+    }
+
+    private static void runLogged(Runnable task) {
+        try {
+            task.run();
+        } catch (OutOfMemoryError failure) {
+            LOG.warn("A dataflow task failed", Heap.survive(failure));
+        } catch (RuntimeException | Error failure) {
+            LOG.error("A dataflow task failed", failure);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package dev.tideline.dataflow.protocol;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.SqlState;
+import java.util.List;
+import java.util.Map;
+
+/** All that nodes say to one another about queries. Any message may be lost, late or repeated. */
+public sealed interface Message {
+    sealed interface ToWorker extends Message {}
+
+    sealed interface ToRelay extends Message {
+        JobId job();
+    }
+
+    sealed interface ToCoordinator extends Message {
+        JobId job();
+    }
+
+    /**
+     * More splits for a worker.
+     *
+     * @param definition the encoded {@link Job}, or empty if the worker should have it already
+     * @param apart the splits may be done twice, so they must not share a piece with first attempts
+     * @param shuffled the pieces that these splits need, and all that the worker was given before
+     * @param rollCall enough rows have been found: only confirm that each split's data is there
+     */
+    record Assign(
+            JobId job,
+            int sequence,
+            byte[] definition,
+            int[] splits,
+            List<SplitData> work,
+            boolean apart,
+            ShuffleInputs shuffled,
+            boolean rollCall)
+            implements ToWorker {}
+
+    /** A large definition goes ahead of the first assignment, so that one copy of it serves every worker. */
+    record Define(JobId job, byte[] definition) implements ToWorker {}
+
+    /** Asks a worker that has been quiet whether it is still at work. */
+    record Poll(JobId job, int sequence) implements ToWorker {}
+
+    record Withdraw(JobId job) implements ToWorker {}
+
+    record Fetch(QueryId query, long request, List<Long> pieces, int from, int to) implements ToWorker {}
+
+    /** The asked buckets of each piece that the holder still has. */
+    record Fetched(QueryId query, long request, Map<Long, List<Batch>> slices, List<Long> missing)
+            implements ToWorker {}
+
+    /** A worker is running low, as of the assignment with this sequence number. Rivals are other work waiting there. */
+    record Progress(JobId job, int sequence, long remainingWeight, int rivals) implements ToCoordinator {}
+
+    record Delivered(JobId job, TaskOutput piece) implements ToCoordinator {}
+
+    record Returned(JobId job, int[] splits, Reason reason) implements ToCoordinator {
+        public enum Reason {
+            FAILED,
+            NO_COPY,
+            NOT_STARTED
+        }
+    }
+
+    /** The answer to a poll: nothing more is coming. */
+    record Idle(JobId job, int sequence) implements ToCoordinator {}
+
+    /** A reducer lacks these pieces, whose holders are slow or, if they are {@code gone}, no longer have them. */
+    record Stalled(JobId job, List<Long> pieces, boolean gone) implements ToCoordinator {}
+
+    /** An error that any attempt would meet, so the query fails. */
+    record Failed(JobId job, SqlState state, String message) implements ToCoordinator {}
+
+    /** Asks a relay to coordinate the splits of one cell, or of a few, and to merge their pieces on the way up. */
+    record Delegate(
+            JobId job,
+            byte[] definition,
+            SplitListing splits,
+            ShuffleInputs shuffled,
+            boolean rollCall,
+            long queryAgeNanos)
+            implements ToRelay {}
+
+    /** Some pieces have been made again elsewhere. */
+    record Reroute(JobId job, ShuffleInputs shuffled) implements ToRelay {}
+
+    /** The gateway has room for more rows. */
+    record Proceed(JobId job, boolean rollCall) implements ToRelay {}
+
+    record Dismiss(JobId job) implements ToRelay {}
+
+    /** A relay's catalog lacks the pages of the entries that begin with these splits. */
+    record Lacking(JobId job, int[] firstSplits) implements ToCoordinator {}
+
+    /** What a relay has gathered since it last spoke, which may be nothing. */
+    record Relayed(
+            JobId job, List<TaskOutput.Packed> pieces, Counts counts, List<Delay> delays, boolean paused, boolean done)
+            implements ToCoordinator {}
+
+    /** A relay can reach no copy of any split that it has left, which may be its own fault. */
+    record Stranded(JobId job) implements ToCoordinator {}
+
+    /** Neither a relay nor its reducers hear from these pieces' holders.  */
+    record Unserved(JobId job, List<Long> pieces, boolean lost) implements ToCoordinator {}
+
+    /** The query is over: forget it. */
+    record Close(QueryId query) implements Message {}
+
+    /** Asks the gateway whether the query still runs, in case its {@link Close} was lost. */
+    record Inquire(QueryId query) implements Message {}
+
+    /** The gateway's word that the query still ran at this time of its own. Relays pass each one on, once. */
+    record Running(QueryId query, long at) implements Message {}
+
+    record Ping(long sentAt) implements Message {}
+
+    record Pong(long sentAt) implements Message {}
+}

@@ -1,0 +1,46 @@
+package dev.tideline.dataflow.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** For each of a job's shuffled inputs, the pieces that make it up, as now located. */
+public record ShuffleInputs(Map<Integer, List<TaskOutput.Location>> inputs) {
+    public static final ShuffleInputs NOTHING = new ShuffleInputs(Map.of());
+
+    public Stream<TaskOutput.Location> all() {
+        return inputs.values().stream().flatMap(List::stream);
+    }
+
+    /** Only the pieces that can have rows for these splits. Every input stays, even if it has none. */
+    public ShuffleInputs neededBy(Stream<SplitData> splits) {
+        if (inputs.isEmpty()) {
+            return this;
+        }
+        List<SplitData.Buckets> ranges = joined(splits);
+        Map<Integer, List<TaskOutput.Location>> needed = new TreeMap<>();
+        inputs.forEach((input, pieces) -> needed.put(
+                input,
+                pieces.stream()
+                        .filter(piece -> ranges.stream().anyMatch(range -> range.needs(input, piece)))
+                        .toList()));
+        return new ShuffleInputs(needed);
+    }
+
+    /** Neighbouring splits as one, so that there are few to try each piece against. */
+    private static List<SplitData.Buckets> joined(Stream<SplitData> splits) {
+        List<SplitData.Buckets> ranges = new ArrayList<>();
+        for (SplitData split : splits.toList()) {
+            if (split instanceof SplitData.Buckets next) {
+                boolean follows = !ranges.isEmpty()
+                        && ranges.getLast().to() == next.from()
+                        && ranges.getLast().share().equals(next.share());
+                ranges.add(
+                        follows ? new SplitData.Buckets(ranges.removeLast().from(), next.to(), next.share(), 0) : next);
+            }
+        }
+        return ranges;
+    }
+}

@@ -1,0 +1,83 @@
+package dev.tideline.dataflow.protocol;
+
+import dev.tideline.columns.Batch;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** A split, named by its data and never by an attempt. It counts once or not at all. */
+public sealed interface SplitData {
+    /** Its rough cost, in scanned rows. */
+    long weight();
+
+    /** A row range of an immutable segment. */
+    record Morsel(long segment, long checksum, int fromRow, int toRow) {}
+
+    /**
+     * One morsel, or all those of a partition whose groups are finalized where they lie.
+     *
+     * @param partners rows for input {@link Job#PARTNERS} that only this split needs, if there are any
+     * @param neighbours the same partition of each of the job's {@link Job.Neighbour}s
+     */
+    record Scan(int partition, List<Morsel> morsels, List<Batch> partners, Map<Integer, List<Morsel>> neighbours)
+            implements SplitData {
+        /** A partner is sent, hashed and matched, and its matches are sent back. */
+        private static final int PARTNER_WEIGHT = 50;
+
+        public Scan(int partition, List<Morsel> morsels) {
+            this(partition, morsels, List.of());
+        }
+
+        public Scan(int partition, List<Morsel> morsels, List<Batch> partners) {
+            this(partition, morsels, partners, Map.of());
+        }
+
+        /** Its own morsels, and its neighbours'. */
+        public List<Morsel> allMorsels() {
+            return neighbours.isEmpty()
+                    ? morsels
+                    : Stream.concat(
+                                    morsels.stream(),
+                                    neighbours.values().stream().flatMap(List::stream))
+                            .toList();
+        }
+
+        @Override
+        public long weight() {
+            long rows = 0;
+            for (Morsel morsel : allMorsels()) {
+                rows += morsel.toRow() - morsel.fromRow();
+            }
+            for (Batch batch : partners) {
+                rows += (long) PARTNER_WEIGHT * batch.size();
+            }
+            return rows;
+        }
+    }
+
+    /** The shuffled rows whose hashes begin with a number in this range. */
+    record Buckets(int from, int to, Share share, long weight) implements SplitData {
+        /** A piece is held in this many buckets. A range may also be a part of one. */
+        public static final int COUNT = 256;
+
+        public static final int WIDTH = 256;
+
+        /** Where a hash falls, from zero up to {@code COUNT * WIDTH}. */
+        public static int position(long hash) {
+            return (int) (hash >>> 48);
+        }
+
+        public boolean needs(int input, TaskOutput.Location piece) {
+            return share.includes(input, piece) && from < piece.toBucket() * WIDTH && to > piece.fromBucket() * WIDTH;
+        }
+    }
+
+    /** No hash can split a hot key, so several reducers each take some lots of one input, and all of the others. */
+    record Share(int input, int number, int outOf) {
+        public static final Share WHOLE = new Share(Job.SOURCE, 0, 1);
+
+        public boolean includes(int ofInput, TaskOutput.Location piece) {
+            return ofInput != input || piece.lot() % outOf == number;
+        }
+    }
+}

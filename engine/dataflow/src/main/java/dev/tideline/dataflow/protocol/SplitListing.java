@@ -1,0 +1,33 @@
+package dev.tideline.dataflow.protocol;
+
+import java.util.List;
+
+/**
+ * Some of a job's splits, as a relay is told of them. Stored segments go by the digest of their page in the
+ * catalog, which the relay has too, so the message does not grow with the table.
+ *
+ * @param counted the splits that need not be done after all, as {@link SplitSet}
+ */
+public record SplitListing(Cut cut, List<Entry> entries, byte[] counted) {
+    /**
+     * How pages are made into splits.
+     *
+     * @param order a column whose least values should be scanned first, or one of the constants
+     */
+    public record Cut(int splitRows, int order) {
+        public static final int AS_ARRIVED = -1;
+        public static final int LARGEST_FIRST = -2;
+        public static final int AS_LISTED = -3;
+    }
+
+    /** Splits with consecutive numbers. */
+    public sealed interface Entry {}
+
+    public record Spelled(int first, List<Split> splits) implements Entry {}
+
+    /**
+     * @param chosen the words of a bit set over the page's segments, or null for all of them
+     * @param whole they make one split together
+     */
+    public record Named(int first, int partition, long digest, long[] chosen, boolean whole) implements Entry {}
+}

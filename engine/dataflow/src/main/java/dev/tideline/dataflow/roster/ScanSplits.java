@@ -1,0 +1,103 @@
+package dev.tideline.dataflow.roster;
+
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SegmentList.Slice;
+import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.protocol.SplitListing;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The splits of a scan, numbered but not yet made. A large table has millions, and each is made only by the relay of
+ * its own cell. Their numbers go by where they are stored, so that a cell's are consecutive.
+ */
+public final class ScanSplits extends AbstractList<Split> {
+    /** Small enough for its rows to stay in the processor's cache, and for a core to be shared fairly. */
+    private static final int MORSEL_ROWS = 1 << 16;
+
+    /** Beyond this, finer splits would balance the load no better, and only cost more to schedule. */
+    private static final int MOST_SPLITS_PER_NODE = 512;
+
+    private static final int MOST_MORSELS_PER_SPLIT = 16;
+
+    final SplitListing.Cut cut;
+    final List<SplitRange> bundles = new ArrayList<>();
+    private final int[] firsts;
+    private int size;
+    private volatile SplitQueue agenda;
+
+    private ScanSplits(SplitListing.Cut cut, List<Slice> slices, boolean whole, List<Split> others) {
+        this.cut = cut;
+        List<Map.Entry<List<Integer>, Slice>> parts = new ArrayList<>();
+        slices.forEach(slice -> parts.addAll(slice.byReplicas().entrySet()));
+        parts.sort(Comparator.comparingInt(part -> SplitRange.lead(part.getKey())));
+        parts.forEach(part -> add(new SplitRange(size, part.getValue(), part.getKey(), whole, cut.splitRows())));
+        others.forEach(split -> add(new SplitRange(size, List.of(split))));
+        this.firsts = bundles.stream().mapToInt(splitRange -> splitRange.first).toArray();
+    }
+
+    /** A split for each morsel, or for a few if there are very many. */
+    public static ScanSplits byMorsel(List<Slice> slices, int order, int nodeCount) {
+        // An estimate will do, and unpacks no page.
+        long rows = slices.stream()
+                .mapToLong(slice ->
+                        slice.page().rows() * slice.size() / slice.page().size())
+                .sum();
+        int morsels = Math.clamp(rows / nodeCount / MORSEL_ROWS / MOST_SPLITS_PER_NODE, 1, MOST_MORSELS_PER_SPLIT);
+        return new ScanSplits(new SplitListing.Cut(morsels * MORSEL_ROWS, order), slices, false, List.of());
+    }
+
+    /** A split for each partition, given as slices that share their replicas. */
+    public static ScanSplits byPartition(List<List<Slice>> partitions) {
+        List<Slice> single = new ArrayList<>();
+        List<Split> several = new ArrayList<>();
+        for (List<Slice> partition : partitions) {
+            if (partition.size() == 1) {
+                single.add(partition.getFirst());
+            } else {
+                several.add(SplitRange.together(partition.stream()
+                        .flatMap(slice -> slice.segments().stream())
+                        .toList()));
+            }
+        }
+        return new ScanSplits(new SplitListing.Cut(0, SplitListing.Cut.LARGEST_FIRST), single, true, several);
+    }
+
+    public List<Segment> segmentOfEachSplit() {
+        List<Segment> segments = new ArrayList<>(size);
+        bundles.forEach(splitRange -> segments.addAll(splitRange.segmentOfEachSplit()));
+        return segments;
+    }
+
+    @Override
+    public Split get(int number) {
+        int found = Arrays.binarySearch(firsts, number);
+        SplitRange splitRange = bundles.get(found < 0 ? -found - 2 : found);
+        return splitRange.splits().get(number - splitRange.first);
+    }
+
+    @Override
+    public int size() {
+        return size;
+    }
+
+    /** For a coordinator that schedules them all itself. */
+    SplitQueue agenda() {
+        if (agenda == null) {
+            agenda = SplitQueue.of(bundles, new BitSet(), cut.order());
+        }
+        return agenda;
+    }
+
+    private void add(SplitRange splitRange) {
+        if (splitRange.size > 0) {
+            bundles.add(splitRange);
+            size += splitRange.size;
+        }
+    }
+}

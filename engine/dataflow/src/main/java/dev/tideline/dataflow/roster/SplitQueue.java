@@ -1,0 +1,45 @@
+package dev.tideline.dataflow.roster;
+
+import dev.tideline.columns.Values;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.protocol.SplitListing;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+
+/** Splits in the order in which they should be done, and the number that each has in its job. */
+public record SplitQueue(List<Split> splits, int[] numbers) {
+    /** @param progress how far through its bundle it is. Going through all at one pace lets the load be evened out. */
+    private record Item(Split split, int number, double progress, Object least) {}
+
+    static SplitQueue of(List<SplitRange> bundles, BitSet counted, int order) {
+        boolean byColumn = order >= 0 && bundles.stream().allMatch(SplitRange::isStored);
+        List<Item> items = new ArrayList<>();
+        for (SplitRange splitRange : bundles) {
+            List<Split> splits = splitRange.splits();
+            List<Segment> segments = byColumn ? splitRange.segmentOfEachSplit() : null;
+            for (int index = 0; index < splitRange.size; index++) {
+                if (!counted.get(splitRange.first + index)) {
+                    Object least = byColumn
+                            ? segments.get(index).statistics().get(order).minimum()
+                            : null;
+                    items.add(new Item(
+                            splits.get(index), splitRange.first + index, (double) index / splitRange.size, least));
+                }
+            }
+        }
+        if (byColumn) {
+            items.sort(Comparator.comparing(Item::least, Comparator.nullsFirst(Values::compare))
+                    .thenComparingDouble(Item::progress));
+        } else if (order == SplitListing.Cut.LARGEST_FIRST) {
+            items.sort(Comparator.comparingLong(item -> -item.split().work().weight()));
+        } else if (order != SplitListing.Cut.AS_LISTED) {
+            items.sort(Comparator.comparingDouble(Item::progress));
+        }
+        return new SplitQueue(
+                items.stream().map(Item::split).toList(),
+                items.stream().mapToInt(Item::number).toArray());
+    }
+}

@@ -1,0 +1,115 @@
+package dev.tideline.dataflow.roster;
+
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SegmentList.Slice;
+import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.dataflow.protocol.SplitListing;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Splits with consecutive numbers and the same replicas. Those of stored segments are made only when needed. */
+final class SplitRange {
+    final int first;
+    final int size;
+
+    /** A node that can do them, which tells their cell. */
+    final int lead;
+
+    /** Null if the splits were given as they are. */
+    private final Slice slice;
+
+    private final boolean whole;
+    private final int splitRows;
+    private volatile List<Split> splits;
+
+    SplitRange(int first, List<Split> splits) {
+        this.first = first;
+        this.size = splits.size();
+        List<Integer> replicas = splits.getFirst().replicas();
+        this.lead = replicas.isEmpty() ? 0 : replicas.getFirst();
+        this.slice = null;
+        this.whole = false;
+        this.splitRows = 0;
+        this.splits = splits;
+    }
+
+    SplitRange(int first, Slice slice, List<Integer> replicas, boolean whole, int splitRows) {
+        this.first = first;
+        this.size = whole ? 1 : slice.pieces(splitRows);
+        this.lead = lead(replicas);
+        this.slice = slice;
+        this.whole = whole;
+        this.splitRows = splitRows;
+    }
+
+    /** Of replicas in rising order the middle one, since either of the others may be a distant stand-in. */
+    static int lead(List<Integer> replicas) {
+        return replicas.isEmpty() ? 0 : replicas.get(replicas.size() / 2);
+    }
+
+    int partition() {
+        return isStored()
+                ? slice.page().partition()
+                : ((SplitData.Scan) splits.getFirst().work()).partition();
+    }
+
+    boolean isStored() {
+        return slice != null;
+    }
+
+    List<Split> splits() {
+        if (splits == null) {
+            splits = cut();
+        }
+        return splits;
+    }
+
+    /** For each split of stored segments, its segment, or the first if it has several. */
+    List<Segment> segmentOfEachSplit() {
+        if (whole) {
+            return List.of(slice.segments().getFirst());
+        }
+        List<Segment> segments = new ArrayList<>(size);
+        for (Segment segment : slice.segments()) {
+            segments.addAll(Collections.nCopies(Math.ceilDiv(segment.rows(), splitRows), segment));
+        }
+        return segments;
+    }
+
+    SplitListing.Entry listed(boolean spelled) {
+        if (spelled || slice == null) {
+            return new SplitListing.Spelled(first, splits());
+        }
+        long[] chosen = slice.chosen() == null ? null : slice.chosen().toLongArray();
+        return new SplitListing.Named(
+                first, slice.page().partition(), slice.page().digest(), chosen, whole);
+    }
+
+    /** One split for segments of one partition that share their replicas. */
+    static Split together(List<Segment> segments) {
+        List<SplitData.Morsel> morsels = segments.stream()
+                .map(segment -> new SplitData.Morsel(segment.id(), segment.checksum(), 0, segment.rows()))
+                .toList();
+        return new Split(
+                new SplitData.Scan(segments.getFirst().partition(), morsels),
+                segments.getFirst().replicas());
+    }
+
+    private List<Split> cut() {
+        List<Segment> segments = slice.segments();
+        if (whole) {
+            return List.of(together(segments));
+        }
+        List<Split> made = new ArrayList<>(size);
+        for (Segment segment : segments) {
+            for (int from = 0; from < segment.rows(); from += splitRows) {
+                int to = Math.min(from + splitRows, segment.rows());
+                SplitData.Morsel morsel = new SplitData.Morsel(segment.id(), segment.checksum(), from, to);
+                made.add(new Split(new SplitData.Scan(segment.partition(), List.of(morsel)), segment.replicas()));
+            }
+        }
+        return made;
+    }
+}

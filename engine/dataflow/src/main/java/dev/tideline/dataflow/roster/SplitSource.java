@@ -1,0 +1,160 @@
+package dev.tideline.dataflow.roster;
+
+import dev.tideline.columns.table.Cells;
+import dev.tideline.columns.table.SegmentList.Slice;
+import dev.tideline.columns.table.SegmentPage;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.dataflow.protocol.SplitListing;
+import dev.tideline.dataflow.protocol.SplitSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The splits that one coordinator answers for. They keep their numbers all the way down the tree and up again. */
+public final class SplitSource {
+    private static final SplitListing.Cut UNCUT = new SplitListing.Cut(0, SplitListing.Cut.AS_LISTED);
+
+    private final SplitListing.Cut cut;
+    private final List<SplitRange> bundles;
+
+    /** Those of the bundles' splits that have been counted elsewhere. */
+    private final BitSet counted;
+
+    private final Supplier<SplitQueue> agenda;
+
+    private SplitSource(SplitListing.Cut cut, List<SplitRange> bundles, BitSet counted) {
+        this(cut, bundles, counted, () -> SplitQueue.of(bundles, counted, cut.order()));
+    }
+
+    private SplitSource(SplitListing.Cut cut, List<SplitRange> bundles, BitSet counted, Supplier<SplitQueue> agenda) {
+        this.agenda = agenda;
+        this.cut = cut;
+        this.bundles = bundles;
+        this.counted = counted;
+    }
+
+    public static SplitSource of(List<Split> splits) {
+        if (splits instanceof ScanSplits scan) {
+            return new SplitSource(scan.cut, scan.bundles, new BitSet(), scan::agenda);
+        }
+        List<SplitRange> bundles = new ArrayList<>(splits.size());
+        splits.forEach(split -> bundles.add(new SplitRange(bundles.size(), List.of(split))));
+        return new SplitSource(UNCUT, bundles, new BitSet());
+    }
+
+    /**
+     * Empty if this node lacks some of the pages.
+     *
+     * @param table this node's copy, if it has any, of the table that is scanned
+     * @param lacking is told the first split of each entry that must be spelled out
+     */
+    public static Optional<SplitSource> read(SplitListing listing, Optional<TableSnapshot> table, IntConsumer lacking) {
+        List<SplitRange> bundles = new ArrayList<>();
+        for (SplitListing.Entry entry : listing.entries()) {
+            switch (entry) {
+                case SplitListing.Spelled(int first, List<Split> splits) -> bundles.add(new SplitRange(first, splits));
+                case SplitListing.Named named ->
+                    table.flatMap(own -> own.page(named.partition(), named.digest()))
+                            .ifPresentOrElse(
+                                    page -> bundles.add(bundle(named, page, listing.cut())),
+                                    () -> lacking.accept(named.first()));
+            }
+        }
+        BitSet counted = new BitSet();
+        IntStream.of(SplitSet.unpack(listing.counted())).forEach(counted::set);
+        return Optional.of(new SplitSource(listing.cut(), bundles, counted))
+                .filter(_ -> bundles.size() == listing.entries().size());
+    }
+
+    public static SplitSource union(List<SplitSource> parts) {
+        List<SplitRange> bundles =
+                parts.stream().flatMap(part -> part.bundles.stream()).toList();
+        return new SplitSource(parts.getFirst().cut, bundles, parts.getFirst().counted);
+    }
+
+    /** @param spelled for the number of an entry's first split, whether the reader lacks its page */
+    public SplitListing listing(IntPredicate spelled) {
+        int[] own = bundles.stream()
+                .flatMapToInt(bundle -> counted.get(bundle.first, bundle.first + bundle.size).stream()
+                        .map(offset -> bundle.first + offset))
+                .toArray();
+        List<SplitListing.Entry> entries = bundles.stream()
+                .map(bundle -> bundle.listed(spelled.test(bundle.first)))
+                .toList();
+        return new SplitListing(cut, entries, SplitSet.pack(own));
+    }
+
+    public int size() {
+        int size = 0;
+        for (SplitRange bundle : bundles) {
+            size += bundle.size;
+            size -= counted.isEmpty()
+                    ? 0
+                    : counted.get(bundle.first, bundle.first + bundle.size).cardinality();
+        }
+        return size;
+    }
+
+    public SortedMap<Integer, SplitSource> byCell(int nodeCount) {
+        SortedMap<Integer, SplitSource> cells = new TreeMap<>();
+        for (SplitRange bundle : bundles) {
+            cells.computeIfAbsent(
+                            Cells.of(bundle.lead, nodeCount), _ -> new SplitSource(cut, new ArrayList<>(), counted))
+                    .bundles
+                    .add(bundle);
+        }
+        return cells;
+    }
+
+    public SplitSource without(IntPredicate isCounted) {
+        BitSet more = (BitSet) counted.clone();
+        List<SplitRange> left = new ArrayList<>();
+        for (SplitRange bundle : bundles) {
+            IntStream.range(bundle.first, bundle.first + bundle.size)
+                    .filter(isCounted)
+                    .forEach(more::set);
+            if (more.nextClearBit(bundle.first) < bundle.first + bundle.size) {
+                left.add(bundle);
+            }
+        }
+        return new SplitSource(cut, left, more);
+    }
+
+    public interface Stretch {
+        void accept(int partition, int fromNumber, int toNumber);
+    }
+
+    /** For a scan, says which splits are of which partition, without making them. */
+    public void forEachPartition(Stretch stretch) {
+        bundles.forEach(bundle -> stretch.accept(bundle.partition(), bundle.first, bundle.first + bundle.size));
+    }
+
+    /** All the work that is not a scan of stored segments. */
+    public Stream<SplitData> spelledWork() {
+        return bundles.stream()
+                .filter(bundle -> !bundle.isStored())
+                .flatMap(bundle -> bundle.splits().stream())
+                .map(Split::work);
+    }
+
+    /** Makes the splits, and puts them in the order in which they should be done. */
+    public SplitQueue agenda() {
+        return agenda.get();
+    }
+
+    private static SplitRange bundle(SplitListing.Named named, SegmentPage page, SplitListing.Cut cut) {
+        Slice slice = new Slice(page, named.chosen() == null ? null : BitSet.valueOf(named.chosen()));
+        List<Integer> replicas = slice.byReplicas().keySet().iterator().next();
+        return new SplitRange(named.first(), slice, replicas, named.whole(), cut.splitRows());
+    }
+}

@@ -1,0 +1,129 @@
+package dev.tideline.dataflow.schedule;
+
+import dev.tideline.columns.table.Cells;
+import dev.tideline.dataflow.host.Durations;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.Split;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * The splits that nobody has started. Each is dealt to one replica's share. A node takes its share in
+ * shrinking portions, then takes over from whoever has most left, so all finish together.
+ */
+final class Backlog {
+
+    private static final long LEAST_PORTION_NANOS = 2 * Durations.MILLISECOND;
+
+    /** A cluster of several cells spans a real network, and its relays take longer to answer. */
+    private static final long LEAST_DISTANT_PORTION_NANOS = 6 * Durations.MILLISECOND;
+
+    private static final class Share {
+        final ArrayDeque<Integer> splits = new ArrayDeque<>();
+        long weight;
+    }
+
+    private final List<Split> splits;
+    private final long[] weights;
+    private final long leastNanos;
+    private final long leastPortion;
+    private final long mostPortion;
+    private final Map<Integer, Share> shares = new TreeMap<>();
+    private int size;
+
+    Backlog(List<Split> splits, long[] weights, Host host) {
+        this.splits = splits;
+        this.weights = weights;
+        this.leastNanos = Cells.count(host.nodeCount()) > 1 ? LEAST_DISTANT_PORTION_NANOS : LEAST_PORTION_NANOS;
+        this.leastPortion = host.sizes().leastPortionRows();
+        this.mostPortion = host.sizes().mostPortionRows() * host.cores();
+    }
+
+    /** Adds a split to the lightest share among its best-ranked replicas. False if none may have it. */
+    boolean deal(int split, IntUnaryOperator rank) {
+        Share lightest = null;
+        int bestRank = Rank.UNUSABLE;
+        for (int node : splits.get(split).replicas()) {
+            int nodeRank = rank.applyAsInt(node);
+            if (nodeRank == Rank.UNUSABLE || nodeRank > bestRank) {
+                continue;
+            }
+            Share share = shares.computeIfAbsent(node, _ -> new Share());
+            if (nodeRank < bestRank || share.weight < lightest.weight) {
+                lightest = share;
+                bestRank = nodeRank;
+            }
+        }
+        if (lightest == null) {
+            return false;
+        }
+        lightest.splits.add(split);
+        lightest.weight += weights[split];
+        size++;
+        return true;
+    }
+
+    boolean isEmpty() {
+        return size == 0;
+    }
+
+    List<Integer> takePortion(NodeProgress taker) {
+        Share share = shares.get(taker.node);
+        if (share == null) {
+            return List.of();
+        }
+        long least = least(taker);
+        return take(
+                share,
+                Math.min(share.weight < least * 3 / 2 ? share.weight : Math.max(share.weight / 2, least), mostPortion));
+    }
+
+    List<Integer> takeWholeShare(int node) {
+        Share share = shares.get(node);
+        return share == null ? List.of() : take(share, Long.MAX_VALUE);
+    }
+
+    /** Splits that the node has copies of, from the far end of the heaviest shares. */
+    List<Integer> takeOver(NodeProgress taker) {
+        List<Share> heaviestFirst = new ArrayList<>(shares.values());
+        heaviestFirst.sort(Comparator.comparingLong(share -> -share.weight));
+        List<Integer> taken = new ArrayList<>();
+        long wanted = Math.clamp(heaviestFirst.getFirst().weight / 8, least(taker), mostPortion);
+        for (Share share : heaviestFirst) {
+            for (Iterator<Integer> tail = share.splits.descendingIterator(); wanted > 0 && tail.hasNext(); ) {
+                int split = tail.next();
+                if (splits.get(split).replicas().contains(taker.node)) {
+                    tail.remove();
+                    share.weight -= weights[split];
+                    wanted -= weights[split];
+                    taken.add(split);
+                }
+            }
+        }
+        size -= taken.size();
+        return taken;
+    }
+
+    /** A portion must outlast the round trip for the next, or the node would run dry and deliver in scraps. */
+    private long least(NodeProgress taker) {
+        return Math.clamp((long) (leastNanos / taker.nanosPerWeight()), leastPortion, mostPortion);
+    }
+
+    private List<Integer> take(Share share, long weight) {
+        List<Integer> taken = new ArrayList<>();
+        for (long wanted = weight; wanted > 0 && !share.splits.isEmpty(); ) {
+            int split = share.splits.poll();
+            share.weight -= weights[split];
+            wanted -= weights[split];
+            taken.add(split);
+        }
+        size -= taken.size();
+        return taken;
+    }
+}

@@ -1,0 +1,169 @@
+package dev.tideline.dataflow.schedule;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Outbox;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Which nodes were slow or gone lately, remembered across queries. It only steers work: a wrong
+ * opinion costs time, never an answer. Suspects are probed while queries run, and nobody else is.
+ */
+public final class FailureDetector {
+    private static final long PROBE_INTERVAL = 20 * MILLISECOND;
+    private static final long PROBE_AGAIN = 200 * MILLISECOND;
+    private static final long LATE_ANSWER = 20 * MILLISECOND;
+    private static final long FIRST_PENALTY = 50 * MILLISECOND;
+    private static final long LATE_PENALTY = 300 * MILLISECOND;
+    private static final int CHALLENGE_PINGS = 3;
+    private static final int MOST_DOUBLINGS = 7;
+    private static final long INTEREST = 5 * SECOND;
+
+    private static final class Opinion {
+        boolean down;
+        boolean slow;
+        int strikes;
+        long slowUntil;
+        boolean probing;
+        boolean awaitingAnswer;
+        long probedAt;
+        long askedAboutAt;
+    }
+
+    private final Host host;
+    private final Outbox post;
+    private final Map<Integer, Opinion> opinions = new HashMap<>();
+    private final Map<Integer, Long> messagesHeard = new HashMap<>();
+    private final Map<Integer, Long> latestPing = new HashMap<>();
+    private final Map<Integer, Long> latestPingAnswered = new HashMap<>();
+
+    public FailureDetector(Outbox post) {
+        this.host = post.host();
+        this.post = post;
+    }
+
+    public boolean isDown(int node) {
+        Opinion opinion = consult(node);
+        return opinion != null && opinion.down;
+    }
+
+    public boolean isSlow(int node) {
+        Opinion opinion = consult(node);
+        return opinion != null && opinion.slow;
+    }
+
+    /** Grows with every message from the node. */
+    long messagesHeard(int node) {
+        return messagesHeard.getOrDefault(node, 0L);
+    }
+
+    public void heardFrom(int node) {
+        messagesHeard.merge(node, 1L, Long::sum);
+        Opinion opinion = opinions.get(node);
+        if (opinion != null) {
+            opinion.down = false;
+        }
+    }
+
+    public void lost(int node) {
+        if (node != host.self()) {
+            opinions.computeIfAbsent(node, _ -> new Opinion()).down = true;
+        }
+    }
+
+    /** Others redid the node's work before it delivered. Each repeat doubles its time out of favour. */
+    public void overtaken(int node) {
+        Opinion opinion = opinions.computeIfAbsent(node, _ -> new Opinion());
+        // When many look slow it is the cluster that is busy, and shunning them would only add to that.
+        long slowNodes = opinions.values().stream().filter(other -> other.slow).count();
+        if (opinion.slow || slowNodes >= Math.max(2, host.nodeCount() / 5)) {
+            return;
+        }
+        opinion.slow = true;
+        opinion.slowUntil = host.nanos() + (FIRST_PENALTY << Math.min(opinion.strikes++, MOST_DOUBLINGS));
+        consult(node);
+    }
+
+    void keptPace(int node) {
+        Opinion opinion = opinions.get(node);
+        if (opinion != null && opinion.strikes > 0) {
+            opinion.strikes--;
+        }
+    }
+
+    /** Asks a node for a sign of life. Returns what {@link #hasAnswered} knows the question by. */
+    long ping(int node) {
+        long now = host.nanos();
+        post.send(node, new Message.Ping(now));
+        latestPing.put(node, now);
+        return now;
+    }
+
+    /** Like {@link #ping}, unless a recent one will do. Many short jobs would otherwise each ask the same. */
+    long pingUnlessWithin(int node, long nanos) {
+        Long latest = latestPing.get(node);
+        return latest != null && host.nanos() - latest < nanos ? latest : ping(node);
+    }
+
+    boolean hasAnswered(int node, long ping) {
+        return latestPingAnswered.getOrDefault(node, ping - 1) >= ping;
+    }
+
+    /** Asks a node for a sign of life, and says after so long whether it has given one. */
+    public void challenge(int node, long patienceNanos, Consumer<Boolean> verdict) {
+        long sentAt = host.nanos();
+
+        for (int attempt = 0; attempt < CHALLENGE_PINGS; attempt++) {
+            host.controlAfter(attempt * patienceNanos / CHALLENGE_PINGS, () -> {
+                if (!hasAnswered(node, sentAt)) {
+                    ping(node);
+                }
+            });
+        }
+        host.controlAfter(patienceNanos, () -> verdict.accept(hasAnswered(node, sentAt)));
+    }
+
+    public void answered(int node, Message.Pong pong) {
+        latestPingAnswered.merge(node, pong.sentAt(), Math::max);
+        Opinion opinion = opinions.get(node);
+        if (opinion == null) {
+            return;
+        }
+        long now = host.nanos();
+        opinion.awaitingAnswer = false;
+        if (now - pong.sentAt() > LATE_ANSWER) {
+            opinion.slowUntil = Math.max(opinion.slowUntil, now + LATE_PENALTY);
+        } else if (now > opinion.slowUntil) {
+            opinion.slow = false;
+        }
+    }
+
+    private Opinion consult(int node) {
+        Opinion opinion = opinions.get(node);
+        if (opinion != null && (opinion.down || opinion.slow)) {
+            opinion.askedAboutAt = host.nanos();
+            if (!opinion.probing) {
+                probe(node, opinion);
+            }
+        }
+        return opinion;
+    }
+
+    private void probe(int node, Opinion opinion) {
+        long now = host.nanos();
+        opinion.probing = (opinion.down || opinion.slow) && now - opinion.askedAboutAt < INTEREST;
+        if (!opinion.probing) {
+            return;
+        }
+        if (!opinion.awaitingAnswer || now - opinion.probedAt > PROBE_AGAIN) {
+            opinion.awaitingAnswer = true;
+            opinion.probedAt = ping(node);
+        }
+        host.controlAfter(PROBE_INTERVAL, () -> probe(node, opinion));
+    }
+}

@@ -1,0 +1,92 @@
+package dev.tideline.dataflow.schedule;
+
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.JobId;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Outbox;
+import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.dataflow.roster.SplitSource;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The jobs that this node coordinates, and the nodes that it has involved in each query. */
+public final class JobRegistry {
+    private final Outbox post;
+    private final FailureDetector suspicion;
+    private final Map<JobId, StageScheduler> coordinators = new HashMap<>();
+    private final Map<QueryId, BitSet> involved = new HashMap<>();
+    private int nextNumber;
+
+    public JobRegistry(Outbox post, FailureDetector suspicion) {
+        this.post = post;
+        this.suspicion = suspicion;
+        // A restarted node must not take answers meant for its former self.
+        this.nextNumber = (int) post.host().random();
+    }
+
+    public Outbox post() {
+        return post;
+    }
+
+    public Host host() {
+        return post.host();
+    }
+
+    public FailureDetector suspicion() {
+        return suspicion;
+    }
+
+    /** A coordinator, not yet started, that goes through relays if the splits span several cells. */
+    public StageScheduler coordinate(
+            QueryId query, Job job, byte[] definition, SplitSource splits, StageScheduler.Client client) {
+        return RelayTree.suits(splits, host().nodeCount())
+                ? new RelayTree(this, query, job, definition, splits, client)
+                : new Scheduler(this, query, job, definition, splits.agenda(), client);
+    }
+
+    public void receive(int from, Message.ToCoordinator message) {
+        StageScheduler coordinator = coordinators.get(message.job());
+        if (coordinator != null) {
+            coordinator.receive(from, message);
+        } else if (message instanceof Message.Relayed relayed && !relayed.done()) {
+            post.send(from, new Message.Dismiss(message.job()));
+        }
+    }
+
+    public void open(QueryId query) {
+        involved.putIfAbsent(query, new BitSet());
+    }
+
+    /** Tells every node that this one involved to forget the query. Relays pass it on. */
+    public void close(QueryId query) {
+        BitSet nodes = involved.remove(query);
+        if (nodes != null) {
+            nodes.stream().forEach(node -> post.send(node, new Message.Close(query)));
+        }
+    }
+
+    /** Tells every node that this one involved that the query still runs. */
+    public void passOn(Message.Running news) {
+        involved.getOrDefault(news.query(), new BitSet()).stream().forEach(node -> post.send(node, news));
+    }
+
+    JobId register(QueryId query, StageScheduler coordinator) {
+        JobId job = new JobId(query, host().self(), nextNumber++);
+        coordinators.put(job, coordinator);
+        return job;
+    }
+
+    void unregister(JobId job) {
+        coordinators.remove(job);
+    }
+
+    void involve(int node, QueryId query, Message request) {
+        BitSet nodes = involved.get(query);
+        if (nodes != null) {
+            nodes.set(node);
+            post.send(node, request);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tideline.dataflow.schedule;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+
+import java.util.BitSet;
+
+/** What a scheduler knows of one node's part in its job. Times are on the job's own clock. */
+final class NodeProgress {
+    private static final long FIRST_POLL = 250 * MILLISECOND;
+    private static final long RAREST_POLL = 2 * SECOND;
+
+    final int node;
+
+    /** The splits that it was given, and has neither delivered nor returned. */
+    final BitSet owed = new BitSet();
+
+    /** All that it was ever given. It may still be at work on any, whatever was written off. */
+    final BitSet given = new BitSet();
+
+    int sequence;
+    boolean knowsJob;
+
+    /** It is overdue, so what it owes is also given to others. */
+    boolean straggling;
+
+    long polledAt;
+
+    /** While it is late: the question that it has yet to answer, and when that was asked. */
+    long ping;
+
+    long pingedAt = Long.MAX_VALUE;
+
+    /** How much other work it last said was waiting for its cores. */
+    int rivals;
+
+    private long assignedWeight;
+    private long remainingWeight;
+    private long firstAssignedAt;
+    private long lastAssignedAt;
+    private long weightAtLastAssignment;
+    private double nanosPerWeight = Double.NaN;
+
+    NodeProgress(int node) {
+        this.node = node;
+    }
+
+    void assigned(long weight, long now) {
+        if (assignedWeight == 0) {
+            firstAssignedAt = now;
+        }
+        assignedWeight += weight;
+        remainingWeight += weight;
+        restartTimer(now);
+    }
+
+    void restartTimer(long now) {
+        lastAssignedAt = now;
+        polledAt = now;
+        weightAtLastAssignment = remainingWeight;
+    }
+
+    void reported(long remaining, long now) {
+        remainingWeight = remaining;
+        if (assignedWeight > remaining && !straggling) {
+            nanosPerWeight = (double) (now - firstAssignedAt) / (assignedWeight - remaining);
+        }
+    }
+
+    /** A node that keeps working without a word is asked ever less often. */
+    boolean isDuePoll(long now) {
+        return now - polledAt > Math.clamp((polledAt - lastAssignedAt) / 2, FIRST_POLL, RAREST_POLL);
+    }
+
+    void forgetDebts() {
+        assignedWeight -= remainingWeight;
+        remainingWeight = 0;
+        owed.clear();
+    }
+
+    /** It has not got through even its first portion. */
+    boolean hasBarelyBegun() {
+        return Double.isNaN(nanosPerWeight);
+    }
+
+    long remainingWeight() {
+        return remainingWeight;
+    }
+
+    /** Its pace so far, waiting included, or NaN before its first report. */
+    double nanosPerWeight() {
+        return nanosPerWeight;
+    }
+
+    /** When it would finish at the given pace. Reports do not move this, or a trickle would pass for speed. */
+    long dueAt(double nanosPerWeight) {
+        return lastAssignedAt + (long) (weightAtLastAssignment * nanosPerWeight);
+    }
+}

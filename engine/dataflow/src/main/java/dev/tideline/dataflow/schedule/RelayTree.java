@@ -1,0 +1,303 @@
+package dev.tideline.dataflow.schedule;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Cells;
+import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.dataflow.protocol.Delay;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.JobId;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.dataflow.protocol.ShuffleInputs;
+import dev.tideline.dataflow.protocol.TaskOutput;
+import dev.tideline.dataflow.roster.SplitSource;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/**
+ * The merge tree. Each cell's splits go to a relay in that cell, which schedules them and merges their pieces. If the
+ * cells are many, there is a further level of relays, each for a few cells. A relay that falls silent is doubled.
+ */
+public final class RelayTree implements StageScheduler {
+    /** A job this small touches too few nodes to repay the extra hop. */
+    private static final int MOST_DIRECT_SPLITS = 32;
+
+    private static final int MOST_BRANCHES = 16;
+    private static final int MOST_RELAYS_TRIED = 3;
+    private static final long SLACK = 10 * MILLISECOND;
+
+    private static final class Branch {
+        final int cell;
+        final int relay;
+        final int attempt;
+        final SplitSource splits;
+
+        /** The first splits of the entries whose pages the relay lacks. */
+        final BitSet lacking = new BitSet();
+
+        final long startedAt;
+        long heardAt;
+        List<Delay> delays = List.of();
+        boolean replaced;
+        boolean stranded;
+
+        Branch(int cell, int relay, int attempt, SplitSource splits, long now) {
+            this.cell = cell;
+            this.relay = relay;
+            this.attempt = attempt;
+            this.splits = splits;
+            this.startedAt = now;
+            this.heardAt = now;
+        }
+    }
+
+    private final JobRegistry jobRegistry;
+    private final QueryId query;
+    private final Job job;
+    private final byte[] definition;
+    private final SplitSource splits;
+    private final Client client;
+    private final Ledger ledger;
+    private final AwakeClock clock;
+    private final int nodeCount;
+    private final Map<JobId, Branch> branches = new LinkedHashMap<>();
+    private int cellsPerBranch;
+    private boolean rollCall;
+    private boolean stopped;
+
+    RelayTree(JobRegistry jobRegistry, QueryId query, Job job, byte[] definition, SplitSource splits, Client client) {
+        this.jobRegistry = jobRegistry;
+        this.query = query;
+        this.job = job;
+        this.definition = definition;
+        this.splits = splits;
+        this.client = client;
+        this.ledger = new Ledger(splits.size(), job.idempotent());
+        this.clock = new AwakeClock(jobRegistry.host());
+        this.nodeCount = jobRegistry.host().nodeCount();
+    }
+
+    static boolean suits(SplitSource splits, int nodeCount) {
+        return Cells.count(nodeCount) > 1
+                && splits.size() > MOST_DIRECT_SPLITS
+                && splits.byCell(nodeCount).size() > 1;
+    }
+
+    /** A gateway keeps to the same relays, whose connections are warm. */
+    public static int usualRelay(int cell, int gateway) {
+        return cell * Cells.NODES_PER_CELL + (gateway + 1) % Cells.NODES_PER_CELL;
+    }
+
+    /** How often a relay of this age speaks, if only to show that it is awake. */
+    public static long reportInterval(long ageNanos) {
+        return Math.clamp(ageNanos / 8, 8 * MILLISECOND, 200 * MILLISECOND);
+    }
+
+    @Override
+    public void start() {
+        SortedMap<Integer, SplitSource> byCell = splits.byCell(nodeCount);
+        cellsPerBranch = byCell.size() <= MOST_BRANCHES ? 1 : (int) Math.ceil(Math.sqrt(byCell.size()));
+        ShuffleInputs shuffled = client.shuffled();
+        for (List<Integer> cells : byCell.keySet().stream()
+                .gather(Gatherers.windowFixed(cellsPerBranch))
+                .toList()) {
+            SplitSource theirs =
+                    SplitSource.union(cells.stream().map(byCell::get).toList());
+            delegate(cells.get(query.gateway() % cells.size()), 0, theirs, shuffled);
+        }
+        clock.scheduleTick(this::tick);
+    }
+
+    @Override
+    public void receive(int from, Message.ToCoordinator message) {
+        switch (message) {
+            case Message.Relayed relayed -> receive(branches.get(message.job()), relayed);
+            case Message.Unserved unserved -> client.unserved(unserved.pieces(), unserved.lost());
+            case Message.Lacking lacking -> {
+                Branch branch = branches.get(lacking.job());
+                IntStream.of(lacking.firstSplits()).forEach(branch.lacking::set);
+                branch.heardAt = clock.now();
+                send(lacking.job(), branch, client.shuffled());
+            }
+            case Message.Stranded _ -> stranded(branches.get(message.job()));
+            case Message.Failed failed
+            when failed.state() == SqlState.UNREACHABLE && hasHopefulRival(branches.get(failed.job())) ->
+                // It may be the relay that is cut off, and its rival has yet to say.
+                remove(failed.job());
+            case Message.Failed failed -> {
+                stop();
+                client.failed(new SqlException(failed.state(), failed.message()));
+            }
+            default -> throw new IllegalStateException("Not a relay's message: " + message.getClass());
+        }
+    }
+
+    @Override
+    public void rollCall() {
+        rollCall = true;
+        branches.forEach((id, branch) -> jobRegistry.post().send(branch.relay, new Message.Proceed(id, true)));
+    }
+
+    @Override
+    public void rerouted() {
+        ShuffleInputs shuffled = client.shuffled();
+        branches.forEach((id, branch) -> jobRegistry
+                .post()
+                .send(branch.relay, new Message.Reroute(id, shuffled.neededBy(branch.splits.spelledWork()))));
+    }
+
+    @Override
+    public void stop() {
+        stopped = true;
+        List.copyOf(branches.keySet())
+                .forEach(id -> jobRegistry.post().send(remove(id).relay, new Message.Dismiss(id)));
+    }
+
+    private void receive(Branch branch, Message.Relayed relayed) {
+        branch.heardAt = clock.now();
+        client.attempted(relayed.counts());
+        noteDelays(branch, relayed.delays());
+        if (relayed.counts().tasks() > 0) {
+            branch.stranded = false;
+            client.progressed();
+        }
+        for (TaskOutput.Packed packed : relayed.pieces()) {
+            TaskOutput piece = packed.unpacked();
+            int[] counted = ledger.offer(piece.splits());
+            if (counted.length > 0) {
+                client.accepted(piece, counted);
+            } else {
+                client.attempted(new Counts(0, 0, 0, piece.splits().length));
+            }
+        }
+        if (relayed.done() || ledger.isComplete()) {
+            finish(relayed.job(), branch);
+        } else if (relayed.paused() && !client.congested()) {
+            jobRegistry.post().send(branch.relay, new Message.Proceed(relayed.job(), rollCall));
+        }
+    }
+
+    private void noteDelays(Branch branch, List<Delay> delays) {
+        if (!delays.equals(branch.delays)) {
+            branch.delays = delays;
+            client.delayed(branches.values().stream()
+                    .flatMap(each -> each.delays.stream())
+                    .toList());
+        }
+    }
+
+    /** A partition is unreachable only if the gateway cannot reach it either. */
+    private void stranded(Branch branch) {
+        branch.stranded = true;
+        if (!branch.replaced && branch.relay != jobRegistry.host().self()) {
+            replace(branch);
+        } else if (branches.values().stream().allMatch(other -> other.stranded || other.replaced)) {
+            client.stranded();
+        }
+    }
+
+    private boolean hasHopefulRival(Branch branch) {
+        return branch.replaced
+                && branches.values().stream()
+                        .noneMatch(rival -> rival.cell == branch.cell && rival.stranded && !rival.replaced);
+    }
+
+    private void finish(JobId id, Branch branch) {
+        noteDelays(branch, List.of());
+        remove(id);
+        for (Branch rival : branches.values()) {
+            if (rival.cell == branch.cell && rival.replaced && rival.attempt < branch.attempt) {
+                jobRegistry.suspicion().overtaken(rival.relay);
+            }
+        }
+        if (ledger.isComplete()) {
+            stop();
+            client.completed();
+        } else if (!branch.replaced) {
+            // Some of its pieces may have been lost, or refused for overlapping a rival's.
+            replace(branch);
+        }
+    }
+
+    private void tick() {
+        if (stopped) {
+            return;
+        }
+        long now = clock.now();
+        for (Branch branch : List.copyOf(branches.values())) {
+            long patience = job.policy().hedging()
+                    ? (2 * reportInterval(now - branch.startedAt) + SLACK) << Math.min(branch.attempt, 5)
+                    : SECOND;
+            boolean gone =
+                    now - branch.heardAt > patience || jobRegistry.suspicion().isDown(branch.relay);
+            if (gone && !branch.replaced) {
+                replace(branch);
+            }
+        }
+        clock.scheduleTick(this::tick);
+    }
+
+    private void replace(Branch branch) {
+        branch.replaced = true;
+        SplitSource missing = branch.splits.without(ledger::isCounted);
+        if (missing.size() > 0) {
+            boolean hedge = job.policy().hedging() && branches.containsValue(branch);
+            client.attempted(new Counts(0, hedge ? 0 : 1, hedge ? 1 : 0, 0));
+            delegate(
+                    branch.cell,
+                    Math.max(branch.attempt + 1, branch.stranded ? MOST_RELAYS_TRIED : 0),
+                    missing,
+                    client.shuffled());
+        }
+    }
+
+    private void delegate(int cell, int attempt, SplitSource theirs, ShuffleInputs shuffled) {
+        JobId id = jobRegistry.register(query, this);
+        Branch branch = new Branch(cell, chooseRelay(cell, attempt), attempt, theirs, clock.now());
+        branches.put(id, branch);
+        send(id, branch, shuffled);
+    }
+
+    private void send(JobId id, Branch branch, ShuffleInputs shuffled) {
+        jobRegistry.involve(
+                branch.relay,
+                query,
+                new Message.Delegate(
+                        id,
+                        definition,
+                        branch.splits.listing(branch.lacking::get),
+                        shuffled.neededBy(branch.splits.spelledWork()),
+                        rollCall,
+                        client.queryAgeNanos()));
+    }
+
+    /** If three fail it, this node does the job itself. A relay for several cells is not also its own cell's. */
+    private int chooseRelay(int cell, int attempt) {
+        FailureDetector suspicion = jobRegistry.suspicion();
+        int self = jobRegistry.host().self();
+        for (int offset = 0; attempt < MOST_RELAYS_TRIED && offset < Cells.NODES_PER_CELL; offset++) {
+            int node = usualRelay(cell, query.gateway() + 5 * attempt + offset + (cellsPerBranch > 1 ? 15 : 0));
+            if (!jobRegistry.host().isLeaving(node)
+                    && !suspicion.isDown(node)
+                    && !suspicion.isSlow(node)
+                    && !client.shunned().contains(node)) {
+                return node;
+            }
+        }
+        return self;
+    }
+
+    private Branch remove(JobId id) {
+        jobRegistry.unregister(id);
+        return branches.remove(id);
+    }
+}

@@ -1,0 +1,413 @@
+package dev.tideline.dataflow.schedule;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.JobId;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Outbox;
+import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.dataflow.protocol.TaskOutput;
+import dev.tideline.dataflow.roster.SplitQueue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
+
+/**
+ * Hands a job's splits straight to their replicas. First attempts come from the {@link Backlog}.
+ * Whatever fails, is refused by the {@link Ledger} or is owed by a slow node becomes "uncovered",
+ * and is spread over the other replicas, so that each has little to redo.
+ */
+public final class Scheduler implements StageScheduler {
+    private static final int MOST_FAILURES = 500;
+    private static final byte[] ALREADY_SENT = new byte[0];
+
+    private final JobRegistry jobRegistry;
+    private final FailureDetector suspicion;
+    private final JobId id;
+    private final Job job;
+    private final byte[] definition;
+    private final List<Split> splits;
+
+    /** Here splits go by their place on the agenda. These are their numbers in the job. */
+    private final int[] numbers;
+
+    private final long[] weights;
+    private final int[] failures;
+    private final Client client;
+    private final Ledger ledger;
+    private final Backlog backlog;
+    private final Reachability reachability;
+    private final Stragglers stragglers;
+
+    /** In a tree, a small relay or gateway has its hands full, and whatever it scanned would hold up everyone. */
+    private final boolean sparesCoordinators;
+
+    private final Stalls stalls;
+    private final AwakeClock clock;
+    private final TreeMap<Integer, NodeProgress> assignees = new TreeMap<>();
+    private final BitSet uncovered = new BitSet();
+    private long checkedAt;
+    private boolean justHedged;
+    private boolean rollCall;
+    private boolean stopped;
+    private byte[] encodedDefine;
+
+    public Scheduler(
+            JobRegistry jobRegistry, QueryId query, Job job, byte[] definition, SplitQueue agenda, Client client) {
+        this.jobRegistry = jobRegistry;
+        this.suspicion = jobRegistry.suspicion();
+        this.id = jobRegistry.register(query, this);
+        this.job = job;
+        this.definition = definition;
+        this.splits = new ArrayList<>(agenda.splits());
+        this.numbers = agenda.numbers();
+        this.splits.replaceAll(split -> split.asScheduledBy(jobRegistry.host().self(), query));
+        this.weights = splits.stream()
+                .mapToLong(split -> Math.max(1, split.work().weight()))
+                .toArray();
+        this.failures = new int[splits.size()];
+        this.client = client;
+        this.ledger = new Ledger(splits.size(), job.idempotent());
+        this.backlog = new Backlog(this.splits, weights, jobRegistry.host());
+        this.reachability = new Reachability(jobRegistry, job);
+        this.stragglers = new Stragglers(jobRegistry);
+        this.sparesCoordinators = id.coordinator() != query.gateway()
+                && jobRegistry.host().cores() <= 2
+                && job.source() instanceof Job.Source.Table;
+        this.stalls = new Stalls(suspicion, job.policy().hedging(), client);
+        this.clock = new AwakeClock(jobRegistry.host());
+    }
+
+    @Override
+    public void start() {
+        splits.forEach(this::enlistReplicas);
+        int[] ranks = new int[assignees.isEmpty() ? 0 : assignees.lastKey() + 1];
+        assignees.forEach((node, nodeProgress) -> ranks[node] = rank(nodeProgress));
+        for (int split = 0; split < splits.size(); split++) {
+            uncovered.set(split, !backlog.deal(split, node -> ranks[node]));
+        }
+        // Everyone gets a first portion before anyone may take over another's.
+        assignees.values().forEach(nodeProgress -> feed(nodeProgress, false));
+        clock.scheduleTick(this::tick);
+        completeIfCounted();
+    }
+
+    @Override
+    public void receive(int from, Message.ToCoordinator message) {
+        NodeProgress nodeProgress = assignees.get(from);
+        switch (message) {
+            case Message.Progress progress -> {
+                client.progressed();
+                nodeProgress.rivals = progress.rivals();
+                if (progress.sequence() == nodeProgress.sequence) {
+                    nodeProgress.reported(progress.remainingWeight(), clock.now());
+                    feed(nodeProgress, true);
+                }
+            }
+            case Message.Delivered delivered -> deliver(nodeProgress, delivered.piece());
+            case Message.Returned returned -> takeBack(nodeProgress, returned);
+            case Message.Idle idle -> {
+                if (idle.sequence() == nodeProgress.sequence) {
+                    writeOff(nodeProgress);
+                }
+            }
+            case Message.Stalled stalled -> {
+                if (stalls.report(stalled)) {
+                    nodeProgress.restartTimer(clock.now());
+                }
+            }
+            case Message.Failed failed -> fail(new SqlException(failed.state(), failed.message()));
+            case Message.Relayed _, Message.Stranded _, Message.Unserved _, Message.Lacking _ ->
+                throw new IllegalStateException("This job has no relays");
+        }
+        cover(nodeProgress);
+    }
+
+    @Override
+    public void rollCall() {
+        rollCall = true;
+        rerouted();
+    }
+
+    @Override
+    public void rerouted() {
+        for (NodeProgress nodeProgress : assignees.values()) {
+            if (!stopped && !nodeProgress.owed.isEmpty()) {
+                assign(nodeProgress, List.of(), false);
+            }
+        }
+    }
+
+    @Override
+    public void stop() {
+        if (stopped) {
+            return;
+        }
+        stopped = true;
+        encodedDefine = null;
+        stalls.stop();
+        jobRegistry.unregister(id);
+        // A shuffle's query goes on, and should not have to carry this job's join tables.
+        boolean freeTables = !job.broadcasts().isEmpty() && job.output().route() instanceof OutputSpec.Route.Hold;
+        for (NodeProgress nodeProgress : assignees.values()) {
+            if (!nodeProgress.owed.isEmpty() || (freeTables || job.policy().brief()) && nodeProgress.sequence > 0) {
+                jobRegistry.post().send(nodeProgress.node, new Message.Withdraw(id));
+            }
+        }
+    }
+
+    private void deliver(NodeProgress sender, TaskOutput piece) {
+        boolean turnedAway = client.congested() && client.isShortOfMemory();
+        int[] counted = turnedAway ? new int[0] : ledger.offer(piece.splits());
+        client.attempted(new Counts(0, 0, 0, counted.length == 0 && !turnedAway ? piece.splits().length : 0));
+        for (int split : piece.splits()) {
+            sender.owed.clear(split);
+            uncovered.set(split, !ledger.isCounted(split));
+        }
+        if (counted.length > 0) {
+            noteOvertaken(counted[0]);
+            client.accepted(
+                    piece.renumbered(numbers),
+                    Arrays.stream(counted).map(split -> numbers[split]).toArray());
+        }
+        if (sender.owed.isEmpty() && !sender.straggling) {
+            suspicion.keptPace(sender.node);
+        }
+        completeIfCounted();
+        feedIfSettled(sender);
+    }
+
+    private void noteOvertaken(int split) {
+        for (int node : splits.get(split).replicas()) {
+            if (assignees.get(node).straggling && assignees.get(node).owed.get(split)) {
+                suspicion.overtaken(node);
+            }
+        }
+    }
+
+    private void takeBack(NodeProgress sender, Message.Returned returned) {
+        for (int split : returned.splits()) {
+            if (!sender.owed.get(split)) {
+                continue;
+            }
+            sender.owed.clear(split);
+            switch (returned.reason()) {
+                case NOT_STARTED -> deal(split);
+                case NO_COPY -> {
+                    reachability.refused(split, sender.node, clock.now());
+                    uncovered.set(split);
+                }
+                case FAILED -> {
+                    uncovered.set(split);
+                    if (++failures[split] > MOST_FAILURES) {
+                        fail(reachability.error(List.of(splits.get(split))));
+                    }
+                }
+            }
+        }
+        feedIfSettled(sender);
+    }
+
+    /** Stops waiting for what a node owes. Should it deliver after all, the ledger decides. */
+    private void writeOff(NodeProgress nodeProgress) {
+        uncovered.or(nodeProgress.owed);
+        nodeProgress.forgetDebts();
+        nodeProgress.knowsJob = false;
+        nodeProgress.straggling = false;
+    }
+
+    private void feedIfSettled(NodeProgress nodeProgress) {
+        if (nodeProgress.owed.isEmpty()) {
+            nodeProgress.reported(0, clock.now());
+            nodeProgress.straggling = false;
+            feed(nodeProgress, true);
+        }
+    }
+
+    private void feed(NodeProgress nodeProgress, boolean mayTakeOver) {
+        if (stopped || backlog.isEmpty() || client.congested() || rank(nodeProgress) == Rank.UNUSABLE) {
+            return;
+        }
+        List<Integer> portion = new ArrayList<>(backlog.takePortion(nodeProgress));
+        if (portion.isEmpty() && mayTakeOver && rank(nodeProgress) == Rank.GOOD) {
+            portion = backlog.takeOver(nodeProgress);
+        }
+        // A returned split may meanwhile have been hedged, or even counted.
+        portion.removeIf(split -> ledger.isCounted(split) || nodeProgress.owed.get(split));
+        if (!portion.isEmpty()) {
+            assign(nodeProgress, portion, false);
+        }
+    }
+
+    private void cover(NodeProgress justFailed) {
+        if (stopped || uncovered.isEmpty() || client.congested()) {
+            return;
+        }
+        SecondAttempts attempts = new SecondAttempts(justFailed);
+        long now = clock.now();
+        for (int split : uncovered.stream().toArray()) {
+            List<NodeProgress> replicas = new ArrayList<>();
+            splits.get(split).replicas().forEach(node -> replicas.add(assignees.get(node)));
+            // Among equals, each failure moves on to another, so that all get tried.
+            Collections.rotate(replicas, -failures[split]);
+            ToIntFunction<NodeProgress> rank =
+                    replica -> reachability.refusedLately(split, replica.node, now) ? Rank.UNUSABLE : rank(replica);
+            uncovered.set(split, !ledger.isCounted(split) && !attempts.place(split, weights[split], replicas, rank));
+        }
+        client.attempted(attempts.counts());
+        attempts.forEachPortion((node, portion) -> assign(assignees.get(node), portion, true));
+    }
+
+    private void assign(NodeProgress nodeProgress, List<Integer> portion, boolean apart) {
+        int[] places = new int[portion.size()];
+        List<SplitData> work = new ArrayList<>(portion.size());
+        long weight = 0;
+        for (int split : portion) {
+            places[work.size()] = split;
+            work.add(splits.get(split).work());
+            weight += weights[split];
+            nodeProgress.owed.set(split);
+            nodeProgress.given.set(split);
+        }
+        nodeProgress.assigned(weight, clock.now());
+        client.attempted(new Counts(portion.size(), 0, 0, 0));
+        defineAheadIfLarge(nodeProgress);
+        jobRegistry.involve(
+                nodeProgress.node,
+                id.query(),
+                new Message.Assign(
+                        id,
+                        ++nodeProgress.sequence,
+                        nodeProgress.knowsJob ? ALREADY_SENT : definition,
+                        places,
+                        work,
+                        apart,
+                        client.shuffled()
+                                .neededBy(nodeProgress.given.stream()
+                                        .mapToObj(split -> splits.get(split).work())),
+                        rollCall));
+        nodeProgress.knowsJob = true;
+    }
+
+    private void defineAheadIfLarge(NodeProgress nodeProgress) {
+        Host host = jobRegistry.host();
+        if (!nodeProgress.knowsJob
+                && nodeProgress.node != host.self()
+                && !job.broadcasts().isEmpty()
+                && definition.length > host.sizes().memory().mostGatewayBytes() / 16) {
+            encodedDefine =
+                    encodedDefine == null ? Outbox.MESSAGES.encode(new Message.Define(id, definition)) : encodedDefine;
+            host.send(nodeProgress.node, encodedDefine);
+            nodeProgress.knowsJob = true;
+        }
+    }
+
+    private void tick() {
+        if (stopped) {
+            return;
+        }
+        long now = clock.now();
+        if (job.policy().hedging()) {
+            stragglers.find(assignees.values(), backlog.isEmpty(), now, this::hedge);
+        }
+        for (NodeProgress nodeProgress : assignees.values()) {
+            if (suspicion.isDown(nodeProgress.node)) {
+                writeOff(nodeProgress);
+                backlog.takeWholeShare(nodeProgress.node).forEach(this::deal);
+            } else if (nodeProgress.owed.isEmpty()) {
+                feed(nodeProgress, true);
+            } else if (nodeProgress.isDuePoll(now)) {
+                nodeProgress.polledAt = now;
+                jobRegistry.post().send(nodeProgress.node, new Message.Poll(id, nodeProgress.sequence));
+            }
+            if (nodeProgress.straggling) {
+                backlog.takeWholeShare(nodeProgress.node).forEach(this::deal);
+            }
+        }
+        cover(null);
+        if (justHedged || now - checkedAt > reachability.checkInterval()) {
+            justHedged = false;
+            client.delayed(new Delays(splits, ledger, assignees.values(), suspicion).find(uncovered, now));
+        }
+        if (now - checkedAt > reachability.checkInterval()) {
+            checkedAt = now;
+            checkDeadline(now);
+        }
+        clock.scheduleTick(this::tick);
+    }
+
+    private void hedge(NodeProgress straggler) {
+        straggler.straggling = true;
+        justHedged = true;
+        uncovered.or(straggler.owed);
+    }
+
+    private void checkDeadline(long now) {
+        assignees.keySet().forEach(node -> reachability.check(node, now));
+        if (uncovered.isEmpty() || client.congested()) {
+            return;
+        }
+        MovedCopies moved = new MovedCopies(job, jobRegistry.host().latestSnapshot());
+        List<Split> unreachable = new ArrayList<>();
+        boolean pastDeadline = false;
+        for (int number : uncovered.stream().toArray()) {
+            Split split = moved.widen(splits.get(number));
+            splits.set(number, split);
+            enlistReplicas(split);
+            pastDeadline |= split.replicas().stream().allMatch(node -> reachability.isPastDeadline(number, node, now));
+            if (split.replicas().stream()
+                    .allMatch(node -> suspicion.isDown(node) || reachability.refusedLately(number, node, now))) {
+                unreachable.add(split);
+            }
+        }
+        if (pastDeadline) {
+            fail(reachability.error(unreachable));
+        } else if (unreachable.size() == ledger.missing()) {
+            client.stranded();
+        }
+    }
+
+    private void deal(int split) {
+        if (!backlog.deal(split, node -> rank(assignees.get(node)))) {
+            uncovered.set(split);
+        }
+    }
+
+    private int rank(NodeProgress nodeProgress) {
+        if (nodeProgress.straggling || suspicion.isDown(nodeProgress.node)) {
+            return Rank.UNUSABLE;
+        }
+        boolean slow = job.policy().hedging() && suspicion.isSlow(nodeProgress.node);
+        boolean spared = sparesCoordinators
+                && (nodeProgress.node == id.coordinator()
+                        || nodeProgress.node == id.query().gateway());
+        return slow || spared || client.shunned().contains(nodeProgress.node) ? Rank.LAST_RESORT : Rank.GOOD;
+    }
+
+    private void enlistReplicas(Split split) {
+        split.replicas().forEach(node -> assignees.computeIfAbsent(node, NodeProgress::new));
+    }
+
+    private void completeIfCounted() {
+        if (!stopped && ledger.isComplete()) {
+            stop();
+            client.completed();
+        }
+    }
+
+    private void fail(SqlException error) {
+        if (!stopped) {
+            stop();
+            client.failed(error);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package dev.tideline.dataflow.schedule;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.dataflow.protocol.Delay;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.ShuffleInputs;
+import dev.tideline.dataflow.protocol.TaskOutput;
+import java.util.List;
+import java.util.Set;
+
+/** Gets every split of a job counted exactly once, or fails. Lives on the control thread. */
+public interface StageScheduler {
+    /** Whoever wants the job done. */
+    interface Client {
+        /** The ledger has accepted a piece, which counts the given splits for the first time. */
+        void accepted(TaskOutput piece, int[] counted);
+
+        void completed();
+
+        void failed(SqlException error);
+
+        void attempted(Counts counts);
+
+        /** Whether to hand out no more work for now, since results are piling up. */
+        boolean congested();
+
+        /** If so, pieces that arrive while it is congested are turned away, and made again when there is room. */
+        default boolean isShortOfMemory() {
+            return false;
+        }
+
+        /** Some split has advanced, though nothing may have been delivered. */
+        default void progressed() {}
+
+        /** The nodes that the job is now waiting for, in place of those told before. */
+        default void delayed(List<Delay> delays) {}
+
+        /** No copy of any split that is left can be reached from here, though the deadline has not passed. */
+        default void stranded() {}
+
+        /** Nodes to use only as a last resort. */
+        default Set<Integer> shunned() {
+            return Set.of();
+        }
+
+        /** Where the pieces of each shuffled input are now. */
+        default ShuffleInputs shuffled() {
+            return ShuffleInputs.NOTHING;
+        }
+
+        /** The holders of these pieces are slow, or else {@code lost}. */
+        default void unserved(List<Long> pieces, boolean lost) {}
+
+        /** Someone waits for a piece that is no longer among the {@link #shuffled}. */
+        default void outdated() {}
+
+        default long queryAgeNanos() {
+            return 0;
+        }
+    }
+
+    void start();
+
+    void receive(int from, Message.ToCoordinator message);
+
+    /** Enough rows have been found: live replicas close the remaining splits without a scan. */
+    void rollCall();
+
+    /** {@link Client#shuffled} has changed. */
+    void rerouted();
+
+    void stop();
+}

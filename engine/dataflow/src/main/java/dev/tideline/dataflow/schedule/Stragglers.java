@@ -1,0 +1,69 @@
+package dev.tideline.dataflow.schedule;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+
+import java.util.Collection;
+import java.util.function.Consumer;
+
+/**
+ * When a late node's work is also given to others. Being late is not enough: every node is, when a job
+ * ends in a long step that the {@link Lateness} of its scans did not foretell. So the node must also have
+ * gone silent, or have been left behind by most of its peers.
+ */
+final class Stragglers {
+    /** Covers a round trip, a turn on the processor and a young collection. */
+    private static final long SLACK = 8 * MILLISECOND;
+
+    /** An answer this recent is still news, once a job is old enough not to mind the wait. */
+    private static final long MOST_PING_AGE = 50 * MILLISECOND;
+
+    private static final long NOT_YET = Long.MAX_VALUE;
+
+    private final JobRegistry jobRegistry;
+    private long mostFinishedAt = NOT_YET;
+
+    Stragglers(JobRegistry jobRegistry) {
+        this.jobRegistry = jobRegistry;
+    }
+
+    /** While first attempts remain and nodes are busy with them, nobody is free to redo anything. */
+    void find(Collection<NodeProgress> assignees, boolean allHandedOut, long now, Consumer<NodeProgress> found) {
+        Lateness lateness = Lateness.of(assignees, now);
+        mostFinishedAt = mostHaveFinished(assignees) ? Math.min(mostFinishedAt, now) : NOT_YET;
+        for (NodeProgress nodeProgress : assignees) {
+            if (nodeProgress.straggling || !lateness.isLate(nodeProgress)) {
+                nodeProgress.pingedAt = NOT_YET;
+            } else if (isSilent(nodeProgress, lateness) && (allHandedOut || mostFinishedAt != NOT_YET)
+                    || isLeftBehind(nodeProgress, lateness)) {
+                found.accept(nodeProgress);
+            }
+        }
+    }
+
+    private boolean isSilent(NodeProgress nodeProgress, Lateness lateness) {
+        if (nodeProgress.pingedAt == NOT_YET
+                || jobRegistry.suspicion().hasAnswered(nodeProgress.node, nodeProgress.ping)) {
+            nodeProgress.pingedAt = lateness.now();
+            nodeProgress.ping = jobRegistry
+                    .suspicion()
+                    .pingUnlessWithin(nodeProgress.node, Math.min(lateness.now() / 4, MOST_PING_AGE));
+        }
+        return lateness.now() - nodeProgress.pingedAt > SLACK + lateness.patience();
+    }
+
+    private boolean isLeftBehind(NodeProgress nodeProgress, Lateness lateness) {
+        double grace = nodeProgress.hasBarelyBegun() ? 0 : 3 * lateness.patience();
+        return lateness.now() - Math.max(mostFinishedAt, lateness.dueAt(nodeProgress)) > SLACK + grace;
+    }
+
+    /** With only one or two at work there is nobody to compare with, and another attempt costs little. */
+    private static boolean mostHaveFinished(Collection<NodeProgress> assignees) {
+        int started = 0;
+        int finished = 0;
+        for (NodeProgress nodeProgress : assignees) {
+            started += nodeProgress.sequence > 0 ? 1 : 0;
+            finished += nodeProgress.sequence > 0 && nodeProgress.owed.isEmpty() ? 1 : 0;
+        }
+        return started <= 2 || 2 * finished > started;
+    }
+}

@@ -1,0 +1,184 @@
+package dev.tideline.dataflow.worker;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.measure.Gauges;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.Message.Returned.Reason;
+import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.operators.scan.Scanner;
+import dev.tideline.operators.state.Reservation;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One core's part in a job. It runs a task to the end before adding its rows to the draft, so a
+ * failure costs that one split and never those that went before it.
+ */
+final class Driver {
+    /** A piece is all or nothing, so this bounds the work that a lost one wastes. */
+    private static final long OLDEST_DRAFT = 500 * MILLISECOND;
+
+    private static final int SCANNERS_PER_BUDGET = 48;
+    private static final long MOST_SENT_ROWS = 1 << 18;
+    private static final long MOST_HELD_ROWS = 1 << 21;
+
+    private static final long MOST_EARLY_INTERVAL = 64 * MILLISECOND;
+
+    private final TaskQueue taskQueue;
+    private final Host host;
+    private final Reservation scannerMemory;
+    private Scanner scanner;
+    private OutputBuffer first;
+    private OutputBuffer apart;
+
+    /** First rows leave at once. Later pieces wait ever longer, since larger ones merge more before they travel. */
+    private long earlyInterval;
+
+    Driver(TaskQueue taskQueue, Host host) {
+        this.taskQueue = taskQueue;
+        this.host = host;
+        this.scannerMemory = new Reservation(taskQueue.budget());
+    }
+
+    void run(Task task) {
+        Job job = taskQueue.fragment().job();
+        InjectedFailure injectedFailure =
+                InjectedFailure.draw(host, job.policy().failureRate());
+        try (MemoryBudget scratch = taskQueue.budget().child()) {
+            AttemptOutput result = attempt(task, injectedFailure, scratch);
+            if (injectedFailure == InjectedFailure.AFTER_DELIVERY) {
+                taskQueue.giveBack(task.split(), Reason.FAILED);
+                OutputBuffer alone = newDraft();
+                alone.add(task.split(), result);
+                taskQueue.deliver(alone);
+            } else if (task.apart()) {
+                apart = apart == null ? newDraft() : apart;
+                apart.add(task.split(), result);
+            } else {
+                first = first == null ? newDraft() : first;
+                first.add(task.split(), result);
+            }
+        } catch (InjectedFailure.Failure _) {
+            taskQueue.giveBack(task.split(), Reason.FAILED);
+        } catch (SegmentUnavailableException missing) {
+            taskQueue.lacksCopy(task.split(), missing.getMessage());
+        }
+    }
+
+    /** Delivers the drafts that are due, given the task that comes next, if any. */
+    void deliverDue(Task next) {
+        keepScannerIfCheap(next);
+        if (apart != null && (next == null || !next.apart() || isDue(apart))) {
+            taskQueue.deliver(apart);
+            apart = null;
+        }
+        if (first != null && (next == null || isDue(first))) {
+            taskQueue.deliver(first);
+            first = null;
+            earlyInterval = Math.clamp(3 * earlyInterval, 4 * MILLISECOND, MOST_EARLY_INTERVAL);
+        }
+    }
+
+    /** Its arrays only save time. Nobody says when a job is over, and a query may have hundreds. */
+    private void keepScannerIfCheap(Task next) {
+        MemoryBudget budget = taskQueue.budget();
+        if (scanner != null
+                && (next == null && host.computeBacklog() > 0
+                        || scanner.retainedBytes() > budget.limitBytes() / SCANNERS_PER_BUDGET
+                        || budget.isTight())) {
+            scanner = null;
+        }
+        scannerMemory.resize(scanner == null ? 0 : scanner.retainedBytes());
+    }
+
+    private boolean isDue(OutputBuffer outputBuffer) {
+        long age = host.nanos() - outputBuffer.startedAt();
+        return age > OLDEST_DRAFT
+                || outputBuffer.isLarge(host.sizes().memory().mostDraftBytes())
+                || switch (taskQueue.fragment().job().output().route()) {
+                    case OutputSpec.Route.Send(boolean early) ->
+                        outputBuffer.rows() >= MOST_SENT_ROWS
+                                || early && outputBuffer.rows() > 0 && age >= earlyInterval;
+                    case OutputSpec.Route.Hold _ -> outputBuffer.rows() >= MOST_HELD_ROWS;
+                };
+    }
+
+    private AttemptOutput attempt(Task task, InjectedFailure injectedFailure, MemoryBudget scratch) {
+        injectedFailure.failAt(InjectedFailure.BEFORE_READING);
+        // Earlier splits' rows have been merged into groups, which keep none of the scanned arrays.
+        if (scanner != null && taskQueue.fragment().job().output().form() instanceof OutputSpec.Form.Partials) {
+            scanner.recycle();
+        }
+        Gauges gauges = Gauges.of(taskQueue.fragment().job(), host::nanos);
+        AttemptOutput result = new AttemptOutput(
+                taskQueue.fragment().job().output().form(),
+                scratch,
+                gauges,
+                4 * host.sizes().mostBytesUnasked());
+        Sink out = Sink.of(
+                batch -> {
+                    result.add(batch);
+
+                    injectedFailure.failAt(InjectedFailure.MIDWAY);
+                },
+                () -> {});
+        Fragment fragment = taskQueue.fragment();
+        if (task.work() instanceof SplitData.Scan scan && !scan.partners().isEmpty()) {
+            fragment = fragment.with(scan.partners(), scratch);
+            scanner = fragment.newScanner();
+        }
+        Runnable finish = feed(fragment, task, scratch, gauges, gauges.leaving(out));
+        injectedFailure.failAt(InjectedFailure.MIDWAY);
+        // A roll call that began midway has left the split's groups incomplete.
+        if (taskQueue.isRollCall()) {
+            result.discard();
+            return result;
+        }
+        finish.run();
+        injectedFailure.failAt(InjectedFailure.BEFORE_DELIVERY);
+        return result;
+    }
+
+    /** Puts the split's rows through the chain, and returns what is left to do. */
+    private Runnable feed(Fragment fragment, Task task, MemoryBudget scratch, Gauges gauges, Sink out) {
+        if (fragment.hasNeighbours()) {
+            new PartitionJoins(taskQueue, (SplitData.Scan) task.work(), scratch, gauges).run(out);
+            return () -> {};
+        }
+        Map<Integer, List<Batch>> shuffled = fragment.job().source() instanceof Job.Source.Closing closing
+                ? NewlyClosed.pick(closing, task.shuffled())
+                : task.shuffled();
+        Sink in = fragment.open(shuffled, scratch, gauges, out);
+        switch (task.work()) {
+            case SplitData.Scan scan ->
+                scan.morsels().forEach(morsel -> gauges.scanning(fragment.job(), morsel, () -> scan(morsel, in)));
+            case SplitData.Buckets _ -> shuffled.get(Job.SOURCE).forEach(in::accept);
+        }
+        return in::finish;
+    }
+
+    private void scan(SplitData.Morsel morsel, Sink in) {
+        SegmentReader reader = taskQueue.readAhead().open(morsel);
+        if (taskQueue.isRollCall()) {
+            return;
+        }
+        scanner = scanner == null ? taskQueue.fragment().newScanner() : scanner;
+        Sink next = taskQueue.fragment().hasGrouping() ? scanner.recycling(in) : in;
+        scanner.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), taskQueue.untilStopped(next));
+        if (reader.hasReadDisk()) {
+            taskQueue.readAhead().neededDisk(scanner.fetchedOrdinals());
+        }
+    }
+
+    private OutputBuffer newDraft() {
+        return new OutputBuffer(taskQueue.fragment().job().output(), taskQueue.budget(), host.nanos());
+    }
+}

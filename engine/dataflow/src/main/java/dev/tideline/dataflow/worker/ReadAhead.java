@@ -1,0 +1,110 @@
+package dev.tideline.dataflow.worker;
+
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.dataflow.protocol.SplitData;
+import java.util.Collection;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Once a job has had to wait for the disk, reads its next morsels on other threads. The disk then works while the core does, and the core is
+ * free for other queries meanwhile. A job whose data is cached never starts this. Thread-safe.
+ */
+final class ReadAhead {
+    private static final int MORSELS_PER_CORE = 3;
+
+    private final Executor readers;
+    private final int cores;
+    private final SegmentSource segments;
+    private final MemoryBudget budget;
+    private final Map<SplitData.Morsel, CompletableFuture<SegmentReader>> reads = new IdentityHashMap<>();
+
+    /** Those that the latest scan from disk fetched. A selective filter needs most columns too seldom to read them ahead. */
+    private volatile List<Integer> columns;
+
+    ReadAhead(Executor readers, int cores, SegmentSource segments, MemoryBudget budget) {
+        this.readers = readers;
+        this.cores = cores;
+        this.segments = segments;
+        this.budget = budget;
+    }
+
+    void neededDisk(List<Integer> fetchedColumns) {
+        columns = fetchedColumns;
+    }
+
+    /** Starts reading for the first of these tasks. Returns what the very first still waits for, or null. */
+    CompletableFuture<?> prepare(Collection<Task> upcoming) {
+        return columns == null || upcoming.isEmpty() ? null : startReads(upcoming);
+    }
+
+    /** If reading ahead failed, the scan tries again and meets the error itself. */
+    SegmentReader open(SplitData.Morsel morsel) {
+        SegmentReader prepared = columns == null ? null : take(morsel);
+        return prepared != null ? prepared : segments.open(morsel.segment(), morsel.checksum());
+    }
+
+    /** For a task that has ended or been given back, whether or not it got to all of its morsels. */
+    void release(Task task) {
+        if (columns != null) {
+            morsels(task).forEach(this::take);
+        }
+    }
+
+    private synchronized CompletableFuture<?> startReads(Collection<Task> upcoming) {
+        int most = budget.isTight() ? 1 : MORSELS_PER_CORE * cores;
+        upcoming.stream()
+                .flatMap(task -> morsels(task).stream())
+                .limit(most)
+                .forEach(morsel -> reads.computeIfAbsent(morsel, this::read));
+        return morsels(upcoming.iterator().next()).stream()
+                .map(reads::get)
+                .filter(read -> read != null && !read.isDone())
+                .findFirst()
+                .orElse(null);
+    }
+
+    private CompletableFuture<SegmentReader> read(SplitData.Morsel morsel) {
+        CompletableFuture<SegmentReader> read = new CompletableFuture<>();
+        readers.execute(() -> {
+            try {
+                if (!budget.isClosed() && !read.isDone()) {
+                    SegmentReader reader = segments.open(morsel.segment(), morsel.checksum())
+                            .holding(morsel.fromRow(), morsel.toRow(), columns);
+                    budget.reserve(reader.heldBytes());
+                    if (!read.complete(reader)) {
+                        budget.reserve(-reader.heldBytes());
+                    }
+                }
+            } catch (SegmentUnavailableException | SqlException _) {
+                // Reading ahead is only a saving.
+            } finally {
+                read.complete(null);
+            }
+        });
+        return read;
+    }
+
+    private SegmentReader take(SplitData.Morsel morsel) {
+        CompletableFuture<SegmentReader> read;
+        synchronized (this) {
+            read = reads.remove(morsel);
+        }
+        if (read == null || read.complete(null) || read.join() == null) {
+            return null;
+        }
+        budget.reserve(-read.join().heldBytes());
+        return read.join();
+    }
+
+    private static List<SplitData.Morsel> morsels(Task task) {
+        return task.work() instanceof SplitData.Scan scan ? scan.morsels() : List.of();
+    }
+}

@@ -1,0 +1,254 @@
+package dev.tideline.dataflow.worker;
+
+import dev.tideline.columns.Heap;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.dataflow.host.Durations;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.dataflow.protocol.Delay;
+import dev.tideline.dataflow.protocol.Errors;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.JobId;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Outbox;
+import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.protocol.Readings;
+import dev.tideline.dataflow.protocol.ShuffleInputs;
+import dev.tideline.dataflow.protocol.TaskOutput;
+import dev.tideline.dataflow.roster.SplitSource;
+import dev.tideline.dataflow.schedule.JobRegistry;
+import dev.tideline.dataflow.schedule.RelayTree;
+import dev.tideline.dataflow.schedule.StageScheduler;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** The middle of the merge tree: has the splits of a cell, or of a few, done under a ledger of its own, and passes them up merged. */
+final class Relay implements StageScheduler.Client {
+
+    private static final long COMPLAIN_AGAIN = 100 * Durations.MILLISECOND;
+
+    private final Outbox post;
+    private final Host host;
+    private final JobId id;
+    private final Job job;
+    private final MemoryBudget budget;
+    private final StageScheduler coordinator;
+    private final long startedAt;
+    private final long queryStartedAt;
+    private final Map<Long, Long> complainedAt = new HashMap<>();
+    private ShuffleInputs shuffled;
+    private List<TaskOutput> gathered = new ArrayList<>();
+    private Counts counts = Counts.NONE;
+    private List<Delay> delays = List.of();
+    private long reroutedAt;
+    private long bytesSinceAsked;
+    private boolean sentRows;
+    private boolean merging;
+    private boolean complete;
+    private boolean stopped;
+
+    private Relay(
+            JobRegistry jobRegistry, Message.Delegate delegate, Job job, SplitSource splits, MemoryBudget budget) {
+        this.post = jobRegistry.post();
+        this.host = post.host();
+        this.id = delegate.job();
+        this.job = job;
+        this.budget = budget;
+        this.shuffled = delegate.shuffled();
+        this.coordinator = jobRegistry.coordinate(id.query(), job, delegate.definition(), splits, this);
+        this.startedAt = host.nanos();
+        this.reroutedAt = startedAt;
+        this.queryStartedAt = startedAt - delegate.queryAgeNanos();
+    }
+
+    /** Empty if this node's catalog lacks some of the splits, which it then asks to have spelled out. */
+    static Optional<Relay> of(JobRegistry jobRegistry, Message.Delegate delegate, MemoryBudget budget) {
+        Job job = Outbox.JOBS.decode(delegate.definition());
+        Snapshot snapshot = jobRegistry.host().latestSnapshot();
+        Optional<TableSnapshot> table = job.source() instanceof Job.Source.Table source
+                ? Optional.ofNullable(
+                        snapshot.tables().get(source.scan().table().name()))
+                : Optional.empty();
+        IntStream.Builder lacking = IntStream.builder();
+        Optional<SplitSource> splits = SplitSource.read(delegate.splits(), table, lacking);
+        if (splits.isEmpty()) {
+            jobRegistry
+                    .post()
+                    .reply(new Message.Lacking(delegate.job(), lacking.build().toArray()));
+        }
+        return splits.map(roster -> new Relay(jobRegistry, delegate, job, roster, budget));
+    }
+
+    void start(boolean rollCall) {
+        proceed(rollCall);
+        coordinator.start();
+        host.controlAfter(RelayTree.reportInterval(0), this::tick);
+    }
+
+    void proceed(boolean rollCall) {
+        bytesSinceAsked = 0;
+        if (rollCall) {
+            coordinator.rollCall();
+        }
+    }
+
+    void reroute(ShuffleInputs located) {
+        shuffled = located;
+        reroutedAt = host.nanos();
+        coordinator.rerouted();
+    }
+
+    void stop() {
+        stopped = true;
+        coordinator.stop();
+    }
+
+    @Override
+    public void accepted(TaskOutput piece, int[] counted) {
+        gathered.add(piece);
+        if (piece.content() instanceof TaskOutput.Sent sent && !sent.batches().isEmpty()) {
+            bytesSinceAsked += sent.bytes();
+            if (!sentRows && job.output().route().equals(new OutputSpec.Route.Send(true))) {
+                sentRows = true;
+                passUp();
+            }
+        }
+    }
+
+    @Override
+    public void completed() {
+        complete = true;
+        passUp();
+    }
+
+    @Override
+    public void failed(SqlException error) {
+        stopped = true;
+        post.reply(Errors.report(id, error));
+    }
+
+    @Override
+    public void stranded() {
+        if (gathered.isEmpty() && !merging) {
+            post.reply(new Message.Stranded(id));
+        }
+    }
+
+    @Override
+    public void attempted(Counts more) {
+        counts = counts.plus(more);
+    }
+
+    @Override
+    public void delayed(List<Delay> now) {
+        delays = now;
+    }
+
+    @Override
+    public boolean congested() {
+        return bytesSinceAsked > host.sizes().mostBytesUnasked();
+    }
+
+    @Override
+    public ShuffleInputs shuffled() {
+        return shuffled;
+    }
+
+    /** Each reducer reports the same pieces, and the gateway need not hear it from all. */
+    @Override
+    public void unserved(List<Long> pieces, boolean lost) {
+        long now = host.nanos();
+        List<Long> news = pieces.stream()
+                .filter(piece -> now - complainedAt.getOrDefault(piece, now - COMPLAIN_AGAIN) >= COMPLAIN_AGAIN)
+                .toList();
+        news.forEach(piece -> complainedAt.put(piece, now));
+        if (!news.isEmpty()) {
+            post.reply(new Message.Unserved(id, news, lost));
+        }
+    }
+
+    @Override
+    public void outdated() {
+        if (host.nanos() - reroutedAt > COMPLAIN_AGAIN) {
+            reroute(shuffled);
+        }
+    }
+
+    @Override
+    public long queryAgeNanos() {
+        return host.nanos() - queryStartedAt;
+    }
+
+    private void tick() {
+        if (stopped) {
+            return;
+        }
+        if (merging) {
+            report(List.of(), false);
+        }
+        passUp();
+        host.controlAfter(RelayTree.reportInterval(host.nanos() - startedAt), this::tick);
+    }
+
+    private void passUp() {
+        if (merging || stopped) {
+            return;
+        }
+        List<TaskOutput> pieces = gathered;
+        boolean last = complete;
+        gathered = new ArrayList<>();
+        if (pieces.size() < 2 || job.output().route() instanceof OutputSpec.Route.Hold) {
+            report(pieces, last);
+            return;
+        }
+        merging = true;
+        host.computeFirst(() -> {
+            List<TaskOutput> merged = mergeOrBypass(pieces);
+            host.control(() -> {
+                merging = false;
+                report(merged, last);
+                if (complete) {
+                    passUp();
+                }
+            });
+        });
+    }
+
+    /** Merging here only saves the gateway work, so if it fails the pieces go up as they are. */
+    private List<TaskOutput> mergeOrBypass(List<TaskOutput> pieces) {
+        if (InjectedFailure.draw(host, job.policy().failureRate()) != InjectedFailure.NOWHERE) {
+            return pieces;
+        }
+        try (MemoryBudget scratch = budget.child()) {
+            Collector collector = Collector.of(job.output().form(), scratch);
+            pieces.forEach(
+                    piece -> ((TaskOutput.Sent) piece.content()).batches().forEach(collector::merge));
+            int[] splits = pieces.stream()
+                    .flatMapToInt(piece -> Arrays.stream(piece.splits()))
+                    .distinct()
+                    .toArray();
+            Readings readings = pieces.stream().map(TaskOutput::readings).reduce(Readings.NONE, Readings::plus);
+            return List.of(new TaskOutput(splits, new TaskOutput.Sent(collector.drain()), readings));
+        } catch (RuntimeException _) {
+            return pieces;
+        } catch (OutOfMemoryError failure) {
+            Heap.survive(failure);
+            return pieces;
+        }
+    }
+
+    private void report(List<TaskOutput> pieces, boolean last) {
+        post.reply(new Message.Relayed(
+                id, pieces.stream().map(TaskOutput::packed).toList(), counts, delays, congested(), last));
+        counts = Counts.NONE;
+        stopped |= last;
+    }
+}

@@ -1,0 +1,256 @@
+package dev.tideline.dataflow.worker;
+
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.Errors;
+import dev.tideline.dataflow.protocol.JobId;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Message.Returned.Reason;
+import dev.tideline.dataflow.protocol.Outbox;
+import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.dataflow.protocol.TaskOutput;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's queue of tasks for one job. The control thread adds to it, and drivers take from it. */
+final class TaskQueue {
+
+    private static final Logger LOG = LoggerFactory.getLogger(TaskQueue.class);
+    private final Outbox post;
+    private final Host host;
+    private final JobId id;
+    private final byte[] definition;
+    private final ReadAhead readAhead;
+    private final MemoryBudget budget;
+    private final ShuffleStore shuffleStore;
+    private final Fetches fetches;
+    private final Object building = new Object();
+    private volatile Fragment fragment;
+    private volatile boolean rollCall;
+    private volatile boolean stopped;
+
+    // Guarded by this.
+    private final ArrayDeque<Task> queue = new ArrayDeque<>();
+    private final ArrayDeque<Driver> idleDrivers = new ArrayDeque<>();
+    private int sequence;
+    private long queuedWeight;
+    private long reportBelowWeight;
+    private long bytesSinceAsked;
+    private volatile boolean lackedCopy;
+
+    TaskQueue(
+            Outbox post,
+            JobId id,
+            byte[] definition,
+            SegmentSource segments,
+            MemoryBudget budget,
+            ShuffleStore shuffleStore) {
+        this.post = post;
+        this.host = post.host();
+        this.id = id;
+        this.definition = definition;
+        this.readAhead = new ReadAhead(host::read, host.cores(), segments, budget);
+        this.budget = budget;
+        this.shuffleStore = shuffleStore;
+        this.fetches = new Fetches(post, id, budget, this::enqueue);
+        for (int core = 0; core < host.cores(); core++) {
+            idleDrivers.add(new Driver(this, host));
+        }
+    }
+
+    synchronized void add(Message.Assign assign) {
+        rollCall |= assign.rollCall();
+        if (assign.sequence() > sequence) {
+            sequence = assign.sequence();
+            fetches.relocate(assign.shuffled());
+        }
+        for (int i = 0; i < assign.splits().length; i++) {
+            int split = assign.splits()[i];
+            switch (assign.work().get(i)) {
+                case SplitData.Scan scan -> enqueue(new Task(split, scan, assign.apart(), Map.of()));
+                case SplitData.Buckets buckets -> fetches.add(split, buckets, assign.apart());
+            }
+        }
+        // Asking early keeps the queue from running dry while the answer travels.
+        reportBelowWeight = queuedWeight / 3;
+        bytesSinceAsked = 0;
+    }
+
+    void receive(Message.Fetched fetched) {
+        try {
+            fetches.receive(fetched);
+        } catch (SqlException noRoom) {
+            fail(noRoom);
+        }
+    }
+
+    synchronized boolean isIdle() {
+        return fetches.isIdle() && idleDrivers.size() == host.cores();
+    }
+
+    /** If the report of its error was lost, the job is started afresh and meets it again. */
+    boolean hasFailed() {
+        return stopped;
+    }
+
+    void stop() {
+        stopped = true;
+        fetches.stop();
+        budget.close();
+    }
+
+    /** The same sink, which throws once the job has been stopped. */
+    Sink untilStopped(Sink sink) {
+        return Sink.of(
+                rows -> {
+                    if (stopped) {
+                        throw new SqlException(SqlState.CANCELLED, "The query has ended.");
+                    }
+                    sink.accept(rows);
+                },
+                sink::finish);
+    }
+
+    /** Built by the first driver to need it, off the control thread. */
+    Fragment fragment() {
+        if (fragment == null) {
+            synchronized (building) {
+                if (fragment == null) {
+                    // Broadcast rows stay here both encoded and decoded.
+                    budget.reserve(2L * definition.length);
+                    fragment = new Fragment(Outbox.JOBS.decode(definition), budget);
+                }
+            }
+        }
+        return fragment;
+    }
+
+    ReadAhead readAhead() {
+        return readAhead;
+    }
+
+    MemoryBudget budget() {
+        return budget;
+    }
+
+    boolean isRollCall() {
+        return rollCall;
+    }
+
+    void giveBack(int split, Reason reason) {
+        post.reply(new Message.Returned(id, new int[] {split}, reason));
+    }
+
+    /** Only the first is logged, since a failed disk has thousands. */
+    void lacksCopy(int split, String why) {
+        if (!lackedCopy) {
+            lackedCopy = true;
+            LOG.info("{} must read from another replica: {}", id.query(), why);
+        }
+        giveBack(split, Reason.NO_COPY);
+    }
+
+    void deliver(OutputBuffer outputBuffer) {
+        TaskOutput piece = outputBuffer.finish(shuffleStore);
+        post.reply(new Message.Delivered(id, piece));
+        if (piece.content() instanceof TaskOutput.Sent sent) {
+            countSent(sent.bytes());
+        }
+    }
+
+    private synchronized void countSent(long bytes) {
+        bytesSinceAsked += bytes;
+        if (bytesSinceAsked > host.sizes().mostBytesUnasked() && !queue.isEmpty()) {
+            post.reply(new Message.Returned(
+                    id, queue.stream().mapToInt(Task::split).toArray(), Reason.NOT_STARTED));
+            queue.forEach(fetches::release);
+            queue.forEach(readAhead::release);
+            queue.clear();
+            queuedWeight = 0;
+        }
+    }
+
+    private synchronized void enqueue(Task task) {
+        // Second attempts are already late.
+        if (task.apart()) {
+            queue.addFirst(task);
+        } else {
+            queue.addLast(task);
+        }
+        queuedWeight += task.work().weight();
+        Driver driver = idleDrivers.poll();
+        if (driver != null) {
+            host.computeFirst(() -> step(driver));
+        }
+    }
+
+    /** Runs tasks for one turn. Turns are equal in time, so a light query is not held to the pace of heavy ones. */
+    private void step(Driver driver) {
+        if (stopped) {
+            return;
+        }
+        try {
+            long startedAt = host.nanos();
+            Task next;
+            do {
+                if (awaitedRead() instanceof CompletableFuture<?> read) {
+                    read.thenRun(() -> host.compute(() -> step(driver)));
+                    return;
+                }
+                Task task = take();
+                if (task != null) {
+                    driver.run(task);
+                    fetches.release(task);
+                    readAhead.release(task);
+                }
+                next = peek();
+                driver.deliverDue(next);
+            } while (next != null && !stopped && !host.isTurnOver(startedAt));
+            if (next != null || !retire(driver)) {
+                host.compute(() -> step(driver));
+            }
+        } catch (RuntimeException | Error failure) {
+            fail(failure);
+        }
+    }
+
+    private void fail(Throwable failure) {
+        // Work that was told to stop may give up with an error, which is no news to the gateway.
+        if (!stopped) {
+            stopped = true;
+            post.reply(
+                    Errors.report(id, failure instanceof SqlException error ? shuffleStore.explain(error) : failure));
+        }
+    }
+
+    private synchronized Task take() {
+        Task task = queue.poll();
+        if (task != null) {
+            if (queuedWeight <= reportBelowWeight) {
+                reportBelowWeight = 0;
+                post.reply(new Message.Progress(id, sequence, queuedWeight, host.computeBacklog()));
+            }
+            queuedWeight -= task.work().weight();
+        }
+        return task;
+    }
+
+    private synchronized CompletableFuture<?> awaitedRead() {
+        return rollCall ? null : readAhead.prepare(queue);
+    }
+
+    private synchronized Task peek() {
+        return queue.peek();
+    }
+
+    private synchronized boolean retire(Driver driver) {
+        return queue.isEmpty() && idleDrivers.add(driver);
+    }
+}

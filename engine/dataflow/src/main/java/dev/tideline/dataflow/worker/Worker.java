@@ -1,0 +1,183 @@
+package dev.tideline.dataflow.worker;
+
+import static dev.tideline.dataflow.host.Durations.SECOND;
+
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.dataflow.protocol.JobId;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Outbox;
+import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.dataflow.schedule.JobRegistry;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The work that this node does for other nodes' queries. All of it can be redone, so any of it may be forgotten. */
+public final class Worker {
+    public static final long INQUIRY_INTERVAL = SECOND;
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+    private static final int MOST_UNANSWERED = 5;
+
+    private final class Visit {
+        final MemoryBudget budget = nodeBudget.child();
+        final ShuffleStore shuffleStore = new ShuffleStore(post, budget.child());
+        final Map<JobId, TaskQueue> assignments = new LinkedHashMap<>();
+        final Map<JobId, Relay> relays = new LinkedHashMap<>();
+        long vouchedAt = Long.MIN_VALUE;
+        int unanswered;
+    }
+
+    private final Outbox post;
+    private final JobRegistry jobRegistry;
+    private final SegmentSource segments;
+    private final MemoryBudget nodeBudget;
+    private final Consumer<QueryId> whenAbandoned;
+    private final Map<QueryId, Visit> visits = new HashMap<>();
+
+    public Worker(
+            JobRegistry jobRegistry, SegmentSource segments, MemoryBudget nodeBudget, Consumer<QueryId> whenAbandoned) {
+        this.post = jobRegistry.post();
+        this.jobRegistry = jobRegistry;
+        this.segments = segments;
+        this.nodeBudget = nodeBudget;
+        this.whenAbandoned = whenAbandoned;
+    }
+
+    public void receive(int from, Message.ToWorker message) {
+        switch (message) {
+            case Message.Assign assign -> assign(assign);
+            case Message.Define define -> define(define.job(), define.definition());
+            case Message.Poll poll -> {
+                TaskQueue assignment = assignment(poll.job());
+                if (assignment == null || assignment.isIdle()) {
+                    post.reply(new Message.Idle(poll.job(), poll.sequence()));
+                }
+            }
+            case Message.Withdraw withdraw -> withdraw(withdraw.job());
+            case Message.Fetch fetch -> {
+                Visit visit = visits.get(fetch.query());
+                if (visit == null) {
+                    post.send(from, new Message.Fetched(fetch.query(), fetch.request(), Map.of(), fetch.pieces()));
+                } else {
+                    visit.shuffleStore.serve(from, fetch);
+                }
+            }
+            case Message.Fetched fetched -> {
+                Visit visit = visits.get(fetched.query());
+                if (visit != null) {
+                    visit.assignments.values().forEach(assignment -> assignment.receive(fetched));
+                }
+            }
+        }
+    }
+
+    public void receive(Message.ToRelay message) {
+        Visit visit = visits.get(message.job().query());
+        Relay relay = visit == null ? null : visit.relays.get(message.job());
+        switch (message) {
+            case Message.Delegate delegate when relay == null -> startRelay(delegate);
+            case Message.Proceed proceed when relay != null -> relay.proceed(proceed.rollCall());
+            case Message.Reroute reroute when relay != null -> relay.reroute(reroute.shuffled());
+            case Message.Dismiss _ when relay != null -> relay.stop();
+            default -> {
+                // A repeat, or news for a relay that is gone.
+            }
+        }
+    }
+
+    public void stillRunning(Message.Running news) {
+        Visit visit = visits.get(news.query());
+        if (visit != null && news.at() > visit.vouchedAt) {
+            visit.vouchedAt = news.at();
+            visit.unanswered = 0;
+            if (news.query().gateway() != post.host().self()) {
+                jobRegistry.passOn(news);
+            }
+        }
+    }
+
+    public void close(QueryId query) {
+        Visit visit = visits.remove(query);
+        if (visit != null) {
+            visit.assignments.values().forEach(TaskQueue::stop);
+            visit.relays.values().forEach(Relay::stop);
+            visit.shuffleStore.close();
+            visit.budget.close();
+        }
+    }
+
+    private void assign(Message.Assign assign) {
+        TaskQueue assignment = define(assign.job(), assign.definition());
+        // Without the definition it stays undone, until a poll finds this node idle.
+        if (assignment != null) {
+            assignment.add(assign);
+        }
+    }
+
+    private TaskQueue define(JobId job, byte[] definition) {
+        TaskQueue assignment = assignment(job);
+        if (assignment == null && definition.length > 0) {
+            Visit visit = visit(job);
+            assignment = new TaskQueue(post, job, definition, segments, visit.budget.child(), visit.shuffleStore);
+            visit.assignments.put(job, assignment);
+        }
+        return assignment;
+    }
+
+    private void startRelay(Message.Delegate delegate) {
+        Visit visit = visit(delegate.job());
+        jobRegistry.open(delegate.job().query());
+        Relay.of(jobRegistry, delegate, visit.budget).ifPresent(relay -> {
+            visit.relays.put(delegate.job(), relay);
+            relay.start(delegate.rollCall());
+        });
+    }
+
+    private TaskQueue assignment(JobId job) {
+        Visit visit = visits.get(job.query());
+        TaskQueue assignment = visit == null ? null : visit.assignments.get(job);
+        if (assignment != null && assignment.hasFailed()) {
+            withdraw(job);
+            return null;
+        }
+        return assignment;
+    }
+
+    private void withdraw(JobId job) {
+        Visit visit = visits.get(job.query());
+        TaskQueue assignment = visit == null ? null : visit.assignments.remove(job);
+        if (assignment != null) {
+            assignment.stop();
+        }
+    }
+
+    private Visit visit(JobId job) {
+        return visits.computeIfAbsent(job.query(), query -> {
+            LOG.debug("{} has work here", query);
+            inquireLater(query);
+            return new Visit();
+        });
+    }
+
+    private void inquireLater(QueryId query) {
+        post.host().controlAfter(INQUIRY_INTERVAL, () -> {
+            Visit visit = visits.get(query);
+            if (visit == null) {
+                return;
+            }
+            if (++visit.unanswered > MOST_UNANSWERED) {
+                LOG.info("{} is dropped here, since its gateway is silent", query);
+                whenAbandoned.accept(query);
+                return;
+            }
+            if (visit.unanswered > 1) {
+                post.send(query.gateway(), new Message.Inquire(query));
+            }
+            inquireLater(query);
+        });
+    }
+}

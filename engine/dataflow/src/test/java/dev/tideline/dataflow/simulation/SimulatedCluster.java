@@ -1,0 +1,126 @@
+package dev.tideline.dataflow.simulation;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.protocol.Outbox;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+
+/** Real engines on one thread, with simulated time, processors and network. A seed decides everything. */
+public final class SimulatedCluster {
+    /** The shares of messages that are lost, repeated, or held up long enough for many others to pass. */
+    public record Network(double lost, double repeated, double delayed) {
+        public static final Network RELIABLE = new Network(0, 0, 0);
+    }
+
+    private static final long MOST_MESSAGES_PER_NODE = 20_000;
+
+    private record Event(long time, long order, Runnable action) {}
+
+    final SplittableRandom random;
+    final Sizes sizes;
+    final long memoryBytes;
+    final Dataset dataset;
+    final Snapshot snapshot;
+    private final Network network;
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::time).thenComparingLong(Event::order));
+    boolean someCatalogsLag = true;
+    private long now;
+    private long eventCount;
+    private long messageCount;
+    private long trace;
+
+    public SimulatedCluster(
+            long seed, int nodeCount, Dataset dataset, Snapshot snapshot, Sizes sizes, Network network) {
+        this(seed, nodeCount, dataset, snapshot, sizes, network, 1L << 30);
+    }
+
+    /** @param memoryBytes each node's budget for queries */
+    public SimulatedCluster(
+            long seed,
+            int nodeCount,
+            Dataset dataset,
+            Snapshot snapshot,
+            Sizes sizes,
+            Network network,
+            long memoryBytes) {
+        this.memoryBytes = memoryBytes;
+        this.random = new SplittableRandom(seed);
+        this.dataset = dataset;
+        this.snapshot = snapshot;
+        this.sizes = sizes;
+        this.network = network;
+        for (int node = 0; node < nodeCount; node++) {
+            nodes.add(new SimulatedNode(this, node, 1 + random.nextInt(2)));
+        }
+    }
+
+    public SimulatedNode node(int number) {
+        return nodes.get(number);
+    }
+
+    public List<SimulatedNode> nodes() {
+        return nodes;
+    }
+
+    public void letEveryCatalogCatchUp() {
+        someCatalogsLag = false;
+    }
+
+    public long now() {
+        return now;
+    }
+
+    /** A digest of every message so far, and of when it was sent. */
+    public long trace() {
+        return trace;
+    }
+
+    public void after(long delayNanos, Runnable action) {
+        events.add(new Event(now + delayNanos, eventCount++, action));
+    }
+
+    /** Returns whether the condition came true in time. */
+    public boolean runUntil(BooleanSupplier condition, long mostNanos) {
+        long end = now + mostNanos;
+        while (!condition.getAsBoolean()) {
+            if (events.isEmpty() || events.peek().time() > end) {
+                now = end;
+                return false;
+            }
+            Event event = events.poll();
+            now = event.time();
+            event.action().run();
+        }
+        return true;
+    }
+
+    void transmit(SimulatedNode from, int to, byte[] message) {
+        trace = (trace * 31 + now) * 31 + (long) to * message.length;
+        if (++messageCount > MOST_MESSAGES_PER_NODE * nodes.size()) {
+            throw new AssertionError("A storm of messages after %d ms, such as %s"
+                    .formatted(now / MILLISECOND, Outbox.MESSAGES.decode(message)));
+        }
+        SimulatedNode receiver = nodes.get(to);
+        if (random.nextDouble() < network.lost() || from.isMute() || receiver.isDeaf()) {
+            return;
+        }
+        for (int copies = random.nextDouble() < network.repeated() ? 2 : 1; copies > 0; copies--) {
+            if (random.nextDouble() < network.delayed()) {
+                after(random.nextLong(300 * MILLISECOND), () -> receiver.arrive(from, message));
+            } else {
+                after(
+                        from.inOrderDelay(to, random.nextLong(MILLISECOND / 10, MILLISECOND)),
+                        () -> receiver.arrive(from, message));
+            }
+        }
+    }
+}

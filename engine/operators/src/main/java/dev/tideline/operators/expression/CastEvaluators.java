@@ -1,0 +1,132 @@
+package dev.tideline.operators.expression;
+
+import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.text.ValueText;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+
+/** Checked conversions, rounding as PostgreSQL does: decimals half away from zero, doubles half to even. */
+final class CastEvaluators extends Evaluator {
+    /** PostgreSQL keeps this much of a double that becomes a decimal. */
+    private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
+
+    private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
+    private static final long LARGEST_EXACT_DOUBLE = 1L << 53;
+
+    private final Type from;
+    private final Type to;
+    private final Evaluator operand;
+
+    private CastEvaluators(Type from, Type to, Evaluator operand) {
+        this.from = from;
+        this.to = to;
+        this.operand = operand;
+    }
+
+    static Evaluator of(Type from, Type to, Evaluator operand) {
+        boolean widens = from.isInteger() && to.isInteger() && Exact.greatest(from) <= Exact.greatest(to);
+        return from.equals(to) || widens || from.equals(Type.REAL) && to.equals(Type.DOUBLE)
+                ? operand
+                : new CastEvaluators(from, to, operand);
+    }
+
+    @Override
+    Vector evaluate(ActiveRows input) {
+        Vector source = operand.evaluate(input);
+        Vector result = inLongs(source, input.size());
+        return result != null ? result : RowByRow.apply(to, values -> convert(values[0]), source);
+    }
+
+    /** The common conversions, without boxing. Null if this is not one, or a value is too large. */
+    private Vector inLongs(Vector source, int size) {
+        if (from.equals(Type.TEXT)
+                || from.layout() == Type.Layout.DOUBLE
+                || to.equals(Type.REAL)
+                || to.equals(Type.TEXT)
+                || to.equals(Type.BOOLEAN)) {
+            return null;
+        }
+        long[] values = Exact.longs(source);
+        if (values == null) {
+            return null;
+        }
+        if (to.equals(Type.DOUBLE)) {
+            return toDoubles(values, source.nulls(), size);
+        }
+        if (from.equals(Type.TIMESTAMP) || from.equals(Type.DATE)) {
+            return new LongVector(betweenDaysAndMicros(values, source.nulls(), size), source.nulls(), size);
+        }
+        long[] scaled = to.scale() < from.scale() ? null : Exact.scaleUp(values, size, to.scale() - from.scale());
+        return scaled == null ? null : Exact.vector(scaled, source.nulls(), size, to);
+    }
+
+    private long[] betweenDaysAndMicros(long[] values, boolean[] nulls, int size) {
+        long[] result = new long[size];
+        if (to.equals(Type.DATE)) {
+            for (int i = 0; i < size; i++) {
+                result[i] = Math.floorDiv(values[i], Exact.MICROS_PER_DAY);
+            }
+        } else {
+            for (int i = 0; i < size; i++) {
+                if (values[i] > Long.MAX_VALUE / Exact.MICROS_PER_DAY && !Masks.isSet(nulls, i)) {
+                    throw Exact.outOfRange(to);
+                }
+                result[i] = values[i] * Exact.MICROS_PER_DAY;
+            }
+        }
+        return result;
+    }
+
+    /** A quotient of two doubles that are both exact is correctly rounded. */
+    private Vector toDoubles(long[] values, boolean[] nulls, int size) {
+        if (from.scale() > Type.MAX_LONG_PRECISION) {
+            return null;
+        }
+        double divisor = Exact.powerOfTen(from.scale());
+        double[] result = new double[size];
+        for (int i = 0; i < size; i++) {
+            boolean exact = values[i] < LARGEST_EXACT_DOUBLE && values[i] > -LARGEST_EXACT_DOUBLE;
+            result[i] = exact
+                    ? values[i] / divisor
+                    : BigDecimal.valueOf(values[i], from.scale()).doubleValue();
+        }
+        return new DoubleVector(result, nulls, size);
+    }
+
+    private Object convert(Object value) {
+        if (value instanceof String text) {
+            return ValueText.parse(to, text);
+        }
+        return switch (to.kind()) {
+            case TEXT -> from.equals(Type.BOOLEAN) ? String.valueOf((long) value != 0) : ValueText.format(from, value);
+            case BOOLEAN -> (long) value != 0 ? 1L : 0L;
+            case DOUBLE -> Exact.number(value, from).doubleValue();
+            case REAL ->
+                value instanceof Double number
+                        ? narrowed(number)
+                        : (double) Exact.number(value, from).floatValue();
+            default -> Exact.box(value instanceof Double number ? exact(number) : Exact.number(value, from), to);
+        };
+    }
+
+    private BigDecimal exact(double number) {
+        if (!Double.isFinite(number)) {
+            throw Exact.outOfRange(to);
+        }
+        return to.isInteger()
+                ? new BigDecimal(Math.rint(number))
+                : new BigDecimal(number, from.equals(Type.REAL) ? REAL_DIGITS : DOUBLE_DIGITS);
+    }
+
+    private static double narrowed(double number) {
+        float real = (float) number;
+        if (Float.isInfinite(real) && Double.isFinite(number) || real == 0 && number != 0) {
+            throw Exact.outOfRange(Type.REAL);
+        }
+        return real;
+    }
+}

@@ -1,0 +1,16 @@
+package dev.tideline.operators.expression;
+
+import dev.tideline.columns.Vector;
+
+final class ColumnValue extends Evaluator {
+    private final int column;
+
+    ColumnValue(int column) {
+        this.column = column;
+    }
+
+    @Override
+    Vector evaluate(ActiveRows input) {
+        return input.column(column);
+    }
+}

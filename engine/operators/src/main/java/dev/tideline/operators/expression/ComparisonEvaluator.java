@@ -1,0 +1,105 @@
+package dev.tideline.operators.expression;
+
+import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.TextVector;
+import dev.tideline.columns.Values;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.WideVector;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
+
+/** Compares two values of one type. */
+final class ComparisonEvaluator extends Evaluator {
+    /** The outcomes of a comparison, as bits. */
+    static final int BELOW = 1;
+
+    static final int SAME = 2;
+    static final int ABOVE = 4;
+
+    private final int accepted;
+    private final boolean nullsMatch;
+    private final Evaluator left;
+    private final Evaluator right;
+
+    private ComparisonEvaluator(int accepted, boolean nullsMatch, Evaluator left, Evaluator right) {
+        this.accepted = accepted;
+        this.nullsMatch = nullsMatch;
+        this.left = left;
+        this.right = right;
+    }
+
+    static Evaluator of(Call call, Evaluator left, Evaluator right) {
+        int accepted = switch (call.function()) {
+            case LESS -> BELOW;
+            case LESS_OR_EQUAL -> BELOW | SAME;
+            case GREATER -> ABOVE;
+            case GREATER_OR_EQUAL -> ABOVE | SAME;
+            case NOT_EQUAL -> BELOW | ABOVE;
+            default -> SAME;
+        };
+        boolean nullsMatch = call.function() == Function.NOT_DISTINCT;
+        if (!nullsMatch && call.arguments().get(1) instanceof Literal literal && Threshold.handles(literal.value())) {
+            return new Threshold(accepted, left, (Number) literal.value());
+        }
+        return new ComparisonEvaluator(accepted, nullsMatch, left, right);
+    }
+
+    @Override
+    Vector evaluate(ActiveRows input) {
+        int size = input.size();
+        Vector first = left.evaluate(input);
+        Vector second = right.evaluate(input);
+        long[] result = compare(first, second, size);
+        boolean[] nulls = Masks.either(first.nulls(), second.nulls(), size);
+        if (!nullsMatch || nulls == null) {
+            return new LongVector(result, nulls, size);
+        }
+        for (int i = 0; i < size; i++) {
+            if (nulls[i]) {
+                result[i] = first.isNull(i) == second.isNull(i) ? 1 : 0;
+            }
+        }
+        return new LongVector(result, null, size);
+    }
+
+    private long[] compare(Vector first, Vector second, int size) {
+        long[] result = new long[size];
+        switch (first) {
+            case LongVector vector -> {
+                long[] these = vector.values();
+                long[] those = ((LongVector) second).values();
+                for (int i = 0; i < size; i++) {
+                    result[i] = accepts(Long.compare(these[i], those[i]));
+                }
+            }
+            case DoubleVector vector -> {
+                double[] these = vector.values();
+                double[] those = ((DoubleVector) second).values();
+                for (int i = 0; i < size; i++) {
+                    result[i] = accepts(Values.compare(these[i], those[i]));
+                }
+            }
+            case WideVector vector -> {
+                WideVector other = (WideVector) second;
+                for (int i = 0; i < size; i++) {
+                    int order = Long.compare(vector.high()[i], other.high()[i]);
+                    result[i] = accepts(order != 0 ? order : Long.compareUnsigned(vector.low()[i], other.low()[i]));
+                }
+            }
+            case TextVector vector -> {
+                TextVector other = (TextVector) second;
+                for (int i = 0; i < size; i++) {
+                    result[i] = accepts(
+                            vector.dictionary().compare(vector.codes()[i], other.dictionary(), other.codes()[i]));
+                }
+            }
+        }
+        return result;
+    }
+
+    private int accepts(int order) {
+        return accepted >> (Integer.signum(order) + 1) & 1;
+    }
+}

@@ -1,0 +1,32 @@
+package dev.tideline.operators.expression;
+
+import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.TextVector;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.WideVector;
+import dev.tideline.plan.Expression.Literal;
+import java.util.Collections;
+
+/** A literal. Vectors are immutable and their arrays may be too long, so one filling serves every batch. */
+final class Constant extends Evaluator {
+    private Vector filled;
+
+    Constant(Literal literal) {
+        filled = Vector.of(literal.type(), Collections.singletonList(literal.value()));
+    }
+
+    @Override
+    Vector evaluate(ActiveRows input) {
+        int size = input.size();
+        if (filled.size() < size) {
+            filled = filled.gather(new int[size], size);
+        }
+        return switch (filled) {
+            case LongVector vector -> new LongVector(vector.values(), vector.nulls(), size);
+            case DoubleVector vector -> new DoubleVector(vector.values(), vector.nulls(), size);
+            case WideVector vector -> new WideVector(vector.high(), vector.low(), vector.nulls(), size);
+            case TextVector vector -> new TextVector(vector.codes(), vector.dictionary(), vector.nulls(), size);
+        };
+    }
+}

@@ -1,0 +1,104 @@
+package dev.tideline.operators.expression;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Heap;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Vector;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Computes an expression for a batch of rows at a time. Only the columns that the expression names
+ * are touched, and a value under a NULL never raises an error. One thread at a time.
+ */
+public abstract class Evaluator {
+    private static final Batch ONE_ROW = new Batch(1, List.of());
+
+    private static final Set<Function> ARITHMETIC =
+            EnumSet.of(Function.ADD, Function.SUBTRACT, Function.MULTIPLY, Function.DIVIDE, Function.MODULO);
+
+    Evaluator() {}
+
+    public static Evaluator of(Expression expression) {
+        return new Compiler(true).compile(expression);
+    }
+
+    /**
+     * Replaces each constant part with its value. A part that fails is left as it is, since it may
+     * sit in a branch that no row takes.
+     */
+    public static Expression fold(Expression expression) {
+        if (!(expression instanceof Call call)) {
+            return expression;
+        }
+        List<Expression> arguments = new ArrayList<>(call.arguments().size());
+        for (Expression argument : call.arguments()) {
+            arguments.add(fold(argument));
+        }
+        Call folded = new Call(call.function(), arguments, call.type());
+        if (!Compiler.references(folded).isEmpty()) {
+            return isSurelyNull(folded) ? new Literal(null, call.type()) : folded;
+        }
+        try {
+            return new Literal(of(folded).evaluate(ONE_ROW).get(0), call.type());
+        } catch (SqlException _) {
+            return folded;
+        }
+    }
+
+    /** As in PostgreSQL, a NULL constant spares the other operand of arithmetic, which then cannot overflow. */
+    private static boolean isSurelyNull(Call call) {
+        return ARITHMETIC.contains(call.function())
+                && call.arguments().stream()
+                        .anyMatch(argument -> argument instanceof Literal literal && literal.value() == null)
+                && !hasFailingConstant(call);
+    }
+
+    private static boolean hasFailingConstant(Expression folded) {
+        return folded instanceof Call call
+                && (Compiler.references(call).isEmpty()
+                        || call.arguments().stream().anyMatch(Evaluator::hasFailingConstant));
+    }
+
+    public final Vector evaluate(Batch batch) {
+        Heap.check();
+        return evaluate(ActiveRows.all(batch));
+    }
+
+    /** Writes the rows for which the expression is TRUE, in order, and returns how many. Needs room for all rows. */
+    public final int select(Batch batch, int[] rowsOut) {
+        return select(ActiveRows.all(batch), rowsOut);
+    }
+
+    /** One value for each selected row. */
+    abstract Vector evaluate(ActiveRows input);
+
+    /** There may be thousands of them, and no budget is charged for a batch in passing. */
+    static Vector[] evaluateAll(List<Evaluator> arguments, ActiveRows input) {
+        Vector[] vectors = new Vector[arguments.size()];
+        for (int index = 0; index < vectors.length; index++) {
+            Heap.check();
+            vectors[index] = arguments.get(index).evaluate(input);
+        }
+        return vectors;
+    }
+
+    /** Finds the positions, within the selection, at which the expression is TRUE. */
+    int select(ActiveRows input, int[] positions) {
+        LongVector truth = (LongVector) evaluate(input);
+        long[] values = truth.values();
+        int count = 0;
+        for (int i = 0; i < input.size(); i++) {
+            positions[count] = i;
+            count += (int) values[i] & 1;
+        }
+        return Masks.dropNulls(positions, count, truth.nulls());
+    }
+}

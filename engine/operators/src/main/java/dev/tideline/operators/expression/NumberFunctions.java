@@ -1,0 +1,149 @@
+package dev.tideline.operators.expression;
+
+import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Function;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.function.DoubleUnaryOperator;
+
+/** Functions of numbers. */
+final class NumberFunctions {
+    /** Rounding further than this from the point changes nothing more. */
+    private static final int MOST_DIGITS = 400;
+
+    private NumberFunctions() {}
+
+    /** NEGATE, ABS, SIGN and the functions that round. */
+    static Evaluator rounding(Call call, List<Evaluator> arguments) {
+        Function function = call.function();
+        Type from = call.arguments().getFirst().type();
+        if (from.equals(Type.DOUBLE) && arguments.size() == 1) {
+            return onDoubles(function, arguments.getFirst());
+        }
+        if (from.layout() == Type.Layout.LONG && (function == Function.NEGATE || function == Function.ABS)) {
+            return new LongMapping(arguments.getFirst(), value -> {
+                if (value == Long.MIN_VALUE) {
+                    throw Exact.outOfRange(from);
+                }
+                return Exact.checked(function == Function.ABS ? Math.abs(value) : -value, from);
+            });
+        }
+        return new RowByRow(call.type(), arguments, values -> {
+            int digits = values.length == 1 ? 0 : Math.clamp((long) values[1], -MOST_DIGITS, MOST_DIGITS);
+            if (values[0] instanceof Double number) {
+                return Double.isFinite(number)
+                        ? exactly(function, BigDecimal.valueOf(number), digits).doubleValue()
+                        : number;
+            }
+            return Exact.box(exactly(function, Exact.number(values[0], from), digits), call.type());
+        });
+    }
+
+    private static BigDecimal exactly(Function function, BigDecimal number, int digits) {
+        return switch (function) {
+            case NEGATE -> number.negate();
+            case ABS -> number.abs();
+            case SIGN -> BigDecimal.valueOf(number.signum());
+            case ROUND -> number.setScale(digits, RoundingMode.HALF_UP);
+            case TRUNC -> number.setScale(digits, RoundingMode.DOWN);
+            case FLOOR -> number.setScale(0, RoundingMode.FLOOR);
+            default -> number.setScale(0, RoundingMode.CEILING);
+        };
+    }
+
+    static Evaluator bitwise(Call call, List<Evaluator> arguments) {
+        return new RowByRow(call.type(), arguments, values -> switch (call.function()) {
+            case BIT_AND -> (long) values[0] & (long) values[1];
+            case BIT_OR -> (long) values[0] | (long) values[1];
+            default -> (long) values[0] ^ (long) values[1];
+        });
+    }
+
+    /** StrictMath gives the same bits on every machine, so every attempt at a piece of work agrees. */
+    static Evaluator onDoubles(Function function, Evaluator operand) {
+        return new DoubleMapping(
+                operand,
+                switch (function) {
+                    case NEGATE -> value -> -value;
+                    case ABS -> Math::abs;
+                    case SIGN -> value -> value > 0 ? 1 : value < 0 ? -1 : 0;
+                    case ROUND -> Math::rint;
+                    case TRUNC -> value -> value < 0 ? Math.ceil(value) : Math.floor(value);
+                    case FLOOR -> Math::floor;
+                    case CEIL -> Math::ceil;
+                    case SQRT -> value -> Math.sqrt(require(value, !(value < 0), SqlState.INVALID_POWER));
+                    case CBRT -> StrictMath::cbrt;
+                    case EXP -> value -> inRange(StrictMath.exp(value), Double.isFinite(value));
+                    case LN -> value -> StrictMath.log(require(value, !(value <= 0), SqlState.INVALID_LOGARITHM));
+                    case LOG10 -> value -> StrictMath.log10(require(value, !(value <= 0), SqlState.INVALID_LOGARITHM));
+                    case SIN -> value -> defined(StrictMath.sin(value), value);
+                    case COS -> value -> defined(StrictMath.cos(value), value);
+                    case TAN -> value -> defined(StrictMath.tan(value), value);
+                    case ASIN -> value -> defined(StrictMath.asin(value), value);
+                    case ACOS -> value -> defined(StrictMath.acos(value), value);
+                    case SINH -> StrictMath::sinh;
+                    case COSH -> StrictMath::cosh;
+                    case TANH -> StrictMath::tanh;
+                    default -> StrictMath::atan;
+                });
+    }
+
+    static Object gcd(long first, long second, Type type) {
+        return Exact.box(new BigDecimal(BigInteger.valueOf(first).gcd(BigInteger.valueOf(second))), type);
+    }
+
+    static double power(double base, double exponent) {
+        if (base == 1 || base == -1 && Double.isInfinite(exponent)) {
+            return 1;
+        }
+        boolean complex = base < 0 && !Double.isNaN(exponent) && exponent != Math.rint(exponent);
+        require(base, !complex && !(base == 0 && exponent < 0), SqlState.INVALID_POWER);
+        return inRange(StrictMath.pow(base, exponent), Double.isFinite(base) && Double.isFinite(exponent) && base != 0);
+    }
+
+    private static double inRange(double result, boolean mustBeFiniteAndNonZero) {
+        if (mustBeFiniteAndNonZero && (result == 0 || Double.isInfinite(result))) {
+            throw Exact.outOfRange(Type.DOUBLE);
+        }
+        return result;
+    }
+
+    private static double defined(double result, double argument) {
+        require(argument, !Double.isNaN(result) || Double.isNaN(argument), SqlState.OVERFLOW);
+        return result;
+    }
+
+    private static double require(double argument, boolean allowed, SqlState state) {
+        if (!allowed) {
+            throw new SqlException(state, "The function is not defined for " + argument);
+        }
+        return argument;
+    }
+
+    private static final class DoubleMapping extends Evaluator {
+        private final Evaluator operand;
+        private final DoubleUnaryOperator function;
+
+        DoubleMapping(Evaluator operand, DoubleUnaryOperator function) {
+            this.operand = operand;
+            this.function = function;
+        }
+
+        @Override
+        Vector evaluate(ActiveRows input) {
+            DoubleVector source = (DoubleVector) operand.evaluate(input);
+            double[] result = new double[input.size()];
+            for (int i = 0; i < result.length; i++) {
+                result[i] = source.isNull(i) ? 0 : function.applyAsDouble(source.values()[i]);
+            }
+            return new DoubleVector(result, source.nulls(), result.length);
+        }
+    }
+}

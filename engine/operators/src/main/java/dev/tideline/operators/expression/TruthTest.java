@@ -1,0 +1,40 @@
+package dev.tideline.operators.expression;
+
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Vector;
+import dev.tideline.plan.Function;
+
+/** NOT, IS NULL, IS NOT NULL and IS TRUE. */
+final class TruthTest extends Evaluator {
+    private final Function function;
+    private final Evaluator operand;
+
+    TruthTest(Function function, Evaluator operand) {
+        this.function = function;
+        this.operand = operand;
+    }
+
+    @Override
+    Vector evaluate(ActiveRows input) {
+        int size = input.size();
+        if (function == Function.IS_TRUE) {
+            int[] positions = new int[size];
+            return Masks.trueAt(positions, operand.select(input, positions), null, size);
+        }
+        Vector value = operand.evaluate(input);
+        long[] result = new long[size];
+        if (function == Function.NOT) {
+            long[] truth = ((LongVector) value).values();
+            for (int i = 0; i < size; i++) {
+                result[i] = truth[i] ^ 1;
+            }
+            return new LongVector(result, value.nulls(), size);
+        }
+        boolean wanted = function == Function.IS_NULL;
+        boolean[] nulls = value.nulls();
+        for (int i = 0; i < size; i++) {
+            result[i] = Masks.isSet(nulls, i) == wanted ? 1 : 0;
+        }
+        return new LongVector(result, null, size);
+    }
+}

@@ -1,0 +1,145 @@
+package dev.tideline.operators.group;
+
+import dev.tideline.algebra.Aggregate;
+import dev.tideline.algebra.Aggregates;
+import dev.tideline.algebra.state.Accumulator;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import dev.tideline.operators.key.GroupHashTable;
+import dev.tideline.operators.state.Room;
+import dev.tideline.plan.AggregateCall;
+import dev.tideline.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The keys of a grouping, and every aggregate's state for each of them. */
+final class Groups {
+    private final Plan.Grouped plan;
+    private final GroupHashTable table;
+    private final Accumulator[] accumulators;
+    private final int[] stateWidths;
+    private int[] latest = Room.NO_INTS;
+
+    Groups(Plan.Grouped plan, List<Type> keyTypes, List<Aggregate> aggregates) {
+        this.plan = plan;
+        boolean onlyKeys = plan instanceof Plan.Aggregate && aggregates.isEmpty();
+        table = onlyKeys ? GroupHashTable.forCollecting(keyTypes) : GroupHashTable.of(keyTypes);
+        accumulators = new Accumulator[aggregates.size()];
+        stateWidths = new int[aggregates.size()];
+        for (int call = 0; call < accumulators.length; call++) {
+            accumulators[call] = aggregates.get(call).newAccumulator();
+            stateWidths[call] = aggregates.get(call).stateTypes().size();
+        }
+    }
+
+    /** Binds the plan's aggregates once, and makes any number of empty groupings for them. */
+    static Supplier<Groups> factory(Plan.Grouped plan) {
+        List<Column> input = plan.input().columns();
+        List<Type> keyTypes = types(input, plan.keys());
+        List<Aggregate> aggregates = new ArrayList<>();
+        for (AggregateCall call : plan.calls()) {
+            aggregates.add(Aggregates.bind(call.function(), types(input, call.arguments())));
+        }
+        return () -> new Groups(plan, keyTypes, aggregates);
+    }
+
+    GroupHashTable table() {
+        return table;
+    }
+
+    int size() {
+        return table.size();
+    }
+
+    /** Returns each row's group, in an array that lasts until the next call. A DISTINCT's array means nothing. */
+    int[] addRows(Batch rows) {
+        int[] groups = number(rows.columns(plan.keys()), rows.size());
+        for (int call = 0; call < accumulators.length; call++) {
+            accumulators[call].add(
+                    groups, rows.size(), rows.columns(plan.calls().get(call).arguments()));
+        }
+        return groups;
+    }
+
+    int[] addPartials(Batch partials) {
+        int column = table.columns();
+        int[] groups = number(partials.columns().subList(0, column), partials.size());
+        for (int call = 0; call < accumulators.length; call++) {
+            int end = column + stateWidths[call];
+            accumulators[call].merge(groups, partials.size(), partials.columns().subList(column, end));
+            column = end;
+        }
+        return groups;
+    }
+
+    /** A partial state for each row, with none merged. It keeps none of the rows' arrays. For an empty grouping only. */
+    Batch lifted(Batch rows) {
+        int[] each = Room.sequence(0, rows.size());
+        List<Vector> columns = new ArrayList<>();
+        rows.columns(plan.keys()).forEach(key -> columns.add(Batches.slice(key, 0, rows.size())));
+        for (int call = 0; call < accumulators.length; call++) {
+            accumulators[call].ensureGroups(each.length);
+            accumulators[call].add(
+                    each, each.length, rows.columns(plan.calls().get(call).arguments()));
+            columns.addAll(accumulators[call].export(each, each.length));
+        }
+        return new Batch(each.length, columns);
+    }
+
+    /** Without keys there is one group, even if no row came. */
+    void ensureGroupWithoutKeys() {
+        if (table.columns() == 0) {
+            number(List.of(), 1);
+        }
+    }
+
+    Batch keys(int[] groups, int count) {
+        return new Batch(count, table.keys(groups, count));
+    }
+
+    Batch partials(int[] groups, int count) {
+        List<Vector> columns = table.keys(groups, count);
+        for (Accumulator accumulator : accumulators) {
+            columns.addAll(accumulator.export(groups, count));
+        }
+        return new Batch(count, columns);
+    }
+
+    /** Keys, then finalized aggregates. Throws if one is out of range. */
+    Batch results(int[] groups, int count) {
+        List<Vector> columns = table.keys(groups, count);
+        for (Accumulator accumulator : accumulators) {
+            columns.add(accumulator.finish(groups, count));
+        }
+        return new Batch(count, columns);
+    }
+
+    long retainedBytes() {
+        long bytes = table.retainedBytes();
+        for (Accumulator accumulator : accumulators) {
+            bytes += accumulator.retainedBytes();
+        }
+        return bytes;
+    }
+
+    private int[] number(List<Vector> keys, int count) {
+        latest = Room.ensure(latest, count);
+        table.insert(keys, count, latest);
+        for (Accumulator accumulator : accumulators) {
+            accumulator.ensureGroups(table.size());
+        }
+        return latest;
+    }
+
+    private static List<Type> types(List<Column> columns, List<Integer> chosen) {
+        List<Type> types = new ArrayList<>(chosen.size());
+        for (int column : chosen) {
+            types.add(columns.get(column).type());
+        }
+        return types;
+    }
+}

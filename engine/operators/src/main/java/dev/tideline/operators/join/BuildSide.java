@@ -1,0 +1,181 @@
+package dev.tideline.operators.join;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Vector;
+import dev.tideline.operators.key.GroupHashTable;
+import dev.tideline.operators.state.Room;
+import dev.tideline.plan.JoinKind;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The rows of one input that later rows of the other may match, chained by the group of their key. */
+final class BuildSide {
+    static final int END = -1;
+
+    private final JoinShape.Input input;
+
+    /** Null for a column that is never read, or that is read from its twin. */
+    private final StoredColumn[] columns;
+
+    private final boolean keepsOnlyKeys;
+    private final boolean tracksMatches;
+
+    /** At a group plus one, its latest row plus one. So ABSENT needs no test, and new room is empty. */
+    private int[] latest = {0};
+
+    private int[] earlier = Room.NO_INTS;
+    private boolean[] matched = Room.NO_BOOLEANS;
+    private int size;
+    private boolean hasRepeatedKey;
+
+    /** True while row n is the one row of group n, as with a primary key. It saves a cache miss a probe. */
+    private boolean rowsAreGroups;
+
+    BuildSide(JoinShape shape, JoinShape.Input input) {
+        this.input = input;
+        keepsOnlyKeys = !input.isLeft() && shape.keysSuffice();
+        rowsAreGroups = !shape.keysSuffice();
+        tracksMatches = input.emitsUnmatched() || input.isLeft() && shape.kind() == JoinKind.SEMI;
+        columns = new StoredColumn[input.types().size()];
+        for (int column = 0; column < columns.length; column++) {
+            if (!keepsOnlyKeys && (tracksMatches || input.twins()[column] < 0)) {
+                columns[column] = StoredColumn.of(input.types().get(column));
+            }
+        }
+    }
+
+    JoinShape.Input input() {
+        return input;
+    }
+
+    /** The number of rows, except that it stops at one if only keys are kept. */
+    int size() {
+        return size;
+    }
+
+    boolean hasRepeatedKey() {
+        return hasRepeatedKey;
+    }
+
+    boolean tracksMatches() {
+        return tracksMatches;
+    }
+
+    void ensureGroups(int groups) {
+        latest = Room.ensure(latest, groups + 1);
+    }
+
+    /**
+     * @param groups each row's group, which this overwrites
+     * @param alreadyMatched null if no row is
+     */
+    void add(Batch batch, int[] groups, boolean[] alreadyMatched) {
+        int count = batch.size();
+        unlinkNullKeys(batch, groups);
+        if (keepsOnlyKeys) {
+            for (int row = 0; row < count; row++) {
+                latest[groups[row] + 1] = 1;
+            }
+            size = Math.min(1, size + count);
+        } else {
+            for (int column = 0; column < columns.length; column++) {
+                if (columns[column] != null) {
+                    columns[column].append(batch.column(column), count, size);
+                }
+            }
+            if (tracksMatches) {
+                matched = Room.ensure(matched, (long) size + count);
+                if (alreadyMatched != null) {
+                    System.arraycopy(alreadyMatched, 0, matched, size, count);
+                }
+            }
+            link(groups, count);
+        }
+        latest[0] = 0;
+    }
+
+    /** The first row of a group's chain, or END. The group may be ABSENT. */
+    int first(int group) {
+        if (rowsAreGroups) {
+            return group | (size - 1 - group) >> 31;
+        }
+        return latest[group + 1] - 1;
+    }
+
+    int next(int row) {
+        return earlier[row];
+    }
+
+    /** Forgets the chain of a group whose rows need no more matches. */
+    void unlink(int group) {
+        latest[group + 1] = 0;
+    }
+
+    /** Returns whether this is the row's first match. */
+    boolean markMatched(int row) {
+        boolean first = !matched[row];
+        matched[row] = true;
+        return first;
+    }
+
+    boolean isMatched(int row) {
+        return matched[row];
+    }
+
+    /** The given rows, whose partners in the other input are {@code partners}. */
+    List<Vector> gather(int[] rows, int count, List<Vector> partners) {
+        List<Vector> gathered = new ArrayList<>(columns.length);
+        for (int column = 0; column < columns.length; column++) {
+            int twin = input.twins()[column];
+            gathered.add(twin >= 0 ? partners.get(twin) : columns[column].gather(rows, count));
+        }
+        return gathered;
+    }
+
+    /** The given rows on their own. Only for an input whose matches are tracked. */
+    Batch gather(int[] rows, int count) {
+        List<Vector> gathered = new ArrayList<>(columns.length);
+        for (StoredColumn column : columns) {
+            gathered.add(column.gather(rows, count));
+        }
+        return new Batch(count, gathered);
+    }
+
+    long retainedBytes() {
+        long bytes = 4L * latest.length + 4L * earlier.length + matched.length;
+        for (StoredColumn column : columns) {
+            bytes += column == null ? 0 : column.retainedBytes();
+        }
+        return bytes;
+    }
+
+    private void unlinkNullKeys(Batch batch, int[] groups) {
+        for (int column : input.strictKeys()) {
+            boolean[] nulls = batch.column(column).nulls();
+            for (int row = 0; nulls != null && row < batch.size(); row++) {
+                if (nulls[row]) {
+                    groups[row] = GroupHashTable.ABSENT;
+                }
+            }
+        }
+    }
+
+    private void link(int[] groups, int count) {
+        int[] earlier = this.earlier = Room.ensure(this.earlier, (long) size + count);
+        int[] latest = this.latest;
+        int at = size;
+        int repeats = 0;
+        int displaced = 0;
+        for (int row = 0; row < count; row++) {
+            int slot = groups[row] + 1;
+            int previous = latest[slot];
+            repeats |= previous;
+            displaced |= groups[row] ^ (at + row);
+            earlier[at + row] = previous - 1;
+            latest[slot] = at + row + 1;
+        }
+        hasRepeatedKey |= repeats != 0;
+        rowsAreGroups &= displaced == 0;
+        size += count;
+    }
+}

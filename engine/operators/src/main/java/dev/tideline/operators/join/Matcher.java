@@ -1,0 +1,169 @@
+package dev.tideline.operators.join;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Vector;
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.operators.state.Reservation;
+import dev.tideline.operators.state.Room;
+import dev.tideline.plan.JoinKind;
+import java.util.List;
+
+/** Matches batches of one input against the kept rows of the other, and emits what each match proves. */
+final class Matcher {
+    private final JoinShape shape;
+    private final JoinOutput out;
+    private final Reservation memory;
+    private final Evaluator residual;
+
+    /** The batch's rows that have candidates left, and the next candidate of each. */
+    private int[] activeRows = Room.NO_INTS;
+
+    private int[] candidates = Room.NO_INTS;
+
+    /** Pairs that wait to be tested and emitted together. */
+    private int[] batchRows = Room.NO_INTS;
+
+    private int[] keptRows = Room.NO_INTS;
+
+    Matcher(JoinOutput out, Reservation memory) {
+        shape = out.shape();
+        this.memory = memory;
+        this.out = out;
+        residual = shape.residual() == null ? null : Evaluator.of(shape.residual());
+    }
+
+    /** Returns which of the batch's rows found a match, or null if the kind of join does not care. */
+    boolean[] match(Batch batch, int[] groups, BuildSide kept) {
+        boolean batchIsLeft = !kept.input().isLeft();
+        boolean cares = batchIsLeft ? shape.kind() != JoinKind.INNER : shape.kind() == JoinKind.FULL;
+        boolean[] matched = cares ? new boolean[batch.size()] : null;
+        if (kept.size() == 0) {
+            return matched;
+        }
+        if (batchIsLeft && shape.keysSuffice()) {
+            for (int row = 0; row < batch.size(); row++) {
+                matched[row] = kept.first(groups[row]) != BuildSide.END;
+            }
+        } else {
+            int active = start(groups, batch.size(), kept);
+            if (kept.hasRepeatedKey()) {
+                followChains(batch, active, kept, matched);
+            } else {
+                testPairs(batch, activeRows, kept, candidates, active, active == batch.size(), matched);
+            }
+        }
+        if (batchIsLeft && shape.kind() == JoinKind.SEMI) {
+            out.rows(JoinOutput.where(batch, matched, true));
+        }
+        return matched;
+    }
+
+    private int start(int[] groups, int count, BuildSide kept) {
+        int[] rows = activeRows = Room.ensure(activeRows, count);
+        int[] firsts = candidates = Room.ensure(candidates, count);
+        boolean oneMatchSuffices = shape.keysSuffice();
+        int active = 0;
+        for (int row = 0; row < count; row++) {
+            int first = kept.first(groups[row]);
+            rows[active] = row;
+            firsts[active] = first;
+            active += ~first >>> 31;
+            if (oneMatchSuffices) {
+                kept.unlink(groups[row]);
+            }
+        }
+        return active;
+    }
+
+    /** Takes one step along every chain in turn, so that cache misses overlap and no batch of pairs is large. */
+    private void followChains(Batch batch, int active, BuildSide kept, boolean[] matched) {
+        int capacity = Math.max(active, Batch.USUAL_ROWS);
+        int pairs = 0;
+        while (active > 0) {
+            batchRows = Room.ensure(batchRows, pairs + active);
+            keptRows = Room.ensure(keptRows, pairs + active);
+            System.arraycopy(activeRows, 0, batchRows, pairs, active);
+            System.arraycopy(candidates, 0, keptRows, pairs, active);
+            pairs += active;
+            active = step(active, kept);
+            if (active == 0 || pairs + active > capacity) {
+                testPairs(batch, batchRows, kept, keptRows, pairs, false, matched);
+                pairs = 0;
+                if (active > 0) {
+                    memory.throwIfAbandoned();
+                }
+                if (matched != null && !shape.kind().keepsRightColumns()) {
+                    active = dropMatched(active, matched);
+                }
+            }
+        }
+    }
+
+    private int step(int active, BuildSide kept) {
+        int[] rows = activeRows;
+        int[] candidates = this.candidates;
+        int remaining = 0;
+        for (int i = 0; i < active; i++) {
+            int next = kept.next(candidates[i]);
+            rows[remaining] = rows[i];
+            candidates[remaining] = next;
+            remaining += ~next >>> 31;
+        }
+        return remaining;
+    }
+
+    private int dropMatched(int active, boolean[] matched) {
+        int remaining = 0;
+        for (int i = 0; i < active; i++) {
+            if (!matched[activeRows[i]]) {
+                activeRows[remaining] = activeRows[i];
+                candidates[remaining++] = candidates[i];
+            }
+        }
+        return remaining;
+    }
+
+    /** Applies the residual to pairs whose keys are equal, and records and emits those that pass. */
+    private void testPairs(
+            Batch batch, int[] rows, BuildSide kept, int[] partners, int count, boolean wholeBatch, boolean[] matched) {
+        if (count == 0) {
+            return;
+        }
+        if (!shape.keysSuffice()) {
+            List<Vector> own = (wholeBatch ? batch : batch.gather(rows, count)).columns();
+            Batch pairs = JoinOutput.pair(count, kept.input(), kept.gather(partners, count, own), own);
+            if (residual != null) {
+                int[] passing = new int[count];
+                count = residual.select(pairs, passing);
+                for (int i = 0; i < count; i++) {
+                    rows[i] = rows[passing[i]];
+                    partners[i] = partners[passing[i]];
+                }
+                if (count < pairs.size() && shape.kind().keepsRightColumns()) {
+                    pairs = pairs.gather(passing, count);
+                }
+            }
+            if (shape.kind().keepsRightColumns()) {
+                out.rows(pairs);
+            }
+        }
+        for (int i = 0; matched != null && i < count; i++) {
+            matched[rows[i]] = true;
+        }
+        if (kept.tracksMatches()) {
+            markKept(kept, partners, count);
+        }
+    }
+
+    private void markKept(BuildSide kept, int[] partners, int count) {
+        int fresh = 0;
+        for (int i = 0; i < count; i++) {
+            if (kept.markMatched(partners[i])) {
+                partners[fresh++] = partners[i];
+            }
+        }
+        if (shape.kind() == JoinKind.SEMI && fresh > 0) {
+            out.rows(kept.gather(partners, fresh));
+        }
+    }
+}

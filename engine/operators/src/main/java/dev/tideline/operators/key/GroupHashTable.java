@@ -1,0 +1,69 @@
+package dev.tideline.operators.key;
+
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Numbers distinct keys from zero, in the order in which they first appear. Keys are equal as in
+ * GROUP BY: NULL equals NULL, NaN equals NaN, and the two zeros are one. All other state, in
+ * groupings, joins and recursion alike, is kept in arrays indexed by these group numbers.
+ */
+public sealed interface GroupHashTable permits NoKeys, TextKeys, WordKeys {
+    int ABSENT = -1;
+
+    /** A table that is cheap to start, for a few rows or for many. */
+    static GroupHashTable of(List<Type> types) {
+        return of(types, 0, true);
+    }
+
+    /** A table that may spend a few megabytes on a sparse array, since many more rows will probe it than fill it. */
+    static GroupHashTable forManyLookups(List<Type> types) {
+        return of(types, 1 << 20, true);
+    }
+
+    /** A table that only collects keys, and so may need just a bit for each. It has no finder, and tells no row its group. */
+    static GroupHashTable forCollecting(List<Type> types) {
+        return of(types, 0, false);
+    }
+
+    private static GroupHashTable of(List<Type> types, int freeDirect, boolean tellsGroups) {
+        if (types.isEmpty()) {
+            return new NoKeys();
+        }
+        if (types.size() == 1 && types.getFirst().layout() == Type.Layout.TEXT) {
+            return new TextKeys();
+        }
+        return new WordKeys(types, freeDirect, tellsGroups);
+    }
+
+    int size();
+
+    /** Writes each row's group to {@code groups}, making a group for each key not seen before. */
+    void insert(List<Vector> keys, int count, int[] groups);
+
+    /** While nothing is being inserted, any number of threads may look keys up, each with its own finder. */
+    Finder finder();
+
+    interface Finder {
+        /** Writes each row's group, or {@link #ABSENT}, to {@code groups}. */
+        void find(List<Vector> keys, int count, int[] groups);
+    }
+
+    /** One column of the given groups' keys. */
+    Vector key(int column, int[] groups, int count);
+
+    int columns();
+
+    /** The given groups' keys, in a list that the caller may extend. */
+    default List<Vector> keys(int[] groups, int count) {
+        List<Vector> keys = new ArrayList<>();
+        for (int column = 0; column < columns(); column++) {
+            keys.add(key(column, groups, count));
+        }
+        return keys;
+    }
+
+    long retainedBytes();
+}

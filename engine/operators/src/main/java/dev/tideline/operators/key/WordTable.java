@@ -1,0 +1,312 @@
+package dev.tideline.operators.key;
+
+import dev.tideline.columns.LongVector;
+import java.util.Arrays;
+
+/**
+ * Numbers rows of longs. It watches the ranges of the keys that it has seen, and uses the cheapest of
+ * four indexes that they allow:
+ *
+ * <ul>
+ *   <li>few possible keys: the packed key is a position in an array;
+ *   <li>somewhat more, if no row needs to know its group: it is a position in a bitmap;
+ *   <li>keys that pack into 32 bits: the scrambled key is its own tag, so nothing more is compared;
+ *   <li>any others: the tag is a hash, and candidates are compared with the stored keys.
+ * </ul>
+ */
+final class WordTable {
+    private static final int ABSENT = GroupHashTable.ABSENT;
+
+    /** Marks a row whose first candidate had the same tag but another key. */
+    private static final int COLLIDED = -2;
+
+    /** An array may have this many positions for each key in it. */
+    private static final int DIRECT_SPARSENESS = 16;
+
+    private static final int MAX_DIRECT = 1 << 28;
+
+    private final Word[] words;
+    private final int freeDirect;
+    private final boolean tellsGroups;
+    private final Scratch scratch = new Scratch();
+    private int size;
+
+    /** Null if keys are hashed. */
+    private Packing packing;
+
+    /** Each packed key's group plus one. Once there are keys, this, the bitmap or the index is in use. */
+    private int[] direct;
+
+    private KeyBitmap bitmap;
+    private TagIndex index;
+    private int sizeWhenChosen;
+
+    /** @param freeDirect how long an array may be, however few keys it holds */
+    WordTable(int wordCount, int freeDirect, boolean tellsGroups) {
+        this.tellsGroups = tellsGroups;
+        this.freeDirect = freeDirect;
+        words = new Word[wordCount];
+        for (int word = 0; word < wordCount; word++) {
+            words[word] = new Word();
+        }
+    }
+
+    int size() {
+        return size;
+    }
+
+    boolean hashes() {
+        return index != null;
+    }
+
+    LongVector word(int word) {
+        return words[word].view(size);
+    }
+
+    void insert(LongVector[] keys, int count, int[] groups) {
+        if (count == 0) {
+            return;
+        }
+        scratch.ensure(count);
+        if (isOneDenseWord(keys) && insertDense(keys, count, groups)) {
+            return;
+        }
+        boolean allFit = size > 0 && tag(keys, count, scratch.tags);
+        boolean mayHaveBecomeDense = index != null && packing != null && size > 2 * sizeWhenChosen;
+        if (!allFit || mayHaveBecomeDense) {
+            chooseIndex(keys, count, allFit);
+            tag(keys, count, scratch.tags);
+        }
+        if (direct != null) {
+            insertDirect(keys, count, groups);
+        } else if (bitmap != null) {
+            appendListed(keys, bitmap.add(scratch.tags, count, scratch.rows));
+        } else if (packing != null) {
+            appendListed(keys, index.insertExact(count, groups, scratch));
+        } else {
+            probe(keys, count, groups, scratch);
+            int unsettled = scratch.listUnsettled(groups, count);
+            makeRoom(keys, unsettled);
+            for (int i = 0; i < unsettled; i++) {
+                int row = scratch.rows[i];
+                groups[row] = search(keys, row, scratch.tags[row], true);
+            }
+        }
+    }
+
+    void find(LongVector[] keys, int count, int[] groups, Scratch scratch) {
+        if (size == 0) {
+            Arrays.fill(groups, 0, count, ABSENT);
+            return;
+        }
+        if (isOneDenseWord(keys)) {
+            lookUpDense(keys[0].values(), count, groups);
+            return;
+        }
+        scratch.ensure(count);
+        boolean allFit = tag(keys, count, scratch.tags);
+        if (direct != null) {
+            lookUpDirect(scratch.tags, count, groups);
+        } else {
+            probe(keys, count, groups, scratch);
+        }
+        for (int row = 0; packing == null && row < count; row++) {
+            if (groups[row] == COLLIDED) {
+                groups[row] = search(keys, row, scratch.tags[row], false);
+            }
+        }
+        if (!allFit) {
+            packing.rejectMisfits(keys, count, groups);
+        }
+    }
+
+    long retainedBytes() {
+        long bytes = (direct == null ? 0 : 4L * direct.length) + (index == null ? 0 : index.retainedBytes());
+        bytes += bitmap == null ? 0 : bitmap.retainedBytes();
+        for (Word word : words) {
+            bytes += word.retainedBytes();
+        }
+        return bytes;
+    }
+
+    /** Returns whether every key fits the index in use. */
+    private boolean tag(LongVector[] keys, int count, int[] tags) {
+        if (packing == null) {
+            Arrays.fill(tags, 0, count, 0);
+            for (LongVector key : keys) {
+                Word.hash(key, count, tags);
+            }
+            return true;
+        }
+        boolean allFit = packing.pack(keys, count, tags);
+        if (index != null) {
+            Tags.scramble(tags, count);
+        }
+        return allFit;
+    }
+
+    private void lookUpDirect(int[] codes, int count, int[] groups) {
+        int[] direct = this.direct;
+        int last = direct.length - 1;
+        for (int row = 0; row < count; row++) {
+            // The code of a key that does not fit is arbitrary, and its answer is discarded.
+            groups[row] = direct[Math.min(codes[row] & Integer.MAX_VALUE, last)] - 1;
+        }
+    }
+
+    /** The commonest key of all needs no pass to pack it. */
+    private boolean isOneDenseWord(LongVector[] keys) {
+        return direct != null && keys.length == 1 && keys[0].nulls() == null;
+    }
+
+    private void lookUpDense(long[] values, int count, int[] groups) {
+        int[] direct = this.direct;
+        long start = packing.ranges()[0].start();
+        long last = packing.ranges()[0].span() - 1;
+        for (int row = 0; row < count; row++) {
+            long code = values[row] - start;
+            int outside = (int) ((code | (last - code)) >> 63);
+            groups[row] = (direct[(int) code & ~outside] - 1) | outside;
+        }
+    }
+
+    /** Returns false on meeting a key outside the array. */
+    private boolean insertDense(LongVector[] keys, int count, int[] groups) {
+        long[] values = keys[0].values();
+        int[] direct = this.direct;
+        long start = packing.ranges()[0].start();
+        long span = packing.ranges()[0].span();
+        int[] newRows = scratch.rows;
+        int before = size;
+        int next = before;
+        int row = 0;
+        for (; row < count; row++) {
+            long code = values[row] - start;
+            if (Long.compareUnsigned(code, span) >= 0) {
+                break;
+            }
+            int entry = direct[(int) code];
+            if (entry == 0) {
+                newRows[next - before] = row;
+                entry = direct[(int) code] = ++next;
+            }
+            groups[row] = entry - 1;
+        }
+        appendListed(keys, next - before);
+        return row == count;
+    }
+
+    private void insertDirect(LongVector[] keys, int count, int[] groups) {
+        int[] codes = scratch.tags;
+        int[] direct = this.direct;
+        int[] newRows = scratch.rows;
+        int before = size;
+        int next = before;
+        for (int row = 0; row < count; row++) {
+            int entry = direct[codes[row]];
+            if (entry == 0) {
+                newRows[next - before] = row;
+                entry = direct[codes[row]] = ++next;
+            }
+            groups[row] = entry - 1;
+        }
+        appendListed(keys, next - before);
+    }
+
+    private void appendListed(LongVector[] keys, int count) {
+        for (int word = 0; count > 0 && word < words.length; word++) {
+            words[word].append(size, keys[word], scratch.rows, count);
+        }
+        size += count;
+    }
+
+    /** Gives each row its group, or ABSENT, or very rarely COLLIDED. */
+    private void probe(LongVector[] keys, int count, int[] groups, Scratch scratch) {
+        index.firstCandidates(count, groups, scratch);
+        for (int word = 0; packing == null && size > 0 && word < words.length; word++) {
+            words[word].verify(keys[word], count, groups, COLLIDED);
+        }
+    }
+
+    private int search(LongVector[] keys, int row, int tag, boolean inserting) {
+        int slot = index.first(tag);
+        int group = index.group(slot);
+        while (group != ABSENT && !matches(group, keys, row)) {
+            slot = index.next(slot, tag);
+            group = index.group(slot);
+        }
+        if (group == ABSENT && inserting) {
+            group = append(keys, row);
+            index.put(slot, tag, group);
+        }
+        return group;
+    }
+
+    private boolean matches(int group, LongVector[] keys, int row) {
+        for (int word = 0; word < words.length; word++) {
+            if (!words[word].matches(group, keys[word], row)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void makeRoom(LongVector[] keys, int more) {
+        for (int word = 0; word < words.length; word++) {
+            words[word].ensure(size + more, keys[word]);
+        }
+    }
+
+    private int append(LongVector[] keys, int row) {
+        for (int word = 0; word < words.length; word++) {
+            words[word].set(size, keys[word], row);
+        }
+        return size++;
+    }
+
+    /** Indexes the stored keys afresh, with enough slack around them and the new ones that this is rare. */
+    private void chooseIndex(LongVector[] keys, int count, boolean onlyIfDirect) {
+        LongVector[] stored = new LongVector[words.length];
+        Packing.Range[] ranges = new Packing.Range[words.length];
+        for (int word = 0; word < words.length; word++) {
+            stored[word] = word(word);
+            ranges[word] = Packing.Range.of(stored[word], keys[word], count);
+        }
+        sizeWhenChosen = size;
+        Packing exact = new Packing(ranges);
+        Packing tight = exact.withSlack(2);
+        long affordable = DIRECT_SPARSENESS * ((long) size + count);
+        boolean fitsArray = tight.codes() <= Math.clamp(affordable, freeDirect, MAX_DIRECT);
+        if (fitsArray || !tellsGroups && tight.codes() <= Math.min(Integer.SIZE * affordable, Integer.MAX_VALUE)) {
+            packing = tight;
+            direct = fitsArray ? new int[(int) tight.codes()] : null;
+            bitmap = fitsArray ? null : new KeyBitmap((int) tight.codes());
+            index = null;
+        } else if (onlyIfDirect) {
+            return;
+        } else {
+            Packing loose = exact.withSlack(16);
+            packing = loose.codes() <= Packing.MAX_CODES ? loose : tight.codes() <= Packing.MAX_CODES ? tight : null;
+            direct = null;
+            bitmap = null;
+            index = new TagIndex(size);
+        }
+        reindex(stored);
+    }
+
+    private void reindex(LongVector[] stored) {
+        int[] tags = new int[size];
+        tag(stored, size, tags);
+        if (bitmap != null) {
+            bitmap.add(tags, size, new int[size]);
+            return;
+        }
+        for (int group = 0; group < size; group++) {
+            if (direct != null) {
+                direct[tags[group]] = group + 1;
+            } else {
+                index.add(tags[group], group);
+            }
+        }
+    }
+}

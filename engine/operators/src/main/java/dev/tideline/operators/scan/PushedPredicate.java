@@ -1,0 +1,114 @@
+package dev.tideline.operators.scan;
+
+import dev.tideline.columns.chunk.LongChunk;
+import dev.tideline.columns.chunk.OrderedChunk;
+import dev.tideline.columns.chunk.Slice;
+import dev.tideline.columns.chunk.ValueSet;
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
+import java.util.Arrays;
+import java.util.List;
+
+/** One way of dropping rows from a stripe's selection. */
+abstract sealed class PushedPredicate {
+    private long rowsIn = 1;
+    private long rowsOut;
+
+    abstract void narrow(Stripe stripe);
+
+    final void apply(Stripe stripe) {
+        rowsIn += stripe.selection.count();
+        narrow(stripe);
+        rowsOut += stripe.selection.count();
+    }
+
+    /** Roughly, in tests of a packed value. */
+    double costPerRow() {
+        return 1;
+    }
+
+    /** Going by the rows so far. Sieves are best run in this order. */
+    final double costPerRowDropped() {
+        return costPerRow() * rowsIn / (rowsIn - rowsOut);
+    }
+
+    /** Tests one column without unpacking it. */
+    static final class Packed extends PushedPredicate {
+        private final ColumnTest test;
+        private final Expression condition;
+        private General fallback;
+
+        Packed(ColumnTest test, Expression condition) {
+            this.test = test;
+            this.condition = condition;
+        }
+
+        Packed and(Packed other) {
+            return new Packed(test.and(other.test), Expressions.and(List.of(condition, other.condition)));
+        }
+
+        @Override
+        void narrow(Stripe stripe) {
+            if (stripe.chunk(test.column()) instanceof OrderedChunk chunk) {
+                chunk.keep(stripe.selection, test.whenTrue());
+            } else {
+                fallback = fallback == null ? new General(condition) : fallback;
+                fallback.narrow(stripe);
+            }
+        }
+    }
+
+    /** Looks each value up in a key filter, once the filter's range has dropped what it can. */
+    static final class Keys extends PushedPredicate {
+        private final RuntimeFilter filter;
+        private final ValueSet range;
+
+        Keys(RuntimeFilter filter) {
+            this.filter = filter;
+            range = ValueSet.above(filter.minimum(), true).intersection(ValueSet.below(filter.maximum(), true));
+        }
+
+        @Override
+        double costPerRow() {
+            return filter.exact() ? 8 : 24;
+        }
+
+        @Override
+        void narrow(Stripe stripe) {
+            LongChunk chunk = (LongChunk) stripe.chunk(filter.column());
+            chunk.keep(stripe.selection, range);
+            Slice slice = stripe.slice;
+            for (slice.rewind(); slice.next(); ) {
+                filter.test(chunk.peek(slice), slice.size(), stripe.passed);
+                slice.keep(stripe.passed);
+            }
+        }
+    }
+
+    /** Decodes the columns that a condition reads, for the rows that are left, and evaluates it. */
+    static final class General extends PushedPredicate {
+        private final int[] columns;
+        private final Evaluator evaluator;
+        private final int[] rows = new int[Slice.MAX_ROWS];
+
+        General(Expression condition) {
+            columns = Expressions.columnsUsed(condition).stream().toArray();
+            evaluator = Evaluator.of(Expressions.remap(condition, column -> Arrays.binarySearch(columns, column)));
+        }
+
+        @Override
+        void narrow(Stripe stripe) {
+            Slice slice = stripe.trial();
+            for (slice.rewind(); slice.next(); ) {
+                slice.recycle();
+                int count = evaluator.select(stripe.read(columns, slice), rows);
+                Arrays.fill(stripe.passed, 0);
+                for (int i = 0; i < count; i++) {
+                    stripe.passed[rows[i] >>> 6] |= 1L << rows[i];
+                }
+                slice.keep(stripe.passed);
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package dev.tideline.operators.scan;
+
+import dev.tideline.columns.RowHash;
+
+/**
+ * Tells which values of a long column may be among a set of keys, so that a scan can drop rows that a
+ * join would drop later. It may pass other values too. It never passes NULL.
+ *
+ * @param column numbers the scan's columns
+ * @param exact whether the words hold a bit for each value from the minimum on, rather than a Bloom filter
+ */
+public record RuntimeFilter(int column, long minimum, long maximum, boolean exact, long[] words) {
+    private static final int BLOOM_BITS_PER_KEY = 16;
+
+    /** A bitmap this small stays in the processor's cache, and is cheaper to test than any Bloom filter. */
+    private static final long SMALL_BITMAP_BITS = 1 << 21;
+
+    public static RuntimeFilter of(int column, long[] keys, int count) {
+        if (count == 0) {
+            return new RuntimeFilter(column, 1, 0, true, new long[1]);
+        }
+        long minimum = keys[0];
+        long maximum = keys[0];
+        for (int i = 0; i < count; i++) {
+            minimum = Math.min(minimum, keys[i]);
+            maximum = Math.max(maximum, keys[i]);
+        }
+        long bloomBits = Long.highestOneBit((long) count * BLOOM_BITS_PER_KEY + Long.SIZE) * 2;
+        long span = maximum - minimum;
+        boolean exact = span >= 0 && span < Math.max(SMALL_BITMAP_BITS, 2 * bloomBits);
+        long[] words = new long[Math.toIntExact(exact ? span / Long.SIZE + 1 : bloomBits / Long.SIZE)];
+        for (int i = 0; i < count; i++) {
+            if (exact) {
+                words[(int) (keys[i] - minimum >>> 6)] |= 1L << keys[i] - minimum;
+            } else {
+                long hash = RowHash.mix(keys[i]);
+                words[(int) (hash >>> 32) & words.length - 1] |= bloomBits(hash);
+            }
+        }
+        return new RuntimeFilter(column, minimum, maximum, exact, words);
+    }
+
+    /** Writes a bit for each value, set if it passes. The values must be within the filter's range. */
+    void test(long[] values, int count, long[] passed) {
+        for (int from = 0; from < count; from += Long.SIZE) {
+            int to = Math.min(count, from + Long.SIZE);
+            passed[from >>> 6] = exact ? testBitmap(values, from, to) : testBloom(values, from, to);
+        }
+    }
+
+    private long testBitmap(long[] values, int from, int to) {
+        long bits = 0;
+        for (int i = from; i < to; i++) {
+            long distance = values[i] - minimum;
+            bits |= (words[(int) (distance >>> 6)] >>> distance & 1) << i;
+        }
+        return bits;
+    }
+
+    private long testBloom(long[] values, int from, int to) {
+        long bits = 0;
+        for (int i = from; i < to; i++) {
+            long hash = RowHash.mix(values[i]);
+            long missing = bloomBits(hash) & ~words[(int) (hash >>> 32) & words.length - 1];
+            bits |= (long) (Long.numberOfLeadingZeros(missing) >>> 6) << i;
+        }
+        return bits;
+    }
+
+    /** All of a key's bits are in one word, so that a test costs one load. */
+    private static long bloomBits(long hash) {
+        return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18);
+    }
+}

@@ -1,0 +1,111 @@
+package dev.tideline.operators.scan;
+
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Plan;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Reads the rows of segments that meet a condition, a stripe at a time. Sieves narrow a bitmap of the
+ * stripe's rows, and only the survivors are decoded. For one thread, and meant to be reused, even after a failure.
+ *
+ * <p>Rows leave in stored order. Neither they nor the cuts between batches depend on what was scanned before.
+ */
+public final class Scanner {
+    /**
+     * First come tests of packed columns, then key filters. Those cannot fail, so they may run in any order.
+     * The other conjuncts keep their written order, since an earlier one may guard a later one.
+     */
+    private final List<PushedPredicate> sieves = new ArrayList<>();
+
+    private final int infallibleSieves;
+    private final Stripe stripe;
+    private final int[] outputColumns;
+
+    /** The condition, the output columns and the key filters number the scan's columns. */
+    public Scanner(Plan.Scan scan, Expression condition, List<Integer> outputColumns, List<RuntimeFilter> keyFilters) {
+        this.stripe = new Stripe(scan);
+        this.outputColumns = outputColumns.stream().mapToInt(Integer::intValue).toArray();
+        Map<Integer, PushedPredicate.Packed> packed = new LinkedHashMap<>();
+        List<PushedPredicate> general = new ArrayList<>();
+        for (Expression conjunct : Expressions.conjuncts(condition)) {
+            ColumnTest.of(conjunct)
+                    .ifPresentOrElse(
+                            test -> packed.merge(
+                                    test.column(),
+                                    new PushedPredicate.Packed(test, conjunct),
+                                    PushedPredicate.Packed::and),
+                            () -> general.add(new PushedPredicate.General(conjunct)));
+        }
+
+        sieves.addAll(packed.values());
+        keyFilters.stream()
+                .sorted(Comparator.comparing(filter -> !filter.exact()))
+                .forEach(filter -> sieves.add(new PushedPredicate.Keys(filter)));
+        infallibleSieves = sieves.size();
+        sieves.addAll(general);
+    }
+
+    /** Scans from a multiple of {@link Chunk#MAX_ROWS}. Sends no empty batch, and does not finish the sink. */
+    public void scan(long segmentId, SegmentReader segment, int fromRow, int toRow, Sink sink) {
+        if (fromRow % Chunk.MAX_ROWS != 0 || toRow > segment.rows()) {
+            throw new IllegalArgumentException(
+                    "Cannot scan rows " + fromRow + " to " + toRow + " of " + segment.rows());
+        }
+        for (int number = fromRow / Chunk.MAX_ROWS; number < Math.ceilDiv(toRow, Chunk.MAX_ROWS); number++) {
+            stripe.moveTo(segmentId, segment, number, Math.min(Chunk.MAX_ROWS, toRow - number * Chunk.MAX_ROWS));
+            for (int i = 0; i < sieves.size() && stripe.selection.count() > 0; i++) {
+                sieves.get(i).apply(stripe);
+            }
+            for (stripe.slice.rewind(); stripe.slice.next(); ) {
+                sink.accept(stripe.read(outputColumns, stripe.slice));
+            }
+            promoteSelectiveSieves();
+        }
+        stripe.leave();
+    }
+
+    /** Roughly what it keeps from one scan to the next. */
+    public long retainedBytes() {
+        return stripe.slice.retainedBytes();
+    }
+
+    /**
+     * Promises that nothing holds on to a batch sent so far, or to any of its vectors, as when they all went
+     * into a grouping. Later batches may then overwrite their arrays, which is much faster than making new ones.
+     */
+    public void recycle() {
+        stripe.slice.recycle();
+    }
+
+    /** The table's columns that the last stripe needed. */
+    public List<Integer> fetchedOrdinals() {
+        return stripe.fetchedOrdinals();
+    }
+
+    /** For a sink that is done with each batch once it has accepted it. */
+    public Sink recycling(Sink sink) {
+        return Sink.of(
+                batch -> {
+                    sink.accept(batch);
+                    recycle();
+                },
+                sink::finish);
+    }
+
+    private void promoteSelectiveSieves() {
+        for (int i = infallibleSieves - 1; i > 0; i--) {
+            if (sieves.get(i).costPerRowDropped() < sieves.get(i - 1).costPerRowDropped()) {
+                Collections.swap(sieves, i, i - 1);
+            }
+        }
+    }
+}

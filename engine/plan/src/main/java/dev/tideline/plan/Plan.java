@@ -1,0 +1,210 @@
+package dev.tideline.plan;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+
+/** What a query means: each step is a bag of rows. When rows may leave is the certifier's business. */
+public sealed interface Plan {
+    List<Column> columns();
+
+    List<Plan> inputs();
+
+    default List<Type> types() {
+        return columns().stream().map(Column::type).toList();
+    }
+
+    sealed interface Leaf extends Plan {
+        @Override
+        default List<Plan> inputs() {
+            return List.of();
+        }
+    }
+
+    sealed interface Unary extends Plan {
+        Plan input();
+
+        @Override
+        default List<Plan> inputs() {
+            return List.of(input());
+        }
+
+        @Override
+        default List<Column> columns() {
+            return input().columns();
+        }
+    }
+
+    /** A step that merges its input's rows by key. Without keys there is one group, even with no rows. */
+    sealed interface Grouped extends Unary {
+        List<Integer> keys();
+
+        List<AggregateCall> calls();
+
+        default List<Column> keyColumns() {
+            return keys().stream().map(input().columns()::get).toList();
+        }
+
+        /** The first aggregate whose merge laws are not proved. If there is one, a group's rows must meet in one place. */
+        default Optional<AggregateCall> unmergeable() {
+            return calls().stream()
+                    .filter(call -> !call.bind(input()).mergeable())
+                    .findFirst();
+        }
+
+        /** A finalized group: its keys, then its aggregates. */
+        default List<Column> groupColumns() {
+            List<Column> columns = new ArrayList<>(keyColumns());
+            calls().forEach(call -> columns.add(call.result()));
+            return columns;
+        }
+    }
+
+    /** Reads the given columns of a table. */
+    record Scan(Table table, List<Integer> ordinals) implements Leaf {
+        @Override
+        public List<Column> columns() {
+            return ordinals.stream().map(table::column).toList();
+        }
+    }
+
+    record Rows(List<Column> columns, List<List<Object>> rows) implements Leaf {}
+
+    /** Inside a {@link Recursion}'s step: the rows that the recursion with this id has found. */
+    record WorkTable(int id, List<Column> columns) implements Leaf {}
+
+    /** Rows from another part of a plan that has been cut up to run on several machines. */
+    record RemoteSource(int id, List<Column> columns) implements Leaf {}
+
+    /** Here and in every condition on rows, a conjunct sees only the rows for which the earlier ones were TRUE. */
+    record Filter(Plan input, Expression condition) implements Unary {}
+
+    record Project(Plan input, List<Expression> expressions, List<Column> columns) implements Unary {}
+
+    /** GROUP BY. Without calls it is DISTINCT. */
+    record Aggregate(Plan input, List<Integer> keys, List<AggregateCall> calls) implements Grouped {
+        @Override
+        public List<Column> columns() {
+            return groupColumns();
+        }
+    }
+
+    /** Only the keys of the groups that meet a condition over {@link #groupColumns}. */
+    record Having(Plan input, List<Integer> keys, List<AggregateCall> calls, Expression condition) implements Grouped {
+        @Override
+        public List<Column> columns() {
+            return keyColumns();
+        }
+    }
+
+    /** ORDER BY, keeping the first {@code limit} rows. Order lasts only through projections and limits. */
+    record Sort(Plan input, List<SortKey> keys, long limit) implements Unary {
+        public static final long ALL = Long.MAX_VALUE;
+    }
+
+    /**
+     * Each input row, followed by values worked out from the rows of its partition. Promises no order.
+     *
+     * @param tieBreakers columns that settle the order among peers, where a plan must be repeatable
+     */
+    record Window(
+            Plan input, List<Integer> partition, List<SortKey> order, List<Integer> tieBreakers, List<WindowCall> calls)
+            implements Unary {
+        @Override
+        public List<Column> columns() {
+            List<Column> columns = new ArrayList<>(input.columns());
+            calls.forEach(call -> columns.add(call.result()));
+            return columns;
+        }
+
+        /** The same window over an input whose columns are numbered differently. */
+        public Window remap(Plan newInput, IntUnaryOperator newColumn) {
+            return new Window(
+                    newInput,
+                    partition.stream().map(newColumn::applyAsInt).toList(),
+                    order.stream()
+                            .map(key ->
+                                    new SortKey(newColumn.applyAsInt(key.column()), key.descending(), key.nullsFirst()))
+                            .toList(),
+                    tieBreakers.stream().map(newColumn::applyAsInt).toList(),
+                    calls.stream().map(call -> call.remap(newColumn)).toList());
+        }
+    }
+
+    record Limit(Plan input, long offset, long count) implements Unary {}
+
+    /**
+     * Two rows match if their keys are equal and the residual, over both rows' columns, is true.
+     * Paired keys have the same type. With no keys, the residual alone decides.
+     */
+    record Join(JoinKind kind, Plan left, Plan right, List<Key> keys, Expression residual) implements Plan {
+        /** Each column is numbered within its own input. */
+        public record Key(int left, int right, boolean nullsMatch) {}
+
+        @Override
+        public List<Plan> inputs() {
+            return List.of(left, right);
+        }
+
+        @Override
+        public List<Column> columns() {
+            List<Column> columns = new ArrayList<>();
+            left.columns().forEach(column -> columns.add(kind == JoinKind.FULL ? column.orNull() : column));
+            if (kind.keepsRightColumns()) {
+                right.columns().forEach(column -> columns.add(kind == JoinKind.INNER ? column : column.orNull()));
+            }
+            return columns;
+        }
+    }
+
+    /** UNION ALL of inputs that have the same types. */
+    record Union(List<Plan> inputs, List<Column> columns) implements Plan {}
+
+    /**
+     * INTERSECT ALL or EXCEPT ALL of inputs that have the same types. The forms without ALL are
+     * semi and anti joins of distinct rows.
+     */
+    record SetOperation(Kind kind, Plan left, Plan right) implements Plan {
+        public enum Kind {
+            INTERSECT,
+            EXCEPT
+        }
+
+        @Override
+        public List<Plan> inputs() {
+            return List.of(left, right);
+        }
+
+        @Override
+        public List<Column> columns() {
+            return left.columns();
+        }
+    }
+
+    /**
+     * The seed, and all that the step derives from it. The step reads {@link WorkTable} once, through
+     * filters, projections, unions and joins that treat each found row on its own.
+     *
+     * @param distinct true for UNION, false for UNION ALL
+     * @param best allows dropping a row once one as good has been found for its key. Which rows are
+     *     dropped depends on timing, so only each key's best value may be read from the result.
+     */
+    record Recursion(int id, Plan seed, Plan step, boolean distinct, List<Column> columns, Optional<Best> best)
+            implements Plan {
+        /** The column whose least, or greatest, value is wanted. All other columns are the key. */
+        public record Best(int column, boolean least) {}
+
+        public Recursion(int id, Plan seed, Plan step, boolean distinct, List<Column> columns) {
+            this(id, seed, step, distinct, columns, Optional.empty());
+        }
+
+        @Override
+        public List<Plan> inputs() {
+            return List.of(seed, step);
+        }
+    }
+}

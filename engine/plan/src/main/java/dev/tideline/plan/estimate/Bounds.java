@@ -1,0 +1,153 @@
+package dev.tideline.plan.estimate;
+
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.plan.AggregateCall;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import java.util.Optional;
+import java.util.Set;
+
+/** What a snapshot's statistics prove about a plan's rows. Rewrites may rely on these, unlike {@link Estimates}. */
+public record Bounds(Snapshot snapshot) {
+    private static final Set<BuiltIn> NEVER_FAIL =
+            Set.of(BuiltIn.COUNT, BuiltIn.MIN, BuiltIn.MAX, BuiltIn.BOOL_AND, BuiltIn.BOOL_OR);
+
+    /** The range of an expression over the plan's rows. */
+    public Range of(Plan plan, Expression expression) {
+        return Ranges.of(expression, column -> column(plan, column));
+    }
+
+    public boolean mayFail(Plan plan, Expression expression) {
+        return of(plan, expression).mayFail();
+    }
+
+    public Range column(Plan plan, int column) {
+        return switch (plan) {
+            case Plan.Scan scan -> scanned(scan, scan.ordinals().get(column));
+            case Plan.Rows rows -> listed(rows, column);
+            case Plan.WorkTable _, Plan.RemoteSource _ -> Range.ANY;
+            case Plan.Recursion recursion -> column(recursion.seed(), column).union(column(recursion.step(), column));
+            case Plan.Filter filter -> filtered(filter, column);
+            case Plan.Project project ->
+                of(project.input(), project.expressions().get(column)).withMayFail(false);
+            case Plan.Grouped grouped -> grouped(grouped, column);
+            case Plan.Sort sort -> column(sort.input(), column);
+            case Plan.Window window ->
+                column < Plans.width(window.input()) ? column(window.input(), column) : Range.ANY;
+            case Plan.Limit limit -> column(limit.input(), column);
+            case Plan.Join join -> joined(join, column);
+            case Plan.Union union ->
+                union.inputs().stream()
+                        .map(input -> column(input, column))
+                        .reduce(Range::union)
+                        .orElse(Range.NULL);
+            case Plan.SetOperation tally -> column(tally.left(), column);
+        };
+    }
+
+    /** Whether the column is an integer or a decimal, and no total of any of its rows overflows the type. */
+    public boolean totalFits(Plan plan, int column, Type totalType) {
+        return ExactRanges.totalFits(
+                column(plan, column), plan.columns().get(column).type(), mostRows(plan), totalType);
+    }
+
+    /** Whether trying the condition on a group that has only some of its rows could raise an error. */
+    public boolean mayFailMidway(Plan.Having having) {
+        return mayFail(new Plan.Aggregate(having.input(), having.keys(), having.calls()), having.condition())
+                || !having.calls().stream().allMatch(call -> neverFails(call, having.input()));
+    }
+
+    private boolean neverFails(AggregateCall call, Plan input) {
+        if (call.function() != BuiltIn.SUM) {
+            return NEVER_FAIL.contains(call.function());
+        }
+        int summed = call.arguments().getFirst();
+        Range range = column(input, summed);
+        double largest = call.result().type().equals(Type.REAL) ? Float.MAX_VALUE : Double.MAX_VALUE;
+        return range.low() instanceof Double low && range.high() instanceof Double high
+                ? Math.max(Math.abs(low), Math.abs(high)) * mostRows(input) < largest / 4
+                : totalFits(input, summed, call.result().type());
+    }
+
+    /** The plan has no more rows than this, which may be infinite. */
+    public double mostRows(Plan plan) {
+        return switch (plan) {
+            case Plan.Scan scan ->
+                table(snapshot, scan).map(table -> (double) table.rows()).orElse(Double.POSITIVE_INFINITY);
+            case Plan.Rows rows -> rows.rows().size();
+            case Plan.WorkTable _, Plan.RemoteSource _, Plan.Recursion _ -> Double.POSITIVE_INFINITY;
+            case Plan.Grouped grouped when grouped.keys().isEmpty() -> 1;
+            case Plan.Unary unary -> mostRows(unary.input());
+            case Plan.Join join
+            when join.kind().keepsRightColumns() -> (mostRows(join.left()) + 1) * (mostRows(join.right()) + 1);
+            case Plan.Join join -> mostRows(join.left());
+            case Plan.Union union ->
+                union.inputs().stream().mapToDouble(this::mostRows).sum();
+            case Plan.SetOperation tally -> mostRows(tally.left());
+        };
+    }
+
+    /** The scanned table's content, if the snapshot has that very table. */
+    public static Optional<TableSnapshot> table(Snapshot snapshot, Plan.Scan scan) {
+        TableSnapshot table = snapshot.tables().get(scan.table().name());
+        return table != null && table.table().id() == scan.table().id() ? Optional.of(table) : Optional.empty();
+    }
+
+    private Range scanned(Plan.Scan scan, int ordinal) {
+        return table(snapshot, scan)
+                .map(table -> Range.of(table.statistics(ordinal)))
+                .orElse(Range.ANY.withNullable(
+                        scan.table().columns().get(ordinal).nullable()));
+    }
+
+    private static Range listed(Plan.Rows rows, int column) {
+        return rows.rows().stream()
+                .map(row -> Range.exactly(row.get(column)))
+                .reduce(Range::union)
+                .orElse(Range.NULL);
+    }
+
+    private Range filtered(Plan.Filter filter, int column) {
+        Range range = column(filter.input(), column);
+        if (range.nullable() && rejectsNulls(filter.condition(), column, column + 1)) {
+            return range.withNullable(false);
+        }
+        return range;
+    }
+
+    /** Whether the condition cannot be true when the columns from {@code from} up to {@code to} are all NULL. */
+    public static boolean rejectsNulls(Expression condition, int from, int to) {
+        return !Ranges.of(condition, column -> column >= from && column < to ? Range.NULL : Range.ANY)
+                .mayBeTrue();
+    }
+
+    private Range grouped(Plan.Grouped grouped, int column) {
+        if (column < grouped.keys().size()) {
+            return column(grouped.input(), grouped.keys().get(column));
+        }
+        AggregateCall call = grouped.calls().get(column - grouped.keys().size());
+        if (call.function() == BuiltIn.COUNT) {
+            return new Range(0L, (long) mostRows(grouped.input()), true, false, false);
+        }
+        if (call.function() == BuiltIn.MIN
+                || call.function() == BuiltIn.MAX
+                || call.function() == BuiltIn.SINGLE_VALUE) {
+            Range argument = column(grouped.input(), call.arguments().getFirst());
+            return grouped.keys().isEmpty() ? argument.withNullable(true) : argument;
+        }
+        return Range.ANY;
+    }
+
+    private Range joined(Plan.Join join, int column) {
+        int leftWidth = Plans.width(join.left());
+        boolean onLeft = column < leftWidth;
+        Range range = onLeft ? column(join.left(), column) : column(join.right(), column - leftWidth);
+        boolean padded = join.kind() == JoinKind.FULL || (join.kind() == JoinKind.LEFT && !onLeft);
+        return padded ? range.withNullable(true) : range;
+    }
+}

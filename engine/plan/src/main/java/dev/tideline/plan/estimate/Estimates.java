@@ -1,0 +1,216 @@
+package dev.tideline.plan.estimate;
+
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.plan.Comparison;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Guesses at sizes. Only speed may depend on them. */
+public final class Estimates {
+    private static final double UNKNOWN_ROWS = 1000;
+    private static final double UNKNOWN_SHARE = 0.3;
+    private static final double PATTERN_SHARE = 0.1;
+    private static final double MOST_SHARED_VALUES = 1024;
+
+    private final Snapshot snapshot;
+    private final Bounds bounds;
+    private final Map<Plan, Double> knownRows = new IdentityHashMap<>();
+
+    public Estimates(Snapshot snapshot) {
+        this.snapshot = snapshot;
+        this.bounds = new Bounds(snapshot);
+    }
+
+    public double rows(Plan plan) {
+        Double rows = knownRows.get(plan);
+        if (rows == null) {
+            rows = guessRows(plan);
+            knownRows.put(plan, rows);
+        }
+        return rows;
+    }
+
+    private double guessRows(Plan plan) {
+        double rows = switch (plan) {
+            case Plan.Scan scan ->
+                Bounds.table(snapshot, scan).map(table -> (double) table.rows()).orElse(UNKNOWN_ROWS);
+            case Plan.Rows listed -> listed.rows().size();
+            case Plan.WorkTable _, Plan.RemoteSource _ -> UNKNOWN_ROWS;
+            case Plan.Filter filter -> rows(filter.input()) * share(filter.input(), filter.condition());
+            case Plan.Project project -> rows(project.input());
+            case Plan.Aggregate grouped -> distinct(grouped.input(), grouped.keys());
+            case Plan.Having grouped -> distinct(grouped.input(), grouped.keys()) * UNKNOWN_SHARE;
+            case Plan.Sort sort -> Math.min(rows(sort.input()), sort.limit());
+            case Plan.Window window -> rows(window.input());
+            case Plan.Limit limit -> Math.min(rows(limit.input()), limit.count());
+            case Plan.Join join -> joined(join);
+            case Plan.Union union ->
+                union.inputs().stream().mapToDouble(this::rows).sum();
+            case Plan.SetOperation tally -> rows(tally.left());
+            case Plan.Recursion recursion -> rows(recursion.seed()) + 10 * rows(recursion.step());
+        };
+        return Math.max(1, rows);
+    }
+
+    /** How many groups these columns form. Errs high. */
+    public double distinct(Plan plan, List<Integer> columns) {
+        double groups = 1;
+        for (int column : columns) {
+            groups *= domain(plan, column);
+        }
+        return columns.isEmpty() ? 1 : Math.min(groups, rows(plan));
+    }
+
+    /** How many values a column had before any filter or join dropped rows. */
+    public double domain(Plan plan, int column) {
+        return switch (plan) {
+            case Plan.Scan scan ->
+                Bounds.table(snapshot, scan)
+                        .map(table -> domain(table, scan.ordinals().get(column)))
+                        .orElse(UNKNOWN_ROWS);
+            case Plan.Project project ->
+                domain(project.input(), project.expressions().get(column));
+            case Plan.Grouped grouped ->
+                column < grouped.keys().size()
+                        ? domain(grouped.input(), grouped.keys().get(column))
+                        : rows(grouped);
+            case Plan.Window window when column >= Plans.width(window.input()) -> rows(window);
+            case Plan.Unary unary -> domain(unary.input(), column);
+            case Plan.Join join ->
+                column < Plans.width(join.left())
+                        ? domain(join.left(), column)
+                        : domain(join.right(), column - Plans.width(join.left()));
+            case Plan.Union union ->
+                union.inputs().stream()
+                        .mapToDouble(input -> domain(input, column))
+                        .sum();
+            case Plan.SetOperation tally -> domain(tally.left(), column);
+            case Plan.Leaf _, Plan.Recursion _ -> rows(plan);
+        };
+    }
+
+    private double domain(Plan input, Expression expression) {
+        if (expression instanceof Reference reference) {
+            return domain(input, reference.column());
+        }
+        double values = 1;
+        BitSet used = Expressions.columnsUsed(expression);
+        for (int column = used.nextSetBit(0); column >= 0; column = used.nextSetBit(column + 1)) {
+            values *= domain(input, column);
+        }
+        Range range = bounds.of(input, expression);
+        return Math.min(
+                values, expression.type().kind() == Type.Kind.BOOLEAN ? 3 : width(range.low(), range.high()) + 1);
+    }
+
+    private static double domain(TableSnapshot table, int ordinal) {
+        ColumnStatistics statistics = table.statistics(ordinal);
+        double segments = Math.max(1, table.segmentCount());
+        double perSegment = Math.max(1, statistics.distinctHint());
+        // A few values that repeat often inside a segment are taken to repeat between segments too,
+        // unless the partition key keeps them apart. Many may just be the head of a long tail.
+        boolean shared = perSegment <= MOST_SHARED_VALUES
+                && perSegment * 16 < statistics.rows() / segments
+                && !table.table().partitionKey().equals(List.of(ordinal));
+        double values = Math.min(
+                shared ? perSegment : perSegment * segments, width(statistics.minimum(), statistics.maximum()));
+        return Math.max(1, Math.min(statistics.rows(), values + Math.min(1, statistics.nulls())));
+    }
+
+    private static double width(Object low, Object high) {
+        return low instanceof Long least && high instanceof Long greatest
+                ? (double) greatest - least + 1
+                : Double.POSITIVE_INFINITY;
+    }
+
+    private double joined(Plan.Join join) {
+        double left = rows(join.left());
+        double right = rows(join.right());
+        double matchesPerRow = right
+                / new KeyCounts(this, snapshot).of(join)
+                * (Expressions.isTrue(join.residual()) ? 1 : UNKNOWN_SHARE);
+        return switch (join.kind()) {
+            case INNER -> left * matchesPerRow;
+            case LEFT -> left * Math.max(1, matchesPerRow);
+            case FULL -> left * Math.max(1, matchesPerRow) + right;
+            case SEMI -> left * Math.min(1, matchesPerRow);
+            case ANTI, NOT_IN -> left;
+        };
+    }
+
+    /** The share of the input's rows that meet the condition. */
+    private double share(Plan input, Expression condition) {
+        if (!(condition instanceof Call(Function function, List<Expression> arguments, Type _))) {
+            return Expressions.isTrue(condition) ? 1 : 0.5;
+        }
+        return switch (function) {
+            case AND -> shareOfAll(input, arguments);
+            case LIKE -> PATTERN_SHARE;
+            case OR ->
+                Math.min(
+                        1,
+                        arguments.stream()
+                                .mapToDouble(part -> share(input, part))
+                                .sum());
+            case NOT -> Math.max(UNKNOWN_SHARE, 1 - share(input, arguments.getFirst()));
+            case IS_NULL -> 0.1;
+            case IS_NOT_NULL, NOT_EQUAL -> 0.9;
+            case IN -> Math.min(1, (arguments.size() - 1) / domain(input, arguments.getFirst()));
+            default ->
+                Comparison.of(condition)
+                        .map(comparison -> share(input, comparison))
+                        .orElse(UNKNOWN_SHARE);
+        };
+    }
+
+    /** Conjuncts are taken to be independent, except for the two ends of one range. */
+    private double shareOfAll(Plan input, List<Expression> conjuncts) {
+        Map<Expression, Double> lowerEnds = new HashMap<>();
+        Map<Expression, Double> upperEnds = new HashMap<>();
+        double all = 1;
+        for (Expression conjunct : conjuncts) {
+            double share = share(input, conjunct);
+            Comparison end = Comparison.of(conjunct)
+                    .filter(test -> test.boundsBelow() != test.boundsAbove())
+                    .orElse(null);
+            if (end == null) {
+                all *= share;
+            } else {
+                (end.boundsBelow() ? lowerEnds : upperEnds).merge(end.subject(), share, Math::min);
+            }
+        }
+        upperEnds.forEach((subject, upper) ->
+                lowerEnds.merge(subject, upper, (lower, _) -> lower + upper > 1 ? lower + upper - 1 : lower * upper));
+        return lowerEnds.values().stream().sorted().reduce(all, (product, share) -> product * share);
+    }
+
+    private double share(Plan input, Comparison comparison) {
+        if (comparison.function() == Function.EQUAL) {
+            return 1 / domain(input, comparison.subject());
+        }
+        Range range = bounds.of(input, comparison.subject());
+        if (range.low() instanceof Number low
+                && range.high() instanceof Number high
+                && comparison.constant() instanceof Number constant) {
+            double below = (constant.doubleValue() - low.doubleValue()) / (high.doubleValue() - low.doubleValue());
+            // Real data is skewed, so a thin slice of the range may still hold many rows.
+            return Double.isNaN(below)
+                    ? UNKNOWN_SHARE
+                    : Math.clamp(comparison.boundsAbove() ? below : 1 - below, 0.05, 1);
+        }
+        return UNKNOWN_SHARE;
+    }
+}

@@ -1,0 +1,90 @@
+package dev.tideline.plan.estimate;
+
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.SegmentList.Slice;
+import dev.tideline.columns.table.SegmentPage;
+import dev.tideline.columns.table.ZoneMaps;
+import dev.tideline.plan.Comparison;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** One condition on a table's columns, made ready to be tried against a million segments' statistics. */
+final class ZoneMapFilter {
+    private final Expression condition;
+    private final BitSet used;
+
+    /** Null unless the condition only bounds a column by a constant, which most do. */
+    private final Comparison simple;
+
+    private final Range constant;
+
+    ZoneMapFilter(Expression condition) {
+        this.condition = condition;
+        this.used = Expressions.columnsUsed(condition);
+        this.simple = Comparison.of(condition)
+                .filter(found -> found.subject() instanceof Reference && found.function() != Function.NOT_EQUAL)
+                .orElse(null);
+        this.constant = simple == null ? null : Range.exactly(simple.constant());
+    }
+
+    /** A page is unpacked only if its summaries and marks leave the matter open, and then only the columns in question. */
+    static Slice sift(SegmentPage page, List<ZoneMapFilter> sieves) {
+        for (ZoneMapFilter sieve : sieves) {
+            if (!sieve.passes(page::statistics)) {
+                return new Slice(page, new BitSet(0));
+            }
+        }
+        BitSet chosen = null;
+        for (ZoneMapFilter sieve : sieves) {
+            if (page.size() > 1 && !sieve.passes(page::overlap)) {
+                if (chosen == null) {
+                    chosen = new BitSet(page.size());
+                    chosen.set(0, page.size());
+                }
+                sieve.strikeOff(page, chosen);
+            }
+        }
+        return new Slice(page, chosen);
+    }
+
+    boolean passes(IntFunction<ColumnStatistics> columns) {
+        return simple != null
+                ? passes(columns.apply(used.nextSetBit(0)))
+                : Ranges.of(condition, ordinal -> Range.of(columns.apply(ordinal)))
+                        .mayBeTrue();
+    }
+
+    private boolean passes(ColumnStatistics column) {
+        Range range = Range.of(column);
+        boolean orEqual = simple.function() != Function.LESS && simple.function() != Function.GREATER;
+        return (!simple.boundsAbove() || range.mayBeBelow(constant, orEqual))
+                && (!simple.boundsBelow() || constant.mayBeBelow(range, orEqual));
+    }
+
+    private void strikeOff(SegmentPage page, BitSet chosen) {
+        if (simple != null) {
+            ZoneMaps marks = page.marks(used.nextSetBit(0));
+            if ((!simple.boundsBelow() || marks.strikeOff(simple.constant(), true, chosen))
+                    && (!simple.boundsAbove() || marks.strikeOff(simple.constant(), false, chosen))) {
+                return;
+            }
+        }
+        ColumnStatistics[][] columns = new ColumnStatistics[used.length()][];
+        for (int ordinal = used.nextSetBit(0); ordinal >= 0; ordinal = used.nextSetBit(ordinal + 1)) {
+            columns[ordinal] = page.keptColumn(ordinal);
+        }
+        for (int index = 0; index < page.size(); index++) {
+            int segment = index;
+            if (!(simple != null
+                    ? passes(columns[columns.length - 1][index])
+                    : passes(ordinal -> columns[ordinal][segment]))) {
+                chosen.clear(index);
+            }
+        }
+    }
+}

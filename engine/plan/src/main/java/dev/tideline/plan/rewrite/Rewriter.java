@@ -1,0 +1,56 @@
+package dev.tideline.plan.rewrite;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Bounds;
+import dev.tideline.plan.estimate.Estimates;
+import java.util.List;
+
+/**
+ * Turns a literal translation of a query into a cheaper plan for the same rows. There is no search:
+ * each rewrite runs once, in the order below.
+ *
+ * <p>A rewrite may spare work, and with it an error in a value that the answer does not need. None
+ * may raise an error that the original plan would not have raised.
+ */
+public final class Rewriter {
+    private Rewriter() {}
+
+    public static Plan rewrite(Plan original, Snapshot snapshot) {
+        Bounds bounds = new Bounds(snapshot);
+        Estimates estimates = new Estimates(snapshot);
+
+        Plan plan = Plans.transformUp(original, step -> NotInAsAntiJoin.apply(SortRemoval.apply(step), bounds));
+        plan = new PushFilters(bounds).apply(plan);
+        plan = Plans.transformUp(plan, step -> FuseGroupings.apply(MergeProjections.apply(step), bounds));
+        plan = Plans.transformUp(plan, step -> FilterBeforeExtreme.apply(step, bounds));
+        plan = Plans.transformUp(plan, new SemiJoinReduction(snapshot, estimates)::apply);
+        Plan ordered = new OrderJoins(estimates).apply(plan);
+        plan = Plans.transformUp(ordered, new PushSemiJoins(bounds, estimates)::apply);
+        if (!plan.equals(ordered)) {
+            // Some input has shrunk, so another order may now be better.
+            plan = new OrderJoins(estimates).apply(plan);
+        }
+        plan = Plans.transformUp(plan, step -> GroupBeforeJoin.apply(MergeProjections.apply(step), bounds, estimates));
+        plan = PruneColumns.apply(plan);
+        plan = Plans.transformUp(plan, step -> {
+            step = MergeProjections.apply(step);
+            step = InnerAsSemiJoin.apply(step);
+            step = ExtremeAsSemiJoin.apply(step);
+            step = DistinctRightSide.apply(step, estimates);
+            step = NarrowSums.apply(step, bounds);
+            return TopRows.apply(step);
+        });
+        return named(plan, original.columns());
+    }
+
+    private static Plan named(Plan plan, List<Column> columns) {
+        if (plan instanceof Plan.Project project) {
+            return new Plan.Project(project.input(), project.expressions(), columns);
+        }
+        return plan.columns().equals(columns) ? plan : new Plan.Project(plan, Expressions.references(columns), columns);
+    }
+}

@@ -1,0 +1,386 @@
+package dev.tideline.plan.certify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.algebra.AggregateFunction.Defined;
+import dev.tideline.algebra.Motion;
+import dev.tideline.algebra.defined.Definition;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.plan.AggregateCall;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.SortKey;
+import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certificate.EdgeType;
+import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Wait;
+import dev.tideline.plan.check.Checker;
+import dev.tideline.plan.explain.Explain;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The checker is handed certificates in which one rule has been weakened, as a bug in the planner would. */
+class CheckerTest {
+    private static final Table TABLE = new Table(
+            1,
+            "t",
+            Stream.of("key", "day", "amount")
+                    .map(name -> new Column(name, Type.BIGINT, false))
+                    .toList(),
+            List.of(0),
+            2);
+    private static final Snapshot SNAPSHOT =
+            new Snapshot(1, Map.of("t", new TableSnapshot(TABLE, List.of(segment(0), segment(1)))));
+    private static final Plan SCAN = new Plan.Scan(TABLE, List.of(0, 1, 2));
+    private static final int KEY = 0;
+    private static final int DAY = 1;
+    private static final int AMOUNT = 2;
+    private static final Release AT_ONCE = new Release.AtOnce();
+
+    @Test
+    void stepsThatNeedAWholeInputMayNotStream() {
+        for (JoinKind kind : List.of(JoinKind.LEFT, JoinKind.FULL, JoinKind.ANTI, JoinKind.NOT_IN)) {
+            assertRejected(join(kind), AT_ONCE);
+        }
+        assertRejected(join(JoinKind.FULL), new Release.AfterRight());
+        assertAccepted(join(JoinKind.FULL), new Release.MatchesFirst());
+        assertRejected(join(JoinKind.ANTI), new Release.MatchesFirst());
+        assertRejected(new Plan.SetOperation(Plan.SetOperation.Kind.EXCEPT, SCAN, SCAN), AT_ONCE);
+        assertRejected(new Plan.Sort(SCAN, List.of(new SortKey(0, false, false)), 3), AT_ONCE);
+        assertRejected(totals(SCAN, DAY), AT_ONCE);
+        assertAccepted(join(JoinKind.INNER), AT_ONCE);
+    }
+
+    @Test
+    void aConditionThatCanTurnFalseMayNotStream() {
+        Expression value = column(1);
+        assertAccepted(having(BuiltIn.MAX, AMOUNT, Function.GREATER, value), AT_ONCE);
+        assertRejected(having(BuiltIn.MAX, AMOUNT, Function.LESS, value), AT_ONCE);
+        assertRejected(having(BuiltIn.MAX, AMOUNT, Function.EQUAL, value), AT_ONCE);
+        assertRejected(having(BuiltIn.MIN, AMOUNT, Function.GREATER, value), AT_ONCE);
+        assertRejected(having(BuiltIn.MAX, AMOUNT, Function.GREATER, call(Function.NEGATE, value)), AT_ONCE);
+        assertRejected(
+                having(BuiltIn.MAX, AMOUNT, Function.GREATER, call(Function.MULTIPLY, value, number(-1))), AT_ONCE);
+        assertRejected(
+                having(BuiltIn.MAX, AMOUNT, Function.GREATER, call(Function.COALESCE, value, number(100))), AT_ONCE);
+    }
+
+    @Test
+    void boundsMustBeThoseOfWhatIsCompared() {
+        Release byAmount = new Release.ByBounds(List.of(AMOUNT));
+        assertAccepted(new Plan.Sort(SCAN, List.of(new SortKey(AMOUNT, false, false)), 3), byAmount);
+        assertRejected(new Plan.Sort(SCAN, List.of(new SortKey(DAY, false, false)), 3), byAmount);
+        assertRejected(
+                new Plan.Sort(
+                        withFirstColumn(call(Function.NEGATE, column(AMOUNT))),
+                        List.of(new SortKey(0, false, false)),
+                        3),
+                byAmount);
+        assertRejected(new Plan.Sort(join(JoinKind.INNER), List.of(new SortKey(AMOUNT, false, false)), 3), byAmount);
+        assertRejected(totals(SCAN, DAY), byAmount);
+        Plan greatest = new Plan.Aggregate(
+                SCAN,
+                List.of(DAY),
+                List.of(new AggregateCall(
+                        BuiltIn.MAX, List.of(AMOUNT), SCAN.columns().getLast())));
+        assertAccepted(greatest, byAmount);
+        assertRejected(greatest, new Release.ByBounds(List.of(Release.ByBounds.TRUTH)));
+    }
+
+    @Test
+    void sortedGroupsMustBeSealedByTheFirstKey() {
+        Release byDay = new Release.ByBounds(List.of(DAY));
+        Certificate sealed = claiming(totals(SCAN, DAY), new Release.ByRange(0, DAY, column(0)));
+        assertThat(objectionToSorting(sealed, 0, byDay)).isEmpty();
+        assertThat(objectionToSorting(sealed, 1, byDay)).isPresent();
+        assertThat(objectionToSorting(sealed, 0, new Release.ByBounds(List.of(AMOUNT))))
+                .isPresent();
+        assertThat(objectionToSorting(claiming(sealed.plan(), new Release.AtEnd()), 0, byDay))
+                .isPresent();
+        assertThat(objectionToSorting(claiming(totals(SCAN, AMOUNT), sealed.release()), 0, byDay))
+                .isPresent();
+    }
+
+    private static Optional<String> objectionToSorting(Certificate input, int column, Release release) {
+        Plan sort = new Plan.Sort(input.plan(), List.of(new SortKey(column, false, false)), Plan.Sort.ALL);
+        return Checker.objection(
+                new Certificate(sort, List.of(input), release, Wait.BARRIER, EdgeType.OPAQUE, ""), SNAPSHOT);
+    }
+
+    @Test
+    void onlyTruthsAreBoundedOverAJoin() {
+        Release truth = new Release.ByBounds(List.of(Release.ByBounds.TRUTH));
+        Plan flags = new Plan.Project(
+                join(JoinKind.INNER),
+                List.of(Expressions.test(Function.LESS, column(AMOUNT), number(0))),
+                List.of(new Column("flag", Type.BOOLEAN, true)));
+        AggregateCall any =
+                new AggregateCall(BuiltIn.BOOL_OR, List.of(0), flags.columns().getFirst());
+        assertAccepted(new Plan.Aggregate(flags, List.of(), List.of(any)), truth);
+        assertRejected(new Plan.Aggregate(flags, List.of(), List.of(any, aggregate(BuiltIn.COUNT, 0))), truth);
+        Plan greatest = new Plan.Aggregate(join(JoinKind.INNER), List.of(), List.of(aggregate(BuiltIn.MAX, AMOUNT)));
+        assertRejected(greatest, truth);
+        assertRejected(greatest, new Release.ByBounds(List.of(AMOUNT)));
+    }
+
+    @Test
+    void rangesMustCoverEveryScanThatGivesKeys() {
+        Release.ByRange byDay = new Release.ByRange(0, DAY, column(0));
+        Release.ByRange byKey = new Release.ByRange(0, KEY, column(0));
+        Plan union = totals(new Plan.Union(List.of(SCAN, withFirstColumn(column(DAY))), SCAN.columns()), 0);
+        assertAccepted(union, new Release.ByRanges(List.of(byKey, byDay)));
+        assertRejected(union, new Release.ByRanges(List.of(byKey)));
+        assertRejected(union, new Release.ByRanges(List.of(byKey, byKey)));
+        assertRejected(union, new Release.ByRanges(List.of(byKey, byDay, byDay)));
+
+        Certificate sealed = claiming(union, new Release.ByRanges(List.of(byKey, byDay)));
+        assertThat(objectionToSorting(sealed, 0, new Release.ByBounds(List.of(KEY, DAY))))
+                .isEmpty();
+        assertThat(objectionToSorting(sealed, 0, new Release.ByBounds(List.of(KEY))))
+                .isPresent();
+        assertThat(objectionToSorting(sealed, 1, new Release.ByBounds(List.of(KEY, DAY))))
+                .isPresent();
+
+        Release one = new Release.ByRanges(List.of(byDay));
+        assertAccepted(totals(join(JoinKind.INNER), DAY), one);
+        assertAccepted(totals(join(JoinKind.LEFT), DAY), one);
+        assertRejected(totals(join(JoinKind.FULL), DAY), one);
+        assertRejected(totals(join(JoinKind.INNER), SCAN.columns().size() + DAY), one);
+        assertRejected(totals(new Plan.Limit(SCAN, 0, 5), DAY), one);
+    }
+
+    @Test
+    void aMarginMustBeTheSummedColumnsAndOnTheSideThatMatters() {
+        Plan above = having(BuiltIn.SUM, AMOUNT, Function.GREATER, column(1));
+        Release.ByMargin.Sum least = new Release.ByMargin.Sum(0, AMOUNT, true);
+        Release.ByMargin.Sum greatest = new Release.ByMargin.Sum(0, AMOUNT, false);
+
+        assertAccepted(above, margin(least));
+        assertRejected(above, margin(greatest));
+        assertRejected(above, margin());
+        assertRejected(above, margin(least, greatest));
+        assertRejected(above, margin(new Release.ByMargin.Sum(0, DAY, true)));
+        assertAccepted(having(BuiltIn.SUM, AMOUNT, Function.LESS, column(1)), margin(greatest));
+        assertRejected(having(BuiltIn.SUM, AMOUNT, Function.EQUAL, column(1)), margin(least));
+        assertRejected(having(BuiltIn.MIN, AMOUNT, Function.GREATER, column(1)), margin(least));
+        assertRejected(totals(SCAN, DAY), margin(least));
+        assertRejected(Plans.withInputs(above, List.of(join(JoinKind.INNER))), margin(least));
+        assertRejected(
+                Plans.withInputs(above, List.of(new Plan.Union(List.of(SCAN, SCAN), SCAN.columns()))), margin(least));
+    }
+
+    private static Release margin(Release.ByMargin.Sum... sums) {
+        return new Release.ByMargin(List.of(sums));
+    }
+
+    @Test
+    void aClaimedMotionIsNotTakenOnTrust() {
+        EdgeType rising = new EdgeType(EdgeType.Shape.KEYED, List.of(Motion.FIXED, Motion.RISING), true);
+        for (int summed : List.of(DAY, AMOUNT)) {
+            Plan plan = having(BuiltIn.SUM, summed, Function.GREATER, column(1));
+            Certificate claim =
+                    new Certificate(plan, Certifier.infer(plan, SNAPSHOT).inputs(), AT_ONCE, Wait.STREAMS, rising, "");
+            assertThat(Checker.objection(claim, SNAPSHOT).isPresent()).isEqualTo(summed == AMOUNT);
+        }
+    }
+
+    @Test
+    void aPartitionSealNeedsThePartitionKeyItself() {
+        Release seal = new Release.ByPartition(List.of(0));
+        assertAccepted(totals(SCAN, KEY), seal);
+        assertRejected(totals(SCAN, DAY), seal);
+        assertRejected(totals(withFirstColumn(call(Function.DIVIDE, column(KEY), number(2))), 0), seal);
+        assertRejected(totals(join(JoinKind.INNER), KEY), seal);
+        assertRejected(totals(new Plan.Limit(SCAN, 0, 5), KEY), seal);
+    }
+
+    @Test
+    void soDoesTheSealOfAWindow() {
+        Release seal = new Release.ByPartition(List.of(0));
+        assertAccepted(window(SCAN, KEY, DAY), seal);
+        assertRejected(window(SCAN, DAY, KEY), seal);
+        assertRejected(window(SCAN), seal);
+        assertRejected(window(join(JoinKind.INNER), KEY), seal);
+        assertRejected(window(withFirstColumn(call(Function.DIVIDE, column(KEY), number(2))), 0), seal);
+        assertRejected(window(SCAN, KEY), AT_ONCE);
+        assertRejected(totals(window(SCAN, DAY), KEY), seal);
+        assertAccepted(totals(window(SCAN, KEY), KEY), seal);
+        assertAccepted(window(totals(SCAN, KEY), 0), seal);
+        assertRejected(window(totals(SCAN, KEY), 1), seal);
+        assertAccepted(window(SCAN, DAY), new Release.ByRange(0, DAY, column(0)));
+        assertRejected(window(SCAN, AMOUNT), new Release.ByRange(0, DAY, column(0)));
+    }
+
+    private static Plan window(Plan input, Integer... partition) {
+        return new Plan.Window(input, List.of(partition), List.of(), List.of(), List.of());
+    }
+
+    @Test
+    void noSealReachesThroughAnAggregateWhoseLawsAreUnproved() {
+        AggregateCall unproved = new AggregateCall(
+                new Defined(
+                        new Definition(
+                                "mine",
+                                List.of(SCAN.columns().getLast()),
+                                List.of(),
+                                List.of(),
+                                List.of(),
+                                null,
+                                Type.BIGINT),
+                        List.of(),
+                        "refuted"),
+                List.of(AMOUNT),
+                SCAN.columns().getLast());
+        assertThat(PartitionKeys.of(Plans.distinct(totals(SCAN, KEY)))).isPresent();
+        assertThat(PartitionKeys.of(Plans.distinct(new Plan.Aggregate(SCAN, List.of(KEY), List.of(unproved)))))
+                .isEmpty();
+    }
+
+    @Test
+    void aRangeSealNeedsTheKeyToRiseWithItsColumn() {
+        Expression week = call(Function.DIVIDE, column(0), number(7));
+        Expression weekday = call(Function.MODULO, column(0), number(7));
+        Expression backwards = call(Function.DIVIDE, column(0), number(-7));
+        assertAccepted(totals(withFirstColumn(week), 0), new Release.ByRange(0, 0, week));
+        assertRejected(totals(withFirstColumn(week), 0), new Release.ByRange(0, DAY, week));
+        assertAccepted(totals(Plans.distinct(withFirstColumn(week)), 0), new Release.ByRange(0, 0, week));
+        assertRejected(totals(Plans.distinct(withFirstColumn(week)), DAY), new Release.ByRange(0, 0, week));
+        assertRejected(totals(withFirstColumn(week), 0), new Release.ByRange(0, 0, column(0)));
+        assertRejected(totals(withFirstColumn(weekday), 0), new Release.ByRange(0, 0, weekday));
+        assertRejected(totals(withFirstColumn(backwards), 0), new Release.ByRange(0, 0, backwards));
+    }
+
+    @Test
+    void aCertificateForOtherInputsIsRejected() {
+        Certificate honest = Certifier.infer(new Plan.Limit(SCAN, 0, 5), SNAPSHOT);
+        Plan other = new Plan.Limit(join(JoinKind.ANTI), 0, 5);
+        assertThat(Checker.objection(
+                        new Certificate(other, honest.inputs(), AT_ONCE, Wait.STREAMS, EdgeType.BAG, ""), SNAPSHOT))
+                .isPresent();
+    }
+
+    @Test
+    void aRejectedPlanRunsBehindBarriersAndSaysSo() {
+        Certificate forged = claiming(join(JoinKind.ANTI), AT_ONCE);
+        Certificate above = new Certificate(
+                new Plan.Limit(forged.plan(), 0, 5), List.of(forged), AT_ONCE, Wait.STREAMS, EdgeType.BAG, "");
+
+        Certificate used = Certifier.checked(above, SNAPSHOT);
+
+        assertThat(used.waits()).isEqualTo(Wait.BARRIER);
+        assertThat(Checker.objection(used, SNAPSHOT)).isEmpty();
+        assertThat(Explain.text(used).getFirst()).contains("rejected", "ANTI_JOIN");
+        assertThat(Explain.json(used)).startsWith("{\"waits\": \"barrier\"").contains("rejected");
+    }
+
+    /** Reads the class files' constant pools, which name every class that they use. */
+    @Test
+    void theCheckerUsesNoneOfThePlannersCode() throws IOException {
+        Pattern used = Pattern.compile("dev/tideline/plan/(?!check/)(?:\\w+/)?([A-Z]\\w+)");
+        Set<String> names = new TreeSet<>();
+        try (Stream<Path> classes = Files.list(Path.of("target/classes/dev/tideline/plan/check"))) {
+            for (Path file : classes.toList()) {
+                used.matcher(Files.readString(file, StandardCharsets.ISO_8859_1))
+                        .results()
+                        .forEach(match -> names.add(match.group(1)));
+            }
+        }
+        assertThat(names)
+                .containsOnly(
+                        "Plan",
+                        "Expression",
+                        "Function",
+                        "JoinKind",
+                        "SortKey",
+                        "AggregateCall",
+                        "Certificate",
+                        "Release",
+                        "EdgeType");
+    }
+
+    private static void assertAccepted(Plan plan, Release release) {
+        assertThat(Checker.objection(claiming(plan, release), SNAPSHOT)).isEmpty();
+    }
+
+    private static void assertRejected(Plan plan, Release release) {
+        assertThat(Checker.objection(claiming(plan, release), SNAPSHOT)).isPresent();
+    }
+
+    private static Certificate claiming(Plan plan, Release release) {
+        Certificate honest = Certifier.infer(plan, SNAPSHOT);
+        return new Certificate(plan, honest.inputs(), release, Wait.STREAMS, honest.type(), "");
+    }
+
+    private static Plan join(JoinKind kind) {
+        return new Plan.Join(kind, SCAN, SCAN, List.of(new Plan.Join.Key(0, 0, false)), Expression.TRUE);
+    }
+
+    private static Plan totals(Plan input, int key) {
+        return new Plan.Aggregate(input, List.of(key), List.of(aggregate(BuiltIn.SUM, AMOUNT)));
+    }
+
+    private static Plan having(BuiltIn function, int argument, Function comparison, Expression value) {
+        return new Plan.Having(
+                SCAN,
+                List.of(DAY),
+                List.of(aggregate(function, argument)),
+                Expressions.test(comparison, value, number(8)));
+    }
+
+    private static Plan withFirstColumn(Expression first) {
+        return new Plan.Project(SCAN, List.of(first, column(DAY), column(AMOUNT)), SCAN.columns());
+    }
+
+    private static AggregateCall aggregate(BuiltIn function, int argument) {
+        return new AggregateCall(function, List.of(argument), new Column("result", Type.BIGINT, true));
+    }
+
+    private static Expression call(Function function, Expression... arguments) {
+        return new Call(function, List.of(arguments), Type.BIGINT);
+    }
+
+    private static Expression column(int column) {
+        return new Reference(column, Type.BIGINT);
+    }
+
+    private static Expression number(long value) {
+        return new Literal(value, Type.BIGINT);
+    }
+
+    /** Only the amount can be negative. */
+    private static Segment segment(int partition) {
+        ColumnStatistics positive = new ColumnStatistics(1L, 50L, 10, 0, 10);
+        return new Segment(
+                partition,
+                0,
+                partition,
+                10,
+                100,
+                List.of(positive, positive, new ColumnStatistics(-5L, 50L, 10, 0, 10)),
+                List.of(0));
+    }
+}

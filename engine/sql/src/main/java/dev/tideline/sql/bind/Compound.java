@@ -1,0 +1,51 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.Intervals;
+import dev.tideline.sql.typing.TypedExpression;
+import java.util.List;
+
+/** An aggregate as a query calls it: one or more measures, and how their results make its value. */
+record Compound(List<Measure> parts, java.util.function.Function<List<Expression>, Expression> finish) {
+    static Compound of(Measure measure) {
+        Type type = measure.arguments().isEmpty()
+                ? Type.BIGINT
+                : measure.arguments().getFirst().type();
+        boolean sums = measure.function() == BuiltIn.SUM;
+        if (type.equals(Type.INTERVAL) && (sums || measure.function() == BuiltIn.AVG)) {
+            return ofIntervals(measure);
+        }
+        if (!sums
+                && measure.arguments().stream()
+                        .anyMatch(argument -> argument.type().equals(Type.REAL))
+                && AggregateCalls.isChangedByRepeats(measure.function())) {
+            List<Expression> doubles = measure.arguments().stream()
+                    .map(argument ->
+                            Coercions.realAsDouble(TypedExpression.of(argument)).value())
+                    .toList();
+            return new Compound(
+                    List.of(new Measure(measure.function(), doubles, measure.distinct(), null)), List::getFirst);
+        }
+        return new Compound(List.of(measure), List::getFirst);
+    }
+
+    Expression value(java.util.function.Function<Measure, Expression> result) {
+        return finish.apply(parts.stream().map(result).toList());
+    }
+
+    /** Months, days and microseconds are aggregated apart, so an average does not overflow where the sum would. */
+    private static Compound ofIntervals(Measure measure) {
+        if (measure.distinct()) {
+            throw SqlException.notSupported("A DISTINCT sum or average of intervals");
+        }
+        return new Compound(
+                Intervals.parts(measure.arguments().getFirst()).stream()
+                        .map(part -> new Measure(measure.function(), List.of(part)))
+                        .toList(),
+                Intervals::fromParts);
+    }
+}

@@ -1,0 +1,283 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.sql.syntax.Respelling;
+import dev.tideline.sql.syntax.Tokens;
+import dev.tideline.sql.syntax.TypeName;
+import dev.tideline.sql.typing.Arithmetic;
+import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.Conditions;
+import dev.tideline.sql.typing.Library;
+import dev.tideline.sql.typing.Literals;
+import dev.tideline.sql.typing.SimilarPatterns;
+import dev.tideline.sql.typing.TypedExpression;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDynamicParam;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.fun.SqlBetweenOperator;
+import org.apache.calcite.sql.fun.SqlCase;
+import org.apache.calcite.sql.fun.SqlLikeOperator;
+
+/** Resolves the names in an expression and gives each part its type. */
+final class ExpressionBinder {
+    private static final Set<SqlKind> RESPELLED_OPERATORS = Set.of(SqlKind.BITAND, SqlKind.BITXOR);
+
+    private final Scope scope;
+
+    ExpressionBinder(Scope scope) {
+        this.scope = scope;
+    }
+
+    /** The node's meaning for the scope's current rows, which may be groups. */
+    TypedExpression term(SqlNode node) {
+        try {
+            return bind(node).map(scope.block()::overGroups);
+        } catch (SqlException error) {
+            throw LocatedError.at(node, error);
+        }
+    }
+
+    Expression condition(SqlNode node, String clause) {
+        return Coercions.condition(term(node), clause);
+    }
+
+    private TypedExpression bind(SqlNode node) {
+        Optional<Expression> known = scope.block().alreadyBound(node);
+        if (known.isPresent()) {
+            return TypedExpression.of(known.get());
+        }
+        try {
+            return meaning(node);
+        } catch (SqlException error) {
+            throw LocatedError.at(node, error);
+        }
+    }
+
+    private TypedExpression meaning(SqlNode node) {
+        return switch (node) {
+            case SqlIdentifier identifier when !identifier.isStar() -> scope.column(identifier.names);
+            case SqlLiteral literal -> literal(literal);
+            case SqlDynamicParam parameter -> scope.binding().parameter(parameter.getIndex());
+            case SqlCase choice -> TypedExpression.of(choice(choice));
+            case SqlCall call when Syntax.isQuery(call) -> TypedExpression.of(new Subqueries(scope).scalar(call));
+            case SqlCall call when Subqueries.isTest(call) -> TypedExpression.of(new Subqueries(scope).truth(call));
+            case SqlCall call
+            when RandomDraws.isDraw(call) ->
+                TypedExpression.of(scope.binding().draws().draw(call, scope.block()));
+            case SqlCall call
+            when Syntax.isPower(call) ->
+                scope.binding()
+                        .library()
+                        .call("power", all(List.of(((SqlCall) call.operand(0)).operand(0), call.operand(1))));
+            case SqlCall call
+            when OutputNames.isCast(call) ->
+                Coercions.explicit(bind(call.operand(0)), TypeName.read(new Tokens(Syntax.string(call.operand(1)))));
+            case SqlCall call
+            when AggregateCalls.isAggregate(call, scope.binding()) ->
+                throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed here");
+            case SqlCall call
+            when call.getKind() == SqlKind.OVER -> throw FrameBinder.invalid("window functions are not allowed here");
+            case SqlCall call -> call(call);
+            default -> throw Syntax.unsupported(node);
+        };
+    }
+
+    private static TypedExpression literal(SqlLiteral literal) {
+        if (literal instanceof SqlNumericLiteral number) {
+            return TypedExpression.of(
+                    Literals.number(number.getValueAs(BigDecimal.class), number.isExact() && number.isInteger()));
+        }
+        return switch (literal.getTypeName()) {
+            case NULL -> new TypedExpression.Untyped(null);
+            case CHAR -> new TypedExpression.Untyped(Syntax.string(literal));
+            case BOOLEAN -> TypedExpression.of(literal.booleanValue() ? Expression.TRUE : Literals.FALSE);
+            default -> throw Syntax.unsupported(literal);
+        };
+    }
+
+    private TypedExpression call(SqlCall call) {
+        String function = Syntax.functionName(call);
+        if (function.equals(Respelling.UNFOLDED)) {
+            return bind(call.operand(0));
+        }
+        if (!function.isEmpty()) {
+            if (call.getFunctionQuantifier() != null
+                    || Syntax.children(call).stream().anyMatch(AggregateCalls::isStar)) {
+                throw SqlException.notSupported("The aggregate function " + function);
+            }
+            return scope.binding().library().call(function, all(call.getOperandList()));
+        }
+        return switch (call.getKind()) {
+            case TIMES -> arithmetic(Function.MULTIPLY, call);
+            case DIVIDE -> arithmetic(Function.DIVIDE, call);
+            case MOD -> arithmetic(Function.MODULO, call);
+            case MINUS_PREFIX, PLUS_PREFIX ->
+                Arithmetic.sign(call.getKind() == SqlKind.MINUS_PREFIX, bind(call.operand(0)));
+            default -> call.isA(RESPELLED_OPERATORS) ? respelledOperator(call) : TypedExpression.of(predicate(call));
+        };
+    }
+
+    private TypedExpression arithmetic(Function function, SqlCall call) {
+        List<TypedExpression> terms = operands(call.getOperandList());
+        return Arithmetic.apply(function, terms.getFirst(), terms.getLast());
+    }
+
+    /** A literal too long for a decimal is held as a double, which is only right if it meets a true double. */
+    private List<TypedExpression> operands(List<SqlNode> nodes) {
+        List<TypedExpression> terms = all(nodes);
+        List<SqlNode> doubles = IntStream.range(0, nodes.size())
+                .filter(index -> terms.get(index).is(Type.Kind.DOUBLE))
+                .mapToObj(nodes::get)
+                .toList();
+        if (!doubles.isEmpty() && doubles.stream().allMatch(SqlNumericLiteral.class::isInstance)) {
+            throw SqlException.notSupported("Arithmetic on a decimal of more than 38 digits");
+        }
+        return terms;
+    }
+
+    /** {@code left & 'operator' & right}, or the same with {@code ^}. */
+    private TypedExpression respelledOperator(SqlCall call) {
+        if (!(call.operand(0) instanceof SqlCall start) || start.getKind() != call.getKind()) {
+            throw Syntax.unsupported(call);
+        }
+        return scope.binding()
+                .library()
+                .call(Syntax.string(start.operand(1)), operands(List.of(start.operand(0), call.operand(1))));
+    }
+
+    private Expression predicate(SqlCall call) {
+        SqlKind kind = call.getKind();
+        return switch (kind) {
+            case AND -> Expressions.and(conditions(Syntax.flatten(call, kind), "AND"));
+            case OR -> Conditions.or(conditions(Syntax.flatten(call, kind), "OR"));
+            case NOT -> Conditions.not(truth(call));
+            case IS_NULL, IS_NOT_NULL ->
+                Expressions.test(
+                        kind == SqlKind.IS_NULL ? Function.IS_NULL : Function.IS_NOT_NULL,
+                        bind(call.operand(0)).value());
+            case IS_TRUE, IS_NOT_TRUE ->
+                Conditions.notIf(kind == SqlKind.IS_NOT_TRUE, Expressions.test(Function.IS_TRUE, truth(call)));
+            case IS_FALSE, IS_NOT_FALSE ->
+                Conditions.notIf(
+                        kind == SqlKind.IS_NOT_FALSE, Expressions.test(Function.IS_TRUE, Conditions.not(truth(call))));
+            case IN, NOT_IN -> Conditions.notIf(kind == SqlKind.NOT_IN, in(call.operand(0), call.operand(1)));
+            case BETWEEN -> between(call, (SqlBetweenOperator) call.getOperator());
+            case LIKE -> like(call, (SqlLikeOperator) call.getOperator());
+            case SIMILAR ->
+                Conditions.notIf(
+                        ((SqlLikeOperator) call.getOperator()).isNegated(), similar(all(call.getOperandList())));
+            default -> {
+                if (!RowComparison.isComparison(kind)) {
+                    throw Syntax.unsupported(call);
+                }
+                yield RowComparison.of(kind, row(call.operand(0)), row(call.operand(1)));
+            }
+        };
+    }
+
+    private Expression truth(SqlCall call) {
+        return Coercions.condition(bind(call.operand(0)), call.getOperator().getName());
+    }
+
+    private Expression in(SqlNode value, SqlNode candidates) {
+        if (!(candidates instanceof SqlNodeList list)) {
+            // Calcite has given the list to the operator after it.
+            throw SqlException.notSupported("An operator or a cast straight after IN (...), without parentheses,");
+        }
+        List<TypedExpression> row = row(value);
+        if (row.size() == 1) {
+            return Conditions.in(row.getFirst(), all(list), scope.binding()::fold);
+        }
+        return Conditions.or(list.stream()
+                .map(member -> RowComparison.of(SqlKind.EQUALS, row, row(member)))
+                .toList());
+    }
+
+    private Expression between(SqlCall call, SqlBetweenOperator operator) {
+        List<TypedExpression> terms = all(call.getOperandList());
+        Expression within = within(terms.get(0), terms.get(1), terms.get(2));
+        if (operator.flag == SqlBetweenOperator.Flag.SYMMETRIC) {
+            within = Conditions.or(List.of(within, within(terms.get(0), terms.get(2), terms.get(1))));
+        }
+        return Conditions.notIf(operator.isNegated(), within);
+    }
+
+    private static Expression within(TypedExpression value, TypedExpression low, TypedExpression high) {
+        return Expressions.and(List.of(
+                Conditions.compare(Function.GREATER_OR_EQUAL, value, low),
+                Conditions.compare(Function.LESS_OR_EQUAL, value, high)));
+    }
+
+    private Expression like(SqlCall call, SqlLikeOperator operator) {
+        Library library = scope.binding().library();
+        List<TypedExpression> terms = new ArrayList<>(all(call.getOperandList()));
+        if (!operator.isCaseSensitive()) {
+            if (terms.size() == 3 && !isCaseless(terms.getLast())) {
+                throw SqlException.notSupported("A letter as the ESCAPE of ILIKE");
+            }
+            terms.replaceAll(term -> library.call("lower", List.of(term)));
+        }
+        return Conditions.notIf(
+                operator.isNegated(), library.call("like", terms).value());
+    }
+
+    private Expression similar(List<TypedExpression> terms) {
+        TypedExpression pattern = SimilarPatterns.asRegularExpression(terms.subList(1, terms.size()));
+        return scope.binding()
+                .library()
+                .call("~", List.of(terms.getFirst(), pattern))
+                .value();
+    }
+
+    private static boolean isCaseless(TypedExpression escape) {
+        return escape instanceof TypedExpression.Untyped untyped
+                && (untyped.text() == null || untyped.text().codePoints().noneMatch(Character::isLetter));
+    }
+
+    private Expression choice(SqlCase choice) {
+        List<TypedExpression> branches = new ArrayList<>(all(choice.getThenOperands()));
+        branches.add(bind(choice.getElseOperand()));
+        List<Expression> results = Coercions.unify(branches, "CASE");
+        List<Expression> arguments = new ArrayList<>();
+        for (Expression condition : conditions(choice.getWhenOperands(), "CASE/WHEN")) {
+            arguments.addAll(List.of(condition, results.get(arguments.size() / 2)));
+        }
+        arguments.add(results.getLast());
+        return new Call(Function.CASE, arguments, results.getLast().type());
+    }
+
+    private List<TypedExpression> row(SqlNode node) {
+        return all(Syntax.members(node));
+    }
+
+    private List<TypedExpression> all(List<SqlNode> nodes) {
+        List<TypedExpression> terms = new ArrayList<>(nodes.size());
+        for (SqlNode node : nodes) {
+            terms.add(bind(node));
+        }
+        return terms;
+    }
+
+    private List<Expression> conditions(List<SqlNode> nodes, String clause) {
+        return all(nodes).stream()
+                .map(term -> Coercions.condition(term, clause))
+                .toList();
+    }
+}

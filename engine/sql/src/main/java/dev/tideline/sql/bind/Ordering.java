@@ -1,0 +1,142 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.SortKey;
+import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.TypedExpression;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+
+/** The ORDER BY, OFFSET and LIMIT of a query. The last two may be null. */
+record Ordering(SqlNodeList keys, SqlNode offset, SqlNode limit) {
+    static final Ordering NONE = new Ordering(SqlNodeList.EMPTY, null, null);
+
+    private static final Set<SqlKind> DIRECTIONS = Set.of(SqlKind.DESCENDING, SqlKind.NULLS_FIRST, SqlKind.NULLS_LAST);
+
+    /** In PostgreSQL, clauses inside and outside a query's parentheses are one set: it sorts, then skips, then limits. */
+    Ordering and(Ordering other) {
+        if (!keys.isEmpty() && !other.keys.isEmpty()
+                || offset != null && other.offset != null
+                || limit != null && other.limit != null) {
+            throw Syntax.syntaxError("a query may have only one ORDER BY, one OFFSET and one LIMIT");
+        }
+        return new Ordering(
+                keys.isEmpty() ? other.keys : keys,
+                offset == null ? other.offset : offset,
+                limit == null ? other.limit : limit);
+    }
+
+    /** What each key sorts by: the output with that position or name, or else an expression. */
+    List<TypedExpression> values(
+            List<Field> outputs, java.util.function.Function<SqlNode, TypedExpression> expression) {
+        List<TypedExpression> values = new ArrayList<>();
+        for (SqlNode key : keys) {
+            SqlNode node = withoutDirection(key);
+            OptionalInt position = Syntax.outputPosition(node, outputs.size());
+            Optional<Field> output = position.isPresent()
+                    ? Optional.of(outputs.get(position.getAsInt()))
+                    : node instanceof SqlIdentifier name && name.isSimple()
+                            ? Names.find(outputs.stream().distinct().toList(), name.getSimple())
+                            : Optional.empty();
+            values.add(output.isPresent() ? output.get().term() : expression.apply(node));
+        }
+        return values;
+    }
+
+    /** Orders a result that offers nothing to sort by but its outputs. */
+    Result apply(Scope scope, Result result) {
+        if (equals(NONE)) {
+            return result;
+        }
+        Result computed = result.computed();
+        Scope outputs = scope.inside(new Block(computed.relation()), new Names(computed.fields(), Map.of()));
+        List<TypedExpression> values = values(computed.fields(), new ExpressionBinder(outputs)::term);
+        return apply(scope, new Result(outputs.block().relation(), computed.fields()), values);
+    }
+
+    Result apply(Scope scope, Result result, List<TypedExpression> sortValues) {
+        long skipped = count(scope, offset, "OFFSET", 0);
+        long kept = count(scope, limit, "LIMIT", Plan.Sort.ALL);
+        boolean limited = skipped > 0 || kept != Plan.Sort.ALL;
+        Relation relation = result.relation();
+        if (!limited && (keys.isEmpty() || relation.isCorrelated())) {
+            return result;
+        }
+        List<WindowStep.Key> order = keys(sortValues);
+        Relation.With sortable =
+                relation.compute(order.stream().map(WindowStep.Key::value).toList());
+        if (sortable.relation().isCorrelated()) {
+            return limited
+                    ? new Result(
+                            WindowStep.firstRows(relation, List.of(), order, skipped, rowsNeeded(skipped, kept)),
+                            result.fields())
+                    : result;
+        }
+        relation = sortable.relation();
+        Plan plan = relation.plan();
+        if (!keys.isEmpty()) {
+            List<SortKey> sortKeys = new ArrayList<>();
+            for (WindowStep.Key key : order) {
+                sortKeys.add(new SortKey(
+                        relation.position(sortable.values().get(sortKeys.size())), key.descending(), key.nullsFirst()));
+            }
+            plan = new Plan.Sort(plan, sortKeys, rowsNeeded(skipped, kept));
+        }
+        if (skipped > 0 || keys.isEmpty()) {
+            plan = new Plan.Limit(plan, skipped, kept);
+        }
+        return new Result(relation.withPlan(plan), result.fields());
+    }
+
+    static long rowsNeeded(long skipped, long kept) {
+        return kept > Plan.Sort.ALL - skipped ? Plan.Sort.ALL : skipped + kept;
+    }
+
+    List<WindowStep.Key> keys(List<TypedExpression> values) {
+        return IntStream.range(0, keys.size())
+                .mapToObj(index -> key(keys.get(index), values.get(index)))
+                .toList();
+    }
+
+    static WindowStep.Key key(SqlNode key, TypedExpression value) {
+        boolean placesNulls = key.getKind() == SqlKind.NULLS_FIRST || key.getKind() == SqlKind.NULLS_LAST;
+        SqlNode directed = placesNulls ? ((SqlCall) key).operand(0) : key;
+        boolean descending = directed.getKind() == SqlKind.DESCENDING;
+        return new WindowStep.Key(
+                Coercions.sortable(value), descending, placesNulls ? key.getKind() == SqlKind.NULLS_FIRST : descending);
+    }
+
+    static SqlNode withoutDirection(SqlNode key) {
+        return key.isA(DIRECTIONS) ? withoutDirection(((SqlCall) key).operand(0)) : key;
+    }
+
+    private static long count(Scope scope, SqlNode node, String clause, long otherwise) {
+        if (node == null) {
+            return otherwise;
+        }
+        TypedExpression term =
+                new ExpressionBinder(scope.inside(new Block(Relation.unit(scope.binding())), Names.NONE)).term(node);
+        Expression value = Coercions.assign(term, new Column(clause, Type.BIGINT, true));
+        if (!(scope.binding().fold(value) instanceof Literal literal)
+                || literal.value() instanceof Long rows && rows < 0) {
+            throw new SqlException(SqlState.INVALID_PARAMETER, clause + " must be a BIGINT, and not negative");
+        }
+        return literal.value() == null ? otherwise : (long) literal.value();
+    }
+}

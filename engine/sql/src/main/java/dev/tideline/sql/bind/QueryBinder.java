@@ -1,0 +1,81 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.table.Table;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Plan;
+import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.TypedExpression;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlOrderBy;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlSetOperator;
+import org.apache.calcite.sql.SqlWith;
+
+/** Binds a query of any form. This is where to start reading. */
+public final class QueryBinder {
+    private QueryBinder() {}
+
+    public static Plan plan(Binding binding, SqlNode query) {
+        Result result = bind(Scope.top(binding, query), query);
+        return result.relation().project(result.values(), result.names(), "a query");
+    }
+
+    /**
+     * The rows for an INSERT, with all of the table's columns.
+     *
+     * @param targets the table column that each output goes to
+     * @param allNeeded whether the query must have an output for each target
+     */
+    public static Plan rowsFor(Binding binding, SqlNode query, Table table, List<Integer> targets, boolean allNeeded) {
+        Scope scope = Scope.top(binding, query);
+        List<Column> columns = targets.stream().map(table.columns()::get).toList();
+        Result result = query.getKind() == SqlKind.VALUES
+                ? ValuesBinder.bind(scope, (SqlCall) query, columns)
+                : bind(scope, query);
+        int given = result.fields().size();
+        if (given > targets.size() || allNeeded && given < targets.size()) {
+            throw Syntax.syntaxError(
+                    "INSERT has %d expressions for %d target columns".formatted(given, targets.size()));
+        }
+        List<Expression> values = new ArrayList<>();
+        for (Column column : table.columns()) {
+            int output = targets.subList(0, given).indexOf(values.size());
+            values.add(Coercions.assign(
+                    output < 0
+                            ? new TypedExpression.Untyped(null)
+                            : result.fields().get(output).term(),
+                    column));
+        }
+        return result.relation()
+                .project(values, table.columns().stream().map(Column::name).toList(), "INSERT");
+    }
+
+    static Result bind(Scope scope, SqlNode query) {
+        return bind(scope, query, Ordering.NONE);
+    }
+
+    private static Result bind(Scope scope, SqlNode query, Ordering ordering) {
+        return switch (query) {
+            case SqlSelect select -> SelectBinder.bind(scope, select, ordering);
+            case SqlWith with -> bind(CommonTables.declare(scope, with), with.body, ordering);
+            case SqlOrderBy ordered ->
+                bind(
+                        scope,
+                        ordered.query,
+                        ordering.and(new Ordering(ordered.orderList, ordered.offset, ordered.fetch)));
+            case SqlCall values
+            when values.getKind() == SqlKind.VALUES ->
+                ordering.apply(scope, ValuesBinder.bind(scope, values, List.of()));
+            case SqlCall call
+            when call.getOperator() instanceof SqlSetOperator operator ->
+                ordering.apply(
+                        scope, SetOperations.of(operator, bind(scope, call.operand(0)), bind(scope, call.operand(1))));
+            default -> throw Syntax.unsupported(query);
+        };
+    }
+}

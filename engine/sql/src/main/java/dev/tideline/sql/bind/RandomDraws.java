@@ -1,0 +1,123 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.WindowCall;
+import dev.tideline.sql.typing.Literals;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlNode;
+
+/**
+ * Binds random(). A generator would give a row another value in each attempt, in each pass of a join, and in each
+ * copy that a rewrite makes. So a draw is a pure function: a hash of the statement's seed, of the call's place in the
+ * text, and of columns that tell the row from all others.
+ */
+final class RandomDraws {
+    private final long seed;
+
+    /** By identity, so each use of a WITH query draws the same, as if it had been stored. */
+    private final Map<SqlNode, Integer> calls = new IdentityHashMap<>();
+
+    private boolean expected;
+
+    RandomDraws(long seed) {
+        this.seed = seed;
+    }
+
+    static boolean isDraw(SqlNode node) {
+        return Syntax.functionName(node).equals("random")
+                && Syntax.children(node).isEmpty();
+    }
+
+    static boolean occursIn(SqlNode tree) {
+        Deque<SqlNode> pending = new ArrayDeque<>(List.of(tree));
+        while (!pending.isEmpty() && !isDraw(pending.peek())) {
+            Syntax.children(pending.pop()).stream().filter(Objects::nonNull).forEach(pending::push);
+        }
+        return !pending.isEmpty();
+    }
+
+    void prepareFor(SqlNode query) {
+        expected |= occursIn(query);
+    }
+
+    /** Whether scans should bring {@link Table#PLACE} along. */
+    boolean areExpected() {
+        return expected;
+    }
+
+    Expression draw(SqlNode call, Block block) {
+        block.noteDraw();
+        if (Plans.readsFound(block.relation().plan())) {
+            throw SqlException.notSupported("random() in a recursive term");
+        }
+        List<Expression> arguments = new ArrayList<>(
+                List.of(Literals.bigint(seed), Literals.bigint(calls.computeIfAbsent(call, _ -> calls.size()))));
+        arguments.addAll(block.identity(RandomDraws::identify));
+        return new Call(Function.RANDOM, arguments, Type.DOUBLE);
+    }
+
+    /** Where rows may be wholly alike, a window numbers the copies. Which copy gets which number cannot matter. */
+    private static Relation.With identify(Relation rows) {
+        List<Expression> all = new ArrayList<>(rows.variables());
+        Optional<List<Integer>> key = key(rows.plan());
+        if (key.isPresent()) {
+            return new Relation.With(rows, key.get().stream().map(all::get).toList());
+        }
+        WindowStep copies = new WindowStep(rows.binding(), List.copyOf(all), List.of());
+        all.add(copies.position(WindowCall.Position.Kind.ROW_NUMBER));
+        return new Relation.With(copies.over(rows), all);
+    }
+
+    /** Columns in which no two rows agree, if such are known. */
+    private static Optional<List<Integer>> key(Plan plan) {
+        List<Integer> all = Plans.positions(0, Plans.width(plan));
+        return switch (plan) {
+            case Plan.Scan scan ->
+                Optional.of(List.of(scan.ordinals().indexOf(scan.table().placeOrdinal())))
+                        .filter(key -> !key.contains(-1));
+            case Plan.Rows rows
+            when new HashSet<>(rows.rows()).size() == rows.rows().size()
+                    && rows.types().stream().noneMatch(type -> type.layout() == Type.Layout.DOUBLE) -> Optional.of(all);
+            case Plan.Filter _, Plan.Sort _, Plan.Limit _, Plan.Window _ ->
+                key(plan.inputs().getFirst());
+            case Plan.Aggregate groups ->
+                Optional.of(all.subList(0, groups.keys().size()));
+            case Plan.Recursion recursion when recursion.distinct() -> Optional.of(all);
+            case Plan.Project project ->
+                key(project.input())
+                        .map(key -> key.stream()
+                                .map(Expressions.references(project.input().columns())::get)
+                                .map(project.expressions()::indexOf)
+                                .toList())
+                        .filter(key -> !key.contains(-1));
+            case Plan.Join join when !join.kind().keepsRightColumns() -> key(join.left());
+            // A FULL join can pad two different rows into the same NULLs.
+            case Plan.Join join
+            when join.kind() != JoinKind.FULL ->
+                key(join.left())
+                        .flatMap(left -> key(join.right())
+                                .map(right -> Stream.concat(
+                                                left.stream(),
+                                                right.stream().map(column -> column + Plans.width(join.left())))
+                                        .toList()));
+            default -> Optional.empty();
+        };
+    }
+}

@@ -1,0 +1,76 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.sql.typing.TypedExpression;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.calcite.sql.SqlNode;
+
+/**
+ * What names mean at one place in a query.
+ *
+ * @param outer where names that are not found here are looked for; null at the top
+ * @param commonTables each binds its query afresh
+ */
+record Scope(Binding binding, Scope outer, Block block, Names names, Map<String, Supplier<Result>> commonTables) {
+    /** Names that PostgreSQL always knows. */
+    private static final Set<String> BUILT_IN =
+            Set.of("ctid", "tableoid", "user", "current_role", "current_time", "localtime");
+
+    static Scope top(Binding binding, SqlNode query) {
+        binding.draws().prepareFor(query);
+        return new Scope(binding, null, null, Names.NONE, Map.of());
+    }
+
+    Scope inside(Block inner, Names innerNames) {
+        return new Scope(binding, this, inner, innerNames, commonTables);
+    }
+
+    Scope withTable(String name, Supplier<Result> table) {
+        Map<String, Supplier<Result>> extended = new HashMap<>(commonTables);
+        extended.put(name, table);
+        return new Scope(binding, outer, block, names, extended);
+    }
+
+    TypedExpression column(List<String> path) {
+        String name = path.getLast();
+        for (Scope scope = this; scope != null; scope = scope.outer) {
+            List<Field> candidates = path.size() == 1
+                    ? scope.names.columns()
+                    : scope.names.tables().get(path.get(path.size() - 2));
+            Optional<Field> field = candidates == null ? Optional.empty() : Names.find(candidates, name);
+            if (field.isPresent()) {
+                return scope == this ? field.get().term() : field.get().term().map(scope.block::overGroups);
+            }
+            if (path.size() > 1 && candidates != null) {
+                throw undefinedColumn(String.join(".", path));
+            }
+        }
+        if (path.size() == 1 && (names.tables().containsKey(name) || BUILT_IN.contains(name))) {
+            throw SqlException.notSupported(name + " as a value");
+        }
+        throw path.size() == 1 ? undefinedColumn(name) : missingTable(path.get(path.size() - 2));
+    }
+
+    /** The columns that {@code *} or {@code table.*} stands for. */
+    List<Field> star(List<String> path) {
+        if (path.size() == 1) {
+            return names.columns();
+        }
+        String table = path.get(path.size() - 2);
+        return Optional.ofNullable(names.tables().get(table)).orElseThrow(() -> missingTable(table));
+    }
+
+    static SqlException undefinedColumn(String name) {
+        return new SqlException(SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" does not exist");
+    }
+
+    private static SqlException missingTable(String name) {
+        return new SqlException(SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + name + "\"");
+    }
+}

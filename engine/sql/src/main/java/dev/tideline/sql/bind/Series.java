@@ -1,0 +1,162 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Casts;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.sql.typing.Arithmetic;
+import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.Conditions;
+import dev.tideline.sql.typing.FixedLengths;
+import dev.tideline.sql.typing.Intervals;
+import dev.tideline.sql.typing.Literals;
+import dev.tideline.sql.typing.TypedExpression;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.apache.calcite.sql.SqlCall;
+
+/** generate_series in FROM. It needs no operator: constant integers are a product of short lists, and the rest is a recursion. */
+final class Series {
+    static final String NAME = "generate_series";
+
+    private static final int LONGEST_LIST = 4096;
+
+    private Series() {}
+
+    static Result bind(Scope outer, SqlCall call) {
+        if (!Syntax.functionName(call).equals(NAME)) {
+            throw SqlException.notSupported("The function " + Syntax.functionName(call) + " in FROM");
+        }
+        Binding binding = outer.binding();
+        Scope scope = outer.inside(new Block(Relation.unit(binding)), Names.NONE);
+        List<TypedExpression> terms = binding.within(
+                scope.block(),
+                () -> call.getOperandList().stream()
+                        .map(new ExpressionBinder(scope)::term)
+                        .toList());
+        List<Expression> arguments = typed(terms).stream().map(binding::fold).toList();
+        if (!(arguments.getLast() instanceof Literal step)) {
+            throw SqlException.notSupported("A step of generate_series that is not a constant");
+        }
+        if (step.value() != null && Expressions.isTrue(binding.fold(compareWithZero(Function.EQUAL, step)))) {
+            throw new SqlException(SqlState.INVALID_PARAMETER, "step size cannot equal zero");
+        }
+        Relation.With series = step.type().isInteger()
+                        && arguments.get(0) instanceof Literal(Long start, Type type)
+                        && arguments.get(1) instanceof Literal(Long stop, Type _)
+                        && step.value() instanceof Long stride
+                ? counted(binding, start, stop, stride, type)
+                : stepped(scope.block().relation().compute(arguments.subList(0, 2)), step);
+        return Result.of(series.relation(), List.of(NAME), series.values()).computed();
+    }
+
+    /** The start, the stop and the step. */
+    private static List<Expression> typed(List<TypedExpression> terms) {
+        boolean ofTimes = terms.stream()
+                .anyMatch(term -> term.is(Type.Kind.DATE) || term.is(Type.Kind.TIMESTAMP) || Intervals.is(term));
+        if (ofTimes && terms.size() == 3) {
+            Column time = new Column(NAME, Type.TIMESTAMP, true);
+            return List.of(
+                    Coercions.assign(terms.get(0), time),
+                    Coercions.assign(terms.get(1), time),
+                    Coercions.assign(terms.get(2), new Column("step", Type.INTERVAL, true)));
+        }
+        List<TypedExpression> withStep = new ArrayList<>(terms);
+        withStep.add(TypedExpression.of(new Literal(1L, Type.INTEGER)));
+        List<Expression> numbers =
+                ofTimes || terms.size() < 2 || terms.size() > 3 ? List.of() : Coercions.unify(withStep, NAME);
+        if (numbers.isEmpty() || !Casts.isExact(numbers.getFirst().type())) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_FUNCTION,
+                    "generate_series takes two or three exact numbers, or two times and an interval");
+        }
+        return numbers.subList(0, 3);
+    }
+
+    private static Relation.With counted(Binding binding, long start, long stop, long step, Type type) {
+        BigDecimal steps = BigDecimal.valueOf(stop)
+                .subtract(BigDecimal.valueOf(start))
+                .divide(BigDecimal.valueOf(step), 0, RoundingMode.FLOOR);
+        if (steps.toBigInteger().bitLength() >= Long.SIZE - 2 && steps.signum() > 0) {
+            throw new SqlException(SqlState.RESOURCE_LIMIT, "The series is too long");
+        }
+        Relation.With index = below(binding, steps.signum() < 0 ? 0 : steps.longValue() + 1);
+        Expression value = whole(
+                Function.ADD,
+                whole(Function.MULTIPLY, index.values().getFirst(), Literals.bigint(step)),
+                Literals.bigint(start));
+        return new Relation.With(index.relation(), List.of(Coercions.cast(value, type)));
+    }
+
+    /** The numbers from zero up to, but without, a count. */
+    private static Relation.With below(Binding binding, long count) {
+        List<List<Object>> rows = LongStream.range(0, Math.min(count, LONGEST_LIST))
+                .mapToObj(number -> List.<Object>of(number))
+                .toList();
+        Relation low = Relation.of(binding, new Plan.Rows(List.of(new Column(NAME, Type.BIGINT, false)), rows));
+        if (count <= LONGEST_LIST) {
+            return new Relation.With(low, List.copyOf(low.variables()));
+        }
+        Relation.With high = below(binding, Math.ceilDiv(count, LONGEST_LIST));
+        Expression number = whole(
+                Function.ADD,
+                whole(Function.MULTIPLY, high.values().getFirst(), Literals.bigint(LONGEST_LIST)),
+                low.variables().getFirst());
+        return new Relation.With(
+                high.relation()
+                        .join(JoinKind.INNER, low, Expressions.test(Function.LESS, number, Literals.bigint(count))),
+                List.of(number));
+    }
+
+    /** Each row of bounds keeps its columns, and so its ties to any enclosing query, and gains a value that advances. */
+    private static Relation.With stepped(Relation.With bounds, Literal step) {
+        Relation input = bounds.relation();
+        Binding binding = input.binding();
+        List<Column> columns = new ArrayList<>(input.plan().columns());
+        List<Expression> first = Expressions.references(columns);
+        first.add(first.get(input.position(bounds.values().getFirst())));
+        Type type = first.getLast().type();
+        columns.add(new Column(NAME, type, true));
+
+        List<Expression> next = Expressions.references(columns);
+        Expression value = next.removeLast();
+        Expression stop = next.get(input.position(bounds.values().getLast()));
+        Expression advanced =
+                FixedLengths.lower(Arithmetic.apply(Function.ADD, TypedExpression.of(value), TypedExpression.of(step))
+                        .value());
+        next.add(Coercions.cast(advanced, type));
+        Function within = Expressions.isTrue(binding.fold(compareWithZero(Function.LESS, step)))
+                ? Function.GREATER_OR_EQUAL
+                : Function.LESS_OR_EQUAL;
+        Expression starts = step.value() == null ? Literals.FALSE : Expressions.test(within, value, stop);
+        Expression goesOn = Conditions.compare(within, TypedExpression.of(advanced), TypedExpression.of(stop));
+
+        int id = binding.freshNumber();
+        Plan seed = new Plan.Filter(new Plan.Project(input.plan(), first, columns), starts);
+        Plan following = new Plan.Project(new Plan.Filter(new Plan.WorkTable(id, columns), goesOn), next, columns);
+        List<Expression.Reference> variables = new ArrayList<>(input.variables());
+        variables.add(new Expression.Reference(binding.freshNumber(), type));
+        Plan all = new Plan.Recursion(id, seed, following, false, columns);
+        return new Relation.With(
+                new Relation(binding, all, variables, input.correlations(), false), List.of(variables.getLast()));
+    }
+
+    private static Expression compareWithZero(Function comparison, Literal step) {
+        return Conditions.compare(comparison, TypedExpression.of(step), new TypedExpression.Untyped("0"));
+    }
+
+    private static Expression whole(Function function, Expression left, Expression right) {
+        return new Call(function, List.of(left, right), Type.BIGINT);
+    }
+}

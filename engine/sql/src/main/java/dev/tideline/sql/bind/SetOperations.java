@@ -1,0 +1,90 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.sql.typing.Coercions;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlSetOperator;
+
+/** UNION, INTERSECT and EXCEPT. */
+final class SetOperations {
+    private SetOperations() {}
+
+    static Result of(SqlSetOperator operator, Result left, Result right) {
+        List<Plan> sides = aligned(left, right);
+        Plan first = sides.getFirst();
+        Plan second = sides.getLast();
+        refuseIntervals(first.columns(), !operator.isAll() || operator.getKind() != SqlKind.UNION);
+        boolean intersects = operator.getKind() == SqlKind.INTERSECT;
+        Plan plan;
+        if (operator.getKind() == SqlKind.UNION) {
+            plan = operator.isAll() ? unionAll(sides) : Plans.distinct(unionAll(sides));
+        } else if (operator.isAll()) {
+            plan = new Plan.SetOperation(
+                    intersects ? Plan.SetOperation.Kind.INTERSECT : Plan.SetOperation.Kind.EXCEPT, first, second);
+        } else {
+            List<Plan.Join.Key> keys = Plans.positions(0, Plans.width(first)).stream()
+                    .map(column -> new Plan.Join.Key(column, column, true))
+                    .toList();
+            plan = new Plan.Join(
+                    intersects ? JoinKind.SEMI : JoinKind.ANTI,
+                    Plans.distinct(first),
+                    Plans.distinct(second),
+                    keys,
+                    Expression.TRUE);
+        }
+        return Result.of(left.relation().binding(), plan);
+    }
+
+    /** These steps compare bits, and equal intervals can differ in them. */
+    static void refuseIntervals(List<Column> columns, boolean comparesRows) {
+        if (comparesRows && columns.stream().anyMatch(column -> column.type().equals(Type.INTERVAL))) {
+            throw SqlException.notSupported("An interval in a set operation other than UNION ALL");
+        }
+    }
+
+    /** Both sides' outputs, converted to the same types and named as on the left. */
+    static List<Plan> aligned(Result left, Result right) {
+        if (left.fields().size() != right.fields().size()) {
+            throw Syntax.syntaxError("both sides of a set operation must have the same number of columns");
+        }
+        List<Expression> first = new ArrayList<>();
+        List<Expression> second = new ArrayList<>();
+        for (int index = 0; index < left.fields().size(); index++) {
+            List<Expression> pair = Coercions.unify(
+                    List.of(
+                            left.fields().get(index).term(),
+                            right.fields().get(index).term()),
+                    "Set operation");
+            first.add(pair.getFirst());
+            second.add(pair.getLast());
+        }
+        return List.of(
+                left.relation().project(first, left.names(), "a set operation"),
+                right.relation().project(second, left.names(), "a set operation"));
+    }
+
+    static Plan unionAll(List<Plan> branches) {
+        return branches.size() == 1 ? branches.getFirst() : new Plan.Union(branches, columnsOfAny(branches));
+    }
+
+    /** The first branch's columns, each nullable if it is in any branch. */
+    static List<Column> columnsOfAny(List<Plan> branches) {
+        List<Column> columns = new ArrayList<>(branches.getFirst().columns());
+        for (Plan branch : branches) {
+            List<Column> own = branch.columns();
+            for (int index = 0; index < own.size(); index++) {
+                columns.set(
+                        index, own.get(index).nullable() ? columns.get(index).orNull() : columns.get(index));
+            }
+        }
+        return columns;
+    }
+}

@@ -1,0 +1,247 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.sql.typing.Conditions;
+import dev.tideline.sql.typing.Literals;
+import dev.tideline.sql.typing.TypedExpression;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlOrderBy;
+import org.apache.calcite.sql.fun.SqlQuantifyOperator;
+import org.apache.calcite.sql.parser.SqlParserPos;
+
+/** Turns subqueries into joins with the block that they appear in. */
+final class Subqueries {
+    private final Scope scope;
+    private final Block block;
+
+    Subqueries(Scope scope) {
+        this.scope = scope;
+        this.block = scope.block();
+    }
+
+    /** Whether the node is EXISTS, or IN, ANY or ALL with a subquery. */
+    static boolean isTest(SqlNode node) {
+        return switch (node.getKind()) {
+            case EXISTS -> true;
+            case IN, NOT_IN, SOME, ALL -> Syntax.isQuery(((SqlCall) node).operand(1));
+            default -> false;
+        };
+    }
+
+    /** Applies a WHERE, HAVING or inner ON. Tests of subqueries become semi and anti joins, which stream. */
+    void restrict(SqlNode condition, String clause) {
+        ExpressionBinder binder = new ExpressionBinder(scope);
+        List<Expression> plain = new ArrayList<>();
+        List<SqlNode> later = new ArrayList<>();
+        for (SqlNode conjunct : Syntax.flatten(condition, SqlKind.AND)) {
+            if (Syntax.find(conjunct, Syntax::isQuery).isEmpty()) {
+                plain.add(binder.condition(conjunct, clause));
+            } else {
+                later.add(conjunct);
+            }
+        }
+        block.replace(block.relation().filter(Expressions.and(plain)));
+        for (SqlNode conjunct : later) {
+            SqlNode inner = conjunct;
+            boolean negated = false;
+            for (; inner.getKind() == SqlKind.NOT; inner = ((SqlCall) inner).operand(0)) {
+                negated = !negated;
+            }
+            if (isTest(inner)) {
+                Search search = search((SqlCall) inner);
+                keep(search, search.negated() != negated);
+            } else {
+                Expression bound = binder.condition(conjunct, clause);
+                block.replace(block.relation().filter(bound));
+            }
+        }
+    }
+
+    /** Every test of a subquery asks whether a condition holds for any of its rows, or is the negation of that. */
+    private record Search(Relation rows, Expression condition, boolean negated) {}
+
+    private Search search(SqlCall test) {
+        if (test.getKind() == SqlKind.EXISTS) {
+            SqlNode query = test.operand(0);
+            if (!Syntax.isQuery(query)) {
+                throw SqlException.notSupported(
+                        "EXISTS before anything but a bare subquery (put a cast outside parentheses)");
+            }
+            return new Search(QueryBinder.bind(scope, withoutLimit(query)).relation(), Expression.TRUE, false);
+        }
+        List<TypedExpression> left = Syntax.members(test.operand(0)).stream()
+                .map(new ExpressionBinder(scope)::term)
+                .toList();
+        Result result = QueryBinder.bind(scope, test.operand(1));
+        SqlKind comparison = SqlKind.EQUALS;
+        if (test.getOperator() instanceof SqlQuantifyOperator quantified) {
+            comparison = test.getKind() == SqlKind.ALL
+                    ? quantified.comparisonKind.negateNullSafe()
+                    : quantified.comparisonKind;
+        }
+        boolean negated = test.getKind() == SqlKind.NOT_IN || test.getKind() == SqlKind.ALL;
+        return new Search(result.relation(), RowComparison.of(comparison, left, result.terms()), negated);
+    }
+
+    /** Whether there is a first row does not depend on how many more are wanted. */
+    private static SqlNode withoutLimit(SqlNode query) {
+        return query instanceof SqlOrderBy limited
+                        && limited.offset == null
+                        && limited.fetch instanceof SqlNumericLiteral count
+                        && count.getValueAs(BigDecimal.class).compareTo(BigDecimal.ONE) >= 0
+                ? new SqlOrderBy(SqlParserPos.ZERO, limited.query, limited.orderList, null, null)
+                : query;
+    }
+
+    /** Keeps the block's rows for which the search is TRUE or, if negated, FALSE. */
+    private void keep(Search search, boolean negated) {
+        Relation rows = search.rows();
+        Expression condition = search.condition();
+        if (!negated || !mayBeUnknown(search)) {
+            block.join(negated ? JoinKind.ANTI : JoinKind.SEMI, rows, condition);
+        } else if (isEquality(condition) && !rows.isCorrelated() && rows.covers(side(condition, 1))) {
+            Relation.With right = rows.compute(List.of(side(condition, 1)));
+            Relation.With left = block.relation().compute(List.of(side(condition, 0)));
+            Plan.Join.Key key = new Plan.Join.Key(position(left), position(right), false);
+            block.replace(left.relation()
+                    .withPlan(new Plan.Join(
+                            JoinKind.NOT_IN,
+                            left.relation().plan(),
+                            right.relation().plan(),
+                            List.of(key),
+                            Expression.TRUE)));
+        } else {
+            block.join(JoinKind.ANTI, rows, notFalse(condition));
+        }
+    }
+
+    private boolean mayBeUnknown(Search search) {
+        return Expressions.conjuncts(search.condition()).stream()
+                .anyMatch(part -> !isEquality(part)
+                        || block.relation().mayBeNull(side(part, 0))
+                        || search.rows().mayBeNull(side(part, 1)));
+    }
+
+    /** A test of a subquery as a value: TRUE, FALSE or NULL. */
+    Expression truth(SqlCall test) {
+        Search search = search(test);
+        Expression condition = search.condition();
+        boolean mayBeUnknown = mayBeUnknown(search);
+        Relation rows = mayBeUnknown ? search.rows().repeatable() : search.rows();
+        Expression found = anyRow(rows, condition);
+        if (mayBeUnknown) {
+            // Asking about each side apart keeps a comparison of all pairs out of the plan. In either form, a row
+            // that has its witness finds what it looks for, and so does not wait.
+            Expression unknown =
+                    isEquality(condition) && rows.covers(side(condition, 1)) && Decorrelation.isEquated(rows)
+                            ? Conditions.or(List.of(
+                                    anyNull(rows, side(condition, 1), found),
+                                    Expressions.and(
+                                            List.of(isNull(side(condition, 0)), anyRow(rows, Expression.TRUE)))))
+                            : anyRow(rows, notFalse(condition));
+            found = Conditions.choose(found, Expression.TRUE, unknown, Literals.UNKNOWN, Literals.FALSE);
+        }
+        return Conditions.notIf(search.negated(), found);
+    }
+
+    /**
+     * Whether the value is NULL in any row, which matters only where no row was found. So where one was, this asks
+     * for a value that is not NULL, which there must be, and the row goes on without waiting.
+     */
+    private Expression anyNull(Relation rows, Expression value, Expression found) {
+        return anyRow(rows, Expressions.test(Function.EQUAL, isNull(value), Conditions.not(found)));
+    }
+
+    /** A left join with a DISTINCT, both of which let a match through at once. Counting the rows would wait. */
+    private Expression anyRow(Relation rows, Expression condition) {
+        Relation matching = rows.filter(condition);
+        Relation keys = Aggregation.of(matching, List.of(), List.of()).relation();
+        // Without keys there would be a group even with no rows, so then the mark is the key.
+        boolean keyless = keys.variables().isEmpty();
+        Relation.With marked = marked(keyless ? matching : keys.withPlan(keys.plan()));
+        Relation.With once = keyless ? Aggregation.of(marked.relation(), marked.values(), List.of()) : marked;
+        block.lookUp(once.relation());
+        return Expressions.test(Function.IS_NOT_NULL, once.values().getFirst());
+    }
+
+    /** Adds a column that only a left join's padding can make NULL. */
+    private static Relation.With marked(Relation rows) {
+        Relation.With marked = rows.compute(List.of(Expression.TRUE));
+        Plan.Project project = (Plan.Project) marked.relation().plan();
+        List<Column> columns = new ArrayList<>(project.columns());
+        columns.set(columns.size() - 1, new Column("matched", Type.BOOLEAN, false));
+        return new Relation.With(
+                marked.relation().withPlan(new Plan.Project(project.input(), project.expressions(), columns)),
+                marked.values());
+    }
+
+    Expression scalar(SqlNode query) {
+        Result result = QueryBinder.bind(scope, query);
+        if (result.fields().size() != 1) {
+            throw Syntax.syntaxError("subquery must return only one column");
+        }
+        Relation rows = result.relation();
+        Expression value = result.values().getFirst();
+        if (rows.oneRow()) {
+            block.lookUp(rows);
+            return value;
+        }
+        if (!rows.isCorrelated() && rows.covers(value)) {
+            Relation.With only = Aggregation.of(rows, List.of(), List.of(Measure.of(BuiltIn.SINGLE_VALUE, value)));
+            block.lookUp(only.relation());
+            return only.values().getFirst();
+        }
+        // Several rows, or a failing expression, are an error only where an outer row asks. The least of one row is
+        // that row.
+        List<Reference> inputs = List.copyOf(Decorrelation.variables(List.of(value), rows::has));
+        List<Measure> measures = new ArrayList<>(
+                inputs.stream().map(input -> Measure.of(BuiltIn.MIN, input)).toList());
+        measures.add(Measure.ROW_COUNT);
+        Relation.With counted = Aggregation.of(rows, List.of(), measures);
+        block.lookUp(counted.relation());
+        Expression count = counted.values().getLast();
+        Expression outside = Expressions.replace(
+                value, input -> inputs.contains(input) ? counted.values().get(inputs.indexOf(input)) : input);
+        return Conditions.choose(
+                Expressions.test(Function.GREATER, count, Literals.bigint(0)),
+                new Call(Function.ONLY_VALUE, List.of(outside, count), value.type()),
+                new Literal(null, value.type()));
+    }
+
+    private static boolean isEquality(Expression condition) {
+        return condition instanceof Call call && call.function() == Function.EQUAL;
+    }
+
+    private static Expression side(Expression equality, int index) {
+        return ((Call) equality).arguments().get(index);
+    }
+
+    private static Expression notFalse(Expression condition) {
+        return Conditions.not(Expressions.test(Function.IS_TRUE, Conditions.not(condition)));
+    }
+
+    private static Expression isNull(Expression value) {
+        return Expressions.test(Function.IS_NULL, value);
+    }
+
+    private static int position(Relation.With computed) {
+        return computed.relation().position(computed.values().getFirst());
+    }
+}

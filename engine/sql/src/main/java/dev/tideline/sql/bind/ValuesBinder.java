@@ -1,0 +1,78 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.Column;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.TypedExpression;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlNode;
+
+/** Binds VALUES. */
+final class ValuesBinder {
+    private ValuesBinder() {}
+
+    /** @param targets the columns that an INSERT stores the values in, if it is one */
+    static Result bind(Scope outer, SqlCall values, List<Column> targets) {
+        Binding binding = outer.binding();
+        Relation unit = Relation.unit(binding);
+        List<Relation> sources = new ArrayList<>();
+        List<List<TypedExpression>> rows = new ArrayList<>();
+        for (SqlNode row : values.getOperandList()) {
+            Scope scope = outer.inside(new Block(unit), Names.NONE);
+            rows.add(binding.within(
+                    scope.block(),
+                    () -> Syntax.members(row).stream()
+                            .map(new ExpressionBinder(scope)::term)
+                            .toList()));
+            sources.add(scope.block().relation());
+            if (rows.getLast().size() != rows.getFirst().size()) {
+                throw Syntax.syntaxError("VALUES lists must all be the same length");
+            }
+        }
+        List<List<Expression>> columns = new ArrayList<>();
+        for (int index : Plans.positions(0, rows.getFirst().size())) {
+            List<TypedExpression> terms =
+                    rows.stream().map(row -> row.get(index)).toList();
+            List<Expression> column = index < targets.size()
+                    ? terms.stream()
+                            .map(term -> Coercions.assign(term, targets.get(index)))
+                            .toList()
+                    : Coercions.unify(terms, "VALUES");
+            columns.add(column.stream().map(binding::fold).toList());
+        }
+        return Result.of(binding, plan(sources, columns));
+    }
+
+    /** Rows of constants are listed together. Any other row is a branch of a union. */
+    private static Plan plan(List<Relation> sources, List<List<Expression>> columns) {
+        List<Column> described = new ArrayList<>();
+        for (List<Expression> column : columns) {
+            boolean nullable =
+                    column.stream().anyMatch(value -> value instanceof Literal literal && literal.value() == null);
+            described.add(new Column(
+                    "column" + (described.size() + 1), column.getFirst().type(), nullable));
+        }
+        List<List<Object>> constants = new ArrayList<>();
+        List<Plan> branches = new ArrayList<>();
+        for (int index : Plans.positions(0, sources.size())) {
+            List<Expression> row =
+                    columns.stream().map(column -> column.get(index)).toList();
+            if (row.stream().allMatch(Literal.class::isInstance)) {
+                constants.add(
+                        row.stream().map(value -> ((Literal) value).value()).toList());
+            } else {
+                branches.add(sources.get(index)
+                        .project(row, described.stream().map(Column::name).toList(), "VALUES"));
+            }
+        }
+        if (!constants.isEmpty()) {
+            branches.addFirst(new Plan.Rows(described, constants));
+        }
+        return SetOperations.unionAll(branches);
+    }
+}

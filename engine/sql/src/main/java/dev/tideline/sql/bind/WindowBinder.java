@@ -1,0 +1,183 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Frame;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.WindowCall;
+import dev.tideline.plan.WindowCall.Position.Kind;
+import dev.tideline.sql.typing.Arithmetic;
+import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.Conditions;
+import dev.tideline.sql.typing.Literals;
+import dev.tideline.sql.typing.TypedExpression;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlWindow;
+
+/** Binds the window functions of one SELECT. The rarer ones are arithmetic on positions and counts. */
+final class WindowBinder {
+    private final Scope scope;
+    private final ExpressionBinder binder;
+    private final List<SqlNode> namedWindows;
+    private final Map<List<Object>, WindowStep> steps = new LinkedHashMap<>();
+
+    WindowBinder(Scope scope, List<SqlNode> namedWindows) {
+        this.scope = scope;
+        this.binder = new ExpressionBinder(scope);
+        this.namedWindows = namedWindows;
+    }
+
+    void apply(List<SqlNode> calls) {
+        Map<SqlNode, Expression> results = new IdentityHashMap<>();
+        calls.forEach(call -> results.put(call, bind((SqlCall) call)));
+        steps.values()
+                .forEach(step -> scope.block().replace(step.over(scope.block().relation())));
+        scope.block().remember(results);
+    }
+
+    private Expression bind(SqlCall over) {
+        SqlWindow window = resolve(over.operand(1), namedWindows);
+        List<Expression> partition = window.getPartitionList().stream()
+                .map(node -> Coercions.sortable(binder.term(node)))
+                .toList();
+        List<WindowStep.Key> written = window.getOrderList().stream()
+                .map(key -> Ordering.key(key, binder.term(Ordering.withoutDirection(key))))
+                .toList();
+        FrameBinder frames = new FrameBinder(scope, window, written);
+        WindowStep step = steps.computeIfAbsent(
+                List.of(partition, frames.order()), _ -> new WindowStep(scope.binding(), partition, frames.order()));
+        Frame frame = frames.frame(step);
+        SqlCall call = over.operand(0);
+        if (!AggregateCalls.isAggregate(call, scope.binding())) {
+            return function(
+                    Syntax.functionName(call),
+                    call.getOperandList().stream().map(binder::term).toList(),
+                    step,
+                    frame);
+        }
+        return AggregateCalls.read(call, scope, written).value(measure -> total(measure, step, frame));
+    }
+
+    private static Expression total(Measure measure, WindowStep step, Frame frame) {
+        if (measure.distinct()
+                || measure.percentile() != null
+                || !measure.aggregate().mergeable()) {
+            throw SqlException.notSupported(
+                    "DISTINCT, a percentile or an aggregate that cannot be merged, over a window,");
+        }
+        return step.total(measure, frame);
+    }
+
+    /** The window, with what it takes from one of the named windows filled in. */
+    private static SqlWindow resolve(SqlNode node, List<SqlNode> named) {
+        SqlIdentifier name = node instanceof SqlWindow window ? window.getRefName() : (SqlIdentifier) node;
+        if (name == null) {
+            return (SqlWindow) node;
+        }
+        int index = named.stream()
+                .map(window -> ((SqlWindow) window).getDeclName().getSimple())
+                .toList()
+                .indexOf(name.getSimple());
+        if (index < 0) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, "window \"" + name.getSimple() + "\" does not exist");
+        }
+        SqlWindow base = resolve(named.get(index), named.subList(0, index));
+        if (!(node instanceof SqlWindow own)) {
+            return base;
+        }
+        if (!own.getPartitionList().isEmpty()
+                || !own.getOrderList().isEmpty() && !base.getOrderList().isEmpty()
+                || base.getLowerBound() != null) {
+            throw FrameBinder.invalid("a window cannot override or copy parts of window \"" + name.getSimple() + "\"");
+        }
+        SqlWindow merged = SqlNode.clone(own);
+        merged.setPartitionList(base.getPartitionList());
+        merged.setOrderList(own.getOrderList().isEmpty() ? base.getOrderList() : own.getOrderList());
+        return merged;
+    }
+
+    private Expression function(String name, List<TypedExpression> arguments, WindowStep step, Frame frame) {
+        return switch (name + "/" + arguments.size()) {
+            case "row_number/0" -> step.position(Kind.ROW_NUMBER);
+            case "rank/0" -> step.position(Kind.RANK);
+            case "dense_rank/0" -> step.position(Kind.DENSE_RANK);
+            case "percent_rank/0" -> {
+                Expression others = whole(Function.SUBTRACT, step.total(Measure.ROW_COUNT, Frame.WHOLE), one());
+                yield share(
+                        whole(Function.SUBTRACT, step.position(Kind.RANK), one()),
+                        whole(Function.GREATEST, others, one()));
+            }
+            case "cume_dist/0" ->
+                share(step.total(Measure.ROW_COUNT, Frame.THROUGH_PEERS), step.total(Measure.ROW_COUNT, Frame.WHOLE));
+            case "ntile/1" -> tile(step, Literals.bigint(positive(arguments.getFirst(), name)));
+            case "first_value/1" -> step.pick(name, arguments.getFirst().value(), 0, frame);
+            case "last_value/1" -> step.pick(name, arguments.getFirst().value(), WindowCall.Pick.LAST, frame);
+            case "nth_value/2" ->
+                step.pick(name, arguments.getFirst().value(), positive(arguments.getLast(), name) - 1, frame);
+            case "lag/1", "lag/2", "lag/3", "lead/1", "lead/2", "lead/3" -> neighbour(name, arguments, step);
+            default ->
+                throw SqlException.notSupported(
+                        "The window function %s of %d arguments".formatted(name, arguments.size()));
+        };
+    }
+
+    private Expression neighbour(String name, List<TypedExpression> arguments, WindowStep step) {
+        long distance = arguments.size() == 1 ? 1 : FrameBinder.constant(scope, arguments.get(1), name, 0);
+        Frame.Edge edge = new Frame.Edge.Rows(name.equals("lag") ? -Math.max(distance, -Long.MAX_VALUE) : distance);
+        Frame frame = new Frame(edge, edge);
+        Expression value = step.pick(name, arguments.getFirst().value(), 0, frame);
+        if (arguments.size() < 3) {
+            return value;
+        }
+        List<Expression> results = Coercions.unify(List.of(TypedExpression.of(value), arguments.getLast()), name);
+        Expression exists = Expressions.test(Function.EQUAL, step.total(Measure.ROW_COUNT, frame), one());
+        return Conditions.choose(exists, results.getFirst(), results.getLast());
+    }
+
+    /** The first tiles take one row more each, until the remainder is used up. */
+    private static Expression tile(WindowStep step, Expression tiles) {
+        Expression rows = step.total(Measure.ROW_COUNT, Frame.WHOLE);
+        Expression before = whole(Function.SUBTRACT, step.position(Kind.ROW_NUMBER), one());
+        Expression small = whole(Function.DIVIDE, rows, tiles);
+        Expression large = whole(Function.ADD, small, one());
+        Expression largeTiles = whole(Function.MODULO, rows, tiles);
+        Expression tile = Conditions.choose(
+                Expressions.test(Function.LESS, before, whole(Function.MULTIPLY, largeTiles, large)),
+                whole(Function.DIVIDE, before, large),
+                whole(Function.DIVIDE, whole(Function.SUBTRACT, before, largeTiles), small));
+        return Coercions.cast(whole(Function.ADD, tile, one()), Type.INTEGER);
+    }
+
+    private long positive(TypedExpression term, String function) {
+        long value = FrameBinder.constant(scope, term, function, 1);
+        if (value <= 0) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER, "argument of " + function + " must be greater than zero");
+        }
+        return value;
+    }
+
+    private static Expression share(Expression part, Expression all) {
+        return Arithmetic.apply(
+                        Function.DIVIDE, TypedExpression.of(Coercions.cast(part, Type.DOUBLE)), TypedExpression.of(all))
+                .value();
+    }
+
+    private static Expression whole(Function function, Expression left, Expression right) {
+        return new Call(function, List.of(left, right), Type.BIGINT);
+    }
+
+    private static Expression one() {
+        return Literals.bigint(1);
+    }
+}

@@ -1,0 +1,157 @@
+package dev.tideline.sql.typing;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
+import dev.tideline.sql.syntax.TypeName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/** Conversions: those that happen by themselves, those on storing a value, and those asked for. */
+public final class Coercions {
+    private Coercions() {}
+
+    public static Expression cast(Expression expression, Type type) {
+        if (expression.type().equals(type)) {
+            return expression;
+        }
+        boolean isNull = expression instanceof Literal literal && literal.value() == null;
+        return isNull ? new Literal(null, type) : new Call(Function.CAST, List.of(expression), type);
+    }
+
+    /** The term as a value of a type that holds it without being asked, if that type is one. */
+    static Optional<Expression> implicit(TypedExpression term, Type type) {
+        if (term instanceof TypedExpression.Untyped untyped) {
+            return Optional.of(cast(untyped.as(type), type));
+        }
+        if (term instanceof TypedExpression.Typed(Expression value)
+                && Types.common(value.type(), type).equals(Optional.of(type))) {
+            return Optional.of(cast(value, type));
+        }
+        return Optional.empty();
+    }
+
+    public static Expression condition(TypedExpression term, String clause) {
+        return implicit(term, Type.BOOLEAN)
+                .orElseThrow(() -> new SqlException(
+                        SqlState.TYPE_MISMATCH,
+                        "argument of %s must be BOOLEAN, not %s".formatted(clause, term.typeName())));
+    }
+
+    /** Converts the terms to one type, as the branches of a CASE or a UNION need. */
+    public static List<Expression> unify(List<TypedExpression> terms, String construct) {
+        return tryToUnify(terms)
+                .orElseThrow(() -> new SqlException(
+                        SqlState.TYPE_MISMATCH,
+                        "%s types %s cannot be matched"
+                                .formatted(
+                                        construct,
+                                        terms.stream()
+                                                .map(TypedExpression::typeName)
+                                                .distinct()
+                                                .toList())));
+    }
+
+    static Optional<List<Expression>> tryToUnify(List<TypedExpression> terms) {
+        Type type = null;
+        for (TypedExpression term : terms) {
+            if (!(term instanceof TypedExpression.Untyped)) {
+                Type own = term.value().type();
+                type = type == null ? own : Types.common(type, own).orElse(null);
+                if (type == null) {
+                    return Optional.empty();
+                }
+            }
+        }
+        Type common = type == null ? Type.TEXT : type;
+        List<Expression> values = new ArrayList<>();
+        for (TypedExpression term : terms) {
+            values.add(typed(term, common));
+            common = Types.common(common, values.getLast().type()).orElseThrow();
+        }
+        Type target = common;
+        values.replaceAll(value -> cast(value, target));
+        return Optional.of(values);
+    }
+
+    /** The term's value, taking the given type only if it has none of its own. */
+    static Expression typed(TypedExpression term, Type fallback) {
+        return term instanceof TypedExpression.Untyped untyped ? untyped.as(fallback) : term.value();
+    }
+
+    /** A value that sorts as the term does, and is the same for terms that SQL holds equal. */
+    public static Expression sortable(TypedExpression term) {
+        return Intervals.is(term) ? Intervals.span(term.value()) : term.value();
+    }
+
+    /** Any other term is left as it is. */
+    public static TypedExpression realAsDouble(TypedExpression term) {
+        return term.is(Type.Kind.REAL) ? term.map(real -> cast(real, Type.DOUBLE)) : term;
+    }
+
+    static TypedExpression throughDouble(TypedExpression real, UnaryOperator<TypedExpression> function) {
+        return function.apply(realAsDouble(real)).map(result -> cast(result, Type.REAL));
+    }
+
+    public static Expression assign(TypedExpression term, Column column) {
+        Expression value = typed(term, column.type());
+        if (!assignable(value.type(), column.type())) {
+            throw new SqlException(
+                    SqlState.TYPE_MISMATCH,
+                    "\"%s\" is of type %s but the expression is of type %s"
+                            .formatted(column.name(), column.type(), value.type()));
+        }
+        return cast(value, column.type());
+    }
+
+    private static boolean assignable(Type from, Type to) {
+        return to.equals(Type.TEXT) || Types.common(from, to).isPresent();
+    }
+
+    public static TypedExpression explicit(TypedExpression term, TypeName name) {
+
+        Type type = name.isOpenDecimal() ? openDecimal(term) : name.type();
+        Expression value = typed(term, type);
+        if (name.isOpenDecimal() && value.type().kind() == Type.Kind.DECIMAL) {
+            return TypedExpression.of(value);
+        }
+        Type from = value.type();
+        boolean flagAndNumber = from.equals(Type.BOOLEAN) && type.equals(Type.INTEGER)
+                || from.equals(Type.INTEGER) && type.equals(Type.BOOLEAN);
+        if (!assignable(from, type) && !from.equals(Type.TEXT) && !flagAndNumber) {
+            throw new SqlException(SqlState.CANNOT_CAST, "cannot cast type %s to %s".formatted(from, type));
+        }
+        Expression converted = cast(value, type);
+        if (name.name().equals("varchar") && !name.modifiers().isEmpty()) {
+            Literal length = Literals.bigint(name.modifiers().getFirst());
+            converted = new Call(Function.LEFT, List.of(converted, length), Type.TEXT);
+        }
+        return TypedExpression.of(converted);
+    }
+
+    private static Type openDecimal(TypedExpression term) {
+        return term instanceof TypedExpression.Typed(Expression value)
+                        && value.type().isInteger()
+                ? Type.decimal(Types.wholeDigits(value.type()), 0)
+                : Type.decimal(Type.MAX_PRECISION, Types.SAFE_SCALE);
+    }
+
+    static SqlException undefined(String name, List<TypedExpression> arguments) {
+        return new SqlException(
+                SqlState.UNDEFINED_FUNCTION,
+                "%s(%s) does not exist. An explicit cast may help."
+                        .formatted(
+                                name,
+                                arguments.stream()
+                                        .map(TypedExpression::typeName)
+                                        .collect(Collectors.joining(", "))));
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tideline.sql.typing;
+
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Comparisons and logic. */
+public final class Conditions {
+    private Conditions() {}
+
+    public static Expression compare(Function function, TypedExpression left, TypedExpression right) {
+
+        // A REAL meets another kind of number as a double, though a CASE or a UNION would make both REAL.
+        boolean mixed = left instanceof TypedExpression.Typed
+                && right instanceof TypedExpression.Typed
+                && left.is(Type.Kind.REAL) != right.is(Type.Kind.REAL);
+        return new Call(
+                function,
+                comparable(
+                        mixed
+                                ? List.of(Coercions.realAsDouble(left), Coercions.realAsDouble(right))
+                                : List.of(left, right)),
+                Type.BOOLEAN);
+    }
+
+    /** IN, with a list. */
+    public static Expression in(TypedExpression value, List<TypedExpression> list, UnaryOperator<Expression> folder) {
+        List<TypedExpression> terms = new ArrayList<>(List.of(value));
+        terms.addAll(list);
+        if (terms.stream().anyMatch(term -> term.is(Type.Kind.REAL))) {
+            return inWithReals(value, list, folder);
+        }
+        List<Expression> operands = comparable(terms);
+        List<Expression> members = operands.subList(1, operands.size());
+        // One that is folded only in part would no longer match the GROUP BY key that it repeats.
+        members.replaceAll(member -> Expressions.columnsUsed(member).isEmpty() ? folder.apply(member) : member);
+        if (members.size() > 1 && members.stream().allMatch(Literal.class::isInstance)) {
+            return new Call(Function.IN, operands, Type.BOOLEAN);
+        }
+        return or(members.stream()
+                .map(member -> Expressions.test(Function.EQUAL, operands.getFirst(), member))
+                .toList());
+    }
+
+    /** PostgreSQL gives two or more constants one type, in which the value has a say, and compares with all else one by one. */
+    private static Expression inWithReals(
+            TypedExpression value, List<TypedExpression> list, UnaryOperator<Expression> folder) {
+        Map<Boolean, List<TypedExpression>> members = list.stream()
+                .collect(
+                        Collectors.partitioningBy(member -> !(member instanceof TypedExpression.Typed(Expression typed))
+                                || Expressions.columnsUsed(typed).isEmpty()));
+        List<TypedExpression> constants = members.get(true);
+        if (constants.size() > 1) {
+            constants = comparable(
+                            Stream.concat(Stream.of(value), constants.stream()).toList())
+                    .stream()
+                    .skip(1)
+                    .map(folder)
+                    .map(TypedExpression::of)
+                    .toList();
+        }
+        return or(Stream.concat(constants.stream(), members.get(false).stream())
+                .map(member -> compare(Function.EQUAL, value, member))
+                .toList());
+    }
+
+    private static List<Expression> comparable(List<TypedExpression> terms) {
+        List<Expression> values =
+                Coercions.tryToUnify(terms).orElseThrow(() -> Coercions.undefined("comparison", terms));
+        values.replaceAll(value -> Coercions.sortable(TypedExpression.of(value)));
+        return values;
+    }
+
+    public static Expression or(List<Expression> alternatives) {
+        return alternatives.size() == 1 ? alternatives.getFirst() : new Call(Function.OR, alternatives, Type.BOOLEAN);
+    }
+
+    public static Expression not(Expression condition) {
+        return Expressions.test(Function.NOT, condition);
+    }
+
+    public static Expression notIf(boolean negated, Expression condition) {
+        return negated ? not(condition) : condition;
+    }
+
+    /** CASE: conditions and results in pairs, then the ELSE result. */
+    public static Expression choose(Expression... arguments) {
+        return new Call(Function.CASE, List.of(arguments), arguments[1].type());
+    }
+}

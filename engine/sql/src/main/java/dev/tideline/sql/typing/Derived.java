@@ -1,0 +1,135 @@
+package dev.tideline.sql.typing;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.sql.syntax.TypeName;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/** The rarer functions of numbers and text, nearly all spelled out in terms of the common ones. */
+record Derived(Library library, UnaryOperator<Expression> folder) {
+    private static final Set<String> NAMES =
+            Set.of("power pow cot div gcd lcm width_bucket bit_length num_nulls num_nonnulls".split(" "));
+
+    /** Each use of an operand is computed afresh, so this bounds the work. */
+    private static final int MOST_FACTORS = 8;
+
+    static boolean has(String name) {
+        return NAMES.contains(name);
+    }
+
+    TypedExpression call(String name, List<TypedExpression> arguments) {
+        if (name.startsWith("num_") && !arguments.isEmpty()) {
+            Function test = name.equals("num_nulls") ? Function.IS_NULL : Function.IS_NOT_NULL;
+            return arguments.stream()
+                    .map(argument ->
+                            TypedExpression.of(Coercions.cast(Expressions.test(test, argument.value()), Type.INTEGER)))
+                    .reduce((left, right) -> Arithmetic.apply(Function.ADD, left, right))
+                    .orElseThrow();
+        }
+        return switch (name + "/" + arguments.size()) {
+            case "power/2", "pow/2" -> power(arguments.getFirst(), arguments.getLast());
+            case "cot/1" -> Signatures.call("power", Signatures.call("tan", arguments), integer(-1));
+            case "div/2" -> wholeQuotient(decimal(arguments.getFirst()), decimal(arguments.getLast()));
+            case "gcd/2" -> gcd(arguments);
+            case "lcm/2" -> {
+                TypedExpression divisor = gcd(arguments)
+                        .map(gcd -> Conditions.choose(
+                                Conditions.compare(Function.EQUAL, TypedExpression.of(gcd), integer(0)),
+                                new Literal(1L, gcd.type()),
+                                gcd));
+                TypedExpression reduced = Arithmetic.apply(Function.DIVIDE, arguments.getFirst(), divisor);
+                yield library.call("abs", List.of(Arithmetic.apply(Function.MULTIPLY, reduced, arguments.getLast())));
+            }
+            case "width_bucket/4" -> bucket(arguments);
+            case "bit_length/1" ->
+                Arithmetic.apply(Function.MULTIPLY, Signatures.call("octet_length", arguments), integer(8));
+            default -> throw Coercions.undefined(name, arguments);
+        };
+    }
+
+    /** A small whole power of a decimal is a product, and so exact. */
+    private TypedExpression power(TypedExpression base, TypedExpression exponent) {
+        if (base.is(Type.Kind.DECIMAL)
+                && exponent instanceof TypedExpression.Typed(Expression times)
+                && folder.apply(times) instanceof Literal(Long factors, Type type)
+                && type.isInteger()
+                && factors > 0
+                && factors <= MOST_FACTORS) {
+            return Collections.nCopies(factors.intValue(), base).stream()
+                    .reduce((left, right) -> Arithmetic.apply(Function.MULTIPLY, left, right))
+                    .orElseThrow();
+        }
+        return Signatures.call("power", base, exponent);
+    }
+
+    /** Takes the remainder off first, since a rounded quotient could reach the next whole number. */
+    private TypedExpression wholeQuotient(TypedExpression dividend, TypedExpression divisor) {
+        TypedExpression multiple =
+                Arithmetic.apply(Function.SUBTRACT, dividend, Arithmetic.apply(Function.MODULO, dividend, divisor));
+        int digits = Types.wholeDigits(dividend.value().type())
+                + divisor.value().type().scale();
+        return TypedExpression.of(
+                new Call(Function.DIVIDE, List.of(multiple.value(), divisor.value()), Types.decimal(digits, 0)));
+    }
+
+    private static TypedExpression gcd(List<TypedExpression> arguments) {
+        List<Expression> values = Coercions.tryToUnify(List.of(arguments.getFirst(), arguments.getLast(), integer(0)))
+                .filter(all -> all.getFirst().type().isInteger())
+                .orElseThrow(() -> SqlException.notSupported("gcd or lcm of anything but integers"));
+        return TypedExpression.of(
+                new Call(Function.GCD, values.subList(0, 2), values.getFirst().type()));
+    }
+
+    private TypedExpression bucket(List<TypedExpression> arguments) {
+        TypedExpression value = Coercions.realAsDouble(arguments.get(0));
+        TypedExpression low = arguments.get(1);
+        TypedExpression high = arguments.get(2);
+        TypedExpression count = arguments.get(3);
+        Expression ascending = Expressions.and(List.of(
+                Conditions.compare(Function.LESS, low, high), Conditions.compare(Function.GREATER, count, integer(0))));
+        if (!(folder.apply(ascending) instanceof Literal literal)
+                || literal.value() != null && !Expressions.isTrue(literal)) {
+            throw SqlException.notSupported("width_bucket without constant, ascending bounds and a positive count");
+        }
+        // As in PostgreSQL, integers alone are taken as doubles.
+        List<TypedExpression> numbers = List.of(value, low, high);
+        boolean exact = numbers.stream().anyMatch(term -> term.is(Type.Kind.DECIMAL))
+                && numbers.stream().allMatch(term -> Types.isExact(term.value().type()));
+        UnaryOperator<TypedExpression> number = term -> exact
+                ? decimal(term)
+                : TypedExpression.of(Coercions.assign(term, new Column("width_bucket", Type.DOUBLE, true)));
+        TypedExpression scaled = Arithmetic.apply(
+                Function.MULTIPLY, count, Arithmetic.apply(Function.SUBTRACT, number.apply(value), low));
+        TypedExpression width = Arithmetic.apply(Function.SUBTRACT, number.apply(high), low);
+        TypedExpression before = exact
+                ? wholeQuotient(scaled, width)
+                : library.call("floor", List.of(Arithmetic.apply(Function.DIVIDE, scaled, width)));
+        Expression bucket = Conditions.choose(
+                Conditions.compare(Function.LESS, value, low),
+                new Literal(-1L, Type.INTEGER),
+                Conditions.compare(Function.GREATER_OR_EQUAL, value, high),
+                Coercions.cast(count.value(), Type.INTEGER),
+                Coercions.cast(before.value(), Type.INTEGER));
+        return Arithmetic.apply(Function.ADD, TypedExpression.of(bucket), integer(1));
+    }
+
+    private static TypedExpression decimal(TypedExpression term) {
+        if (term instanceof TypedExpression.Typed(Expression value) && !Types.isExact(value.type())) {
+            throw Coercions.undefined("div", List.of(term));
+        }
+        return Coercions.explicit(term, new TypeName("numeric", List.of()));
+    }
+
+    private static TypedExpression integer(long value) {
+        return TypedExpression.of(new Literal(value, Type.INTEGER));
+    }
+}

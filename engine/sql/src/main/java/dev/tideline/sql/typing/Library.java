@@ -1,0 +1,256 @@
+package dev.tideline.sql.typing;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
+import dev.tideline.sql.syntax.Respelling;
+import dev.tideline.sql.syntax.TypeName;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** The scalar functions and the rarer operators, by name. Many are spelled out in terms of others. */
+public final class Library {
+    /** The functions written out in this class. The rest are in {@link Signatures}. */
+    private static final Set<String> NAMES = Set.of("""
+            nullif mod abs sign floor ceil round trunc ceiling log radians degrees + - || & | # ~ ~* !~ !~* position \
+            btrim trim substring date coalesce greatest least concat concat_ws pi version current_schema \
+            current_database current_catalog current_user session_user""".split(" "));
+
+    private final String user;
+    private final Times times;
+    private final UnaryOperator<Expression> folder;
+
+    public Library(String user, Instant now, UnaryOperator<Expression> folder) {
+        this.user = user;
+        this.times = new Times(now, folder);
+        this.folder = folder;
+    }
+
+    public static boolean has(String name) {
+        return NAMES.contains(name) || Times.has(name) || Derived.has(name) || Signatures.has(name);
+    }
+
+    public TypedExpression call(String name, List<TypedExpression> arguments) {
+        if (Times.has(name)) {
+            return times.call(name, arguments);
+        }
+        if (Derived.has(name)) {
+            return new Derived(this, folder).call(name, arguments);
+        }
+        if (!NAMES.contains(name)) {
+            return Signatures.call(name, arguments);
+        }
+        TypedExpression first = arguments.isEmpty() ? null : arguments.getFirst();
+        TypedExpression last = arguments.isEmpty() ? null : arguments.getLast();
+        if (first == null) {
+            return constant(name);
+        }
+        return switch (name + "/" + arguments.size()) {
+            case "nullif/2" -> nullIf(first, last);
+            case "+/2" -> Arithmetic.apply(Function.ADD, first, last);
+            case "-/2" -> Arithmetic.apply(Function.SUBTRACT, first, last);
+            case "mod/2" -> Arithmetic.apply(Function.MODULO, first, last);
+            case "abs/1", "sign/1", "floor/1", "ceil/1", "round/1", "round/2", "trunc/1", "trunc/2" ->
+                rounding(name, arguments);
+            case "ceiling/1" -> rounding("ceil", arguments);
+            case "log/1" -> call("log10", arguments);
+            case "log/2" ->
+                Arithmetic.apply(Function.DIVIDE, Signatures.call("log10", last), Signatures.call("log10", first));
+            case "radians/1" -> Arithmetic.apply(Function.MULTIPLY, first, number(Math.PI / 180));
+            case "degrees/1" -> Arithmetic.apply(Function.DIVIDE, first, number(Math.PI / 180));
+            case "||/2" -> concatenate(first, last);
+            case "&/2" -> bitwise(Function.BIT_AND, first, last);
+            case "|/2" -> bitwise(Function.BIT_OR, first, last);
+            case "#/2" -> bitwise(Function.BIT_XOR, first, last);
+            case "~/2", "~*/2", "!~/2", "!~*/2" -> {
+                TypedExpression matches =
+                        Signatures.call("regexp_like", first, last, text(name.endsWith("*") ? "i" : ""));
+                yield TypedExpression.of(Conditions.notIf(name.startsWith("!"), matches.value()));
+            }
+            case "position/2" -> Signatures.call("strpos", last, first);
+            case "btrim/1", "btrim/2" -> {
+                TypedExpression characters = arguments.size() == 2 ? last : text(" ");
+                yield Signatures.call("ltrim", Signatures.call("rtrim", first, characters), characters);
+            }
+            case "trim/1", "trim/2", "trim/3", "trim/4" -> trim(arguments);
+            case "substring/2", "substring/3", "substring/4" -> substring(arguments);
+            case "date/1" -> Coercions.explicit(first, new TypeName("date", List.of()));
+
+            default -> variadic(name, arguments);
+        };
+    }
+
+    private TypedExpression variadic(String name, List<TypedExpression> arguments) {
+        return switch (name) {
+            case "coalesce", "greatest", "least" -> {
+                String function = name.toUpperCase(Locale.ROOT);
+                List<Expression> values = Coercions.unify(arguments, function);
+                yield TypedExpression.of(new Call(
+                        Function.valueOf(function), values, values.getFirst().type()));
+            }
+            case "concat" -> join(Literals.text(""), arguments);
+            case "concat_ws" -> join(asText(arguments.getFirst()), arguments.subList(1, arguments.size()));
+            default -> Signatures.call(name, arguments);
+        };
+    }
+
+    private TypedExpression constant(String name) {
+
+        return switch (name) {
+            case "pi" -> number(Math.PI);
+            case "version" -> text("PostgreSQL 15.0 (Tideline)");
+            case "current_schema" -> text("public");
+            case "current_database", "current_catalog" -> text("tideline");
+            case "current_user", "session_user" -> text(user);
+            default -> Signatures.call(name);
+        };
+    }
+
+    private static TypedExpression nullIf(TypedExpression value, TypedExpression other) {
+        Expression result = value instanceof TypedExpression.Untyped
+                ? Coercions.unify(List.of(value, other), "NULLIF").getFirst()
+                : value.value();
+        if (other.is(Type.Kind.DOUBLE) || other.is(Type.Kind.REAL)) {
+            result = value.is(Type.Kind.REAL)
+                            || !Types.isNumber(result.type())
+                            || value instanceof TypedExpression.Untyped
+                    ? result
+                    : Coercions.cast(result, Type.DOUBLE);
+        } else if (other.is(Type.Kind.DECIMAL) && result.type().isInteger()) {
+            result = Coercions.unify(List.of(value, other), "NULLIF").getFirst();
+        }
+        Expression same = Conditions.compare(Function.EQUAL, value, other);
+        return TypedExpression.of(Conditions.choose(same, new Literal(null, result.type()), result));
+    }
+
+    /** ABS, SIGN and the functions that round. Like PostgreSQL, the latter take a lone integer as a double. */
+    private TypedExpression rounding(String name, List<TypedExpression> arguments) {
+        Function function = Function.valueOf(name.toUpperCase(Locale.ROOT));
+        if (function == Function.ABS && arguments.getFirst().is(Type.Kind.REAL)) {
+            return Coercions.throughDouble(arguments.getFirst(), value -> rounding(name, List.of(value)));
+        }
+        Expression value = Coercions.typed(Coercions.realAsDouble(arguments.getFirst()), Type.DOUBLE);
+        if (!Types.isNumber(value.type())) {
+            throw Coercions.undefined(name, arguments);
+        }
+        if (function == Function.ABS) {
+            return TypedExpression.of(new Call(function, List.of(value), value.type()));
+        }
+        List<Expression> values = new ArrayList<>(List.of(value));
+        int scale = 0;
+        if (arguments.size() == 2) {
+            values.add(folder.apply(Coercions.implicit(arguments.getLast(), Type.BIGINT)
+                    .orElseThrow(() -> Coercions.undefined(name, arguments))));
+            scale = values.getLast() instanceof Literal(Long digits, Type _)
+                    ? Math.clamp(
+                            digits, 0, Math.max(Types.SAFE_SCALE, value.type().scale()))
+                    : value.type().scale();
+        } else if (value.type().isInteger()) {
+            values.set(0, Coercions.cast(value, Type.DOUBLE));
+        }
+        boolean exact = Types.isExact(values.getFirst().type());
+        return TypedExpression.of(new Call(
+                function, values, exact ? Types.decimal(Types.wholeDigits(value.type()) + 1, scale) : Type.DOUBLE));
+    }
+
+    private static TypedExpression bitwise(Function function, TypedExpression left, TypedExpression right) {
+        List<Expression> values = Coercions.tryToUnify(List.of(left, right))
+                .filter(both -> both.getFirst().type().isInteger())
+                .orElseThrow(() -> Arithmetic.undefined(function, left, right));
+        return TypedExpression.of(new Call(function, values, values.getFirst().type()));
+    }
+
+    private static TypedExpression concatenate(TypedExpression left, TypedExpression right) {
+        if (!left.value().type().equals(Type.TEXT) && !right.value().type().equals(Type.TEXT)) {
+            throw Coercions.undefined("operator ||", List.of(left, right));
+        }
+        return TypedExpression.of(concatenate(asText(left), asText(right)));
+    }
+
+    private static Expression concatenate(Expression left, Expression right) {
+        return new Call(Function.CONCAT, List.of(left, right), Type.TEXT);
+    }
+
+    /** Puts the separator before each part that is not NULL, then takes off the first one. */
+    private static TypedExpression join(Expression separator, List<TypedExpression> parts) {
+        Expression joined = Literals.text("");
+        for (TypedExpression part : parts) {
+            Expression shown = part.is(Type.Kind.BOOLEAN)
+                    ? Signatures.call("left", TypedExpression.of(asText(part)), TypedExpression.of(Literals.bigint(1)))
+                            .value()
+                    : asText(part);
+            List<Expression> orNothing = List.of(concatenate(separator, shown), Literals.text(""));
+            joined = concatenate(joined, new Call(Function.COALESCE, orNothing, Type.TEXT));
+        }
+        TypedExpression start = Arithmetic.apply(
+                Function.ADD,
+                Signatures.call("length", TypedExpression.of(separator)),
+                TypedExpression.of(Literals.bigint(1)));
+        return Signatures.call("substring", TypedExpression.of(joined), start);
+    }
+
+    /** The respelling makes {@code trim(side characters FROM text)} into {@code trim('side', characters, 'from', text)}. */
+    private TypedExpression trim(List<TypedExpression> arguments) {
+        int size = arguments.size();
+        if (size == 1 || size == 2 && !isWord(arguments.getFirst(), "both", "leading", "trailing")) {
+            return call("btrim", arguments);
+        }
+        if (size > 2 && !isWord(arguments.get(size - 2), "from")) {
+            throw SqlException.notSupported("This form of trim");
+        }
+        TypedExpression side = size == 3 ? text("both") : arguments.getFirst();
+        String function = isWord(side, "leading") ? "ltrim" : isWord(side, "trailing") ? "rtrim" : "btrim";
+        return call(function, List.of(arguments.getLast(), size == 2 ? text(" ") : arguments.get(size - 3)));
+    }
+
+    /** The respelling makes {@code FOR length} into {@code 'for', length}. */
+    private static TypedExpression substring(List<TypedExpression> arguments) {
+        List<TypedExpression> plain = new ArrayList<>(arguments);
+        if (plain.size() == 3 && isWord(plain.get(1), "for")) {
+            plain.set(1, TypedExpression.of(Literals.bigint(1)));
+        } else if (plain.size() == 4 && isWord(plain.get(2), "for")) {
+            plain.remove(2);
+        }
+        if (plain.size() == 2 && isText(plain.getLast())) {
+            List<Expression> texts = Stream.of(plain.getFirst(), plain.getLast(), text(""))
+                    .map(term -> Coercions.implicit(term, Type.TEXT)
+                            .orElseThrow(() -> Coercions.undefined("substring", plain)))
+                    .toList();
+            return TypedExpression.of(new Call(Function.REGEXP_EXTRACT, texts, Type.TEXT));
+        }
+        if (plain.stream().skip(1).allMatch(Library::isText) || isWord(plain.get(1), "for")) {
+            throw SqlException.notSupported("substring with SIMILAR's patterns, or with FOR before FROM,");
+        }
+        return Signatures.call("substring", plain);
+    }
+
+    private static boolean isText(TypedExpression term) {
+        return term.is(Type.Kind.TEXT) || term instanceof TypedExpression.Untyped untyped && untyped.text() != null;
+    }
+
+    private static boolean isWord(TypedExpression term, String... words) {
+        return term instanceof TypedExpression.Untyped untyped
+                && Arrays.stream(words).map(Respelling::keyword).anyMatch(word -> word.equals(untyped.text()));
+    }
+
+    private static Expression asText(TypedExpression term) {
+        return Coercions.cast(term.value(), Type.TEXT);
+    }
+
+    private static TypedExpression text(String value) {
+        return TypedExpression.of(Literals.text(value));
+    }
+
+    private static TypedExpression number(double value) {
+        return TypedExpression.of(new Literal(value, Type.DOUBLE));
+    }
+}

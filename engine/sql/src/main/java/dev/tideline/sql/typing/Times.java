@@ -1,0 +1,196 @@
+package dev.tideline.sql.typing;
+
+import dev.tideline.columns.Interval;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.text.IntervalText;
+import dev.tideline.columns.text.Units;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** The functions of dates, timestamps and intervals. */
+final class Times {
+    private static final Set<String> CLOCKS = Set.of(
+            "now",
+            "current_timestamp",
+            "localtimestamp",
+            "statement_timestamp",
+            "transaction_timestamp",
+            "clock_timestamp");
+    private static final Set<String> NAMES = Set.of("""
+            current_date date_trunc extract date_part to_char to_date to_timestamp age date_bin make_interval \
+            make_timestamp justify_hours justify_interval""".split(" "));
+    private static final Set<String> TRUNCATION_UNITS =
+            Set.of("microsecond millisecond second minute hour day week month quarter year decade century".split(" "));
+    private static final Set<String> OTHER_FIELDS = Set.of("dow", "isodow", "doy", "isoyear", "epoch");
+
+    /** The units of make_interval's arguments. */
+    private static final List<Interval> UNITS = Stream.of("year", "month", "week", "day", "hour", "minute", "second")
+            .map(unit -> IntervalText.parse("1 " + unit))
+            .toList();
+
+    private final Literal now;
+    private final UnaryOperator<Expression> folder;
+
+    /** Every clock stands still at one moment, which travels in the plan as a literal. */
+    Times(Instant now, UnaryOperator<Expression> folder) {
+        this.now = new Literal(ChronoUnit.MICROS.between(Instant.EPOCH, now), Type.TIMESTAMP);
+        this.folder = folder;
+    }
+
+    static boolean has(String name) {
+        return NAMES.contains(name) || CLOCKS.contains(name);
+    }
+
+    TypedExpression call(String name, List<TypedExpression> arguments) {
+        TypedExpression first = arguments.isEmpty() ? null : arguments.getFirst();
+        TypedExpression last = arguments.isEmpty() ? null : arguments.getLast();
+        if (CLOCKS.contains(name) && first == null) {
+            return TypedExpression.of(now);
+        }
+        if (name.equals("make_interval") && arguments.size() <= UNITS.size()) {
+            return plusUnits(TypedExpression.of(new Literal(BigInteger.ZERO, Type.INTERVAL)), arguments, UNITS);
+        }
+        return switch (name + "/" + arguments.size()) {
+            case "current_date/0" -> today();
+            case "age/1" -> Signatures.call(name, today(), first);
+            case "age/2" -> Signatures.call(name, arguments);
+            case "date_trunc/2" -> truncate(first, last);
+            case "extract/2" -> extract(first, last);
+            case "date_part/2" -> extract(first, last).map(field -> Coercions.cast(field, Type.DOUBLE));
+            case "to_char/2" -> {
+                if (!Arithmetic.isTime(first)) {
+                    throw SqlException.notSupported("to_char of anything but a date or a timestamp");
+                }
+                yield TypedExpression.of(
+                        new Call(Function.TO_CHAR, List.of(time(name, first), literal(last, name)), Type.TEXT));
+            }
+            case "to_date/2" -> call("to_timestamp", arguments).map(time -> Coercions.cast(time, Type.DATE));
+            case "to_timestamp/2" ->
+                TypedExpression.of(new Call(
+                        Function.TO_TIMESTAMP,
+                        List.of(as(Type.TEXT, name, first), literal(last, name)),
+                        Type.TIMESTAMP));
+            case "to_timestamp/1" ->
+                plusUnits(TypedExpression.of(new Literal(0L, Type.TIMESTAMP)), arguments, List.of(UNITS.getLast()));
+            case "make_timestamp/6" -> makeTimestamp(arguments);
+            case "date_bin/3" -> bin(first, time(name, arguments.get(1)), time(name, last));
+            case "justify_hours/1" -> TypedExpression.of(Intervals.justifyHours(Intervals.of(first)));
+            case "justify_interval/1" -> TypedExpression.of(Intervals.justify(Intervals.of(first)));
+            default ->
+                throw SqlException.notSupported("The function %s of %d arguments".formatted(name, arguments.size()));
+        };
+    }
+
+    private TypedExpression today() {
+        return TypedExpression.of(new Literal(Math.floorDiv((long) now.value(), Interval.DAY), Type.DATE));
+    }
+
+    private static TypedExpression plusUnits(
+            TypedExpression start, List<TypedExpression> counts, List<Interval> units) {
+        for (int index = 0; index < counts.size(); index++) {
+            TypedExpression unit =
+                    TypedExpression.of(new Literal(units.get(index).pack(), Type.INTERVAL));
+            start = Intervals.apply(Function.ADD, start, Intervals.apply(Function.MULTIPLY, unit, counts.get(index)));
+        }
+        return start;
+    }
+
+    /** An hour, a minute or a second that no clock shows is sent to make_date as the year zero, which fails as it should. */
+    private static TypedExpression makeTimestamp(List<TypedExpression> arguments) {
+        List<Expression> wrong = new ArrayList<>();
+        for (int index = 3; index < arguments.size(); index++) {
+            wrong.add(Conditions.compare(Function.LESS, arguments.get(index), TypedExpression.of(Literals.bigint(0))));
+            wrong.add(Conditions.compare(
+                    Function.GREATER_OR_EQUAL,
+                    arguments.get(index),
+                    TypedExpression.of(Literals.bigint(index == 3 ? 24 : 60))));
+        }
+        Expression year = Conditions.choose(
+                Conditions.or(wrong), Literals.bigint(0), as(Type.BIGINT, "make_timestamp", arguments.getFirst()));
+        TypedExpression date =
+                Signatures.call("make_date", TypedExpression.of(year), arguments.get(1), arguments.get(2));
+        return plusUnits(date, arguments.subList(3, 6), UNITS.subList(4, 7));
+    }
+
+    private TypedExpression bin(TypedExpression stride, Expression time, Expression origin) {
+        if (!(folder.apply(Intervals.of(stride)) instanceof Literal literal)) {
+            throw SqlException.notSupported("Anything but a constant for the stride of date_bin");
+        }
+        if (literal.value() == null) {
+            return TypedExpression.of(new Literal(null, Type.TIMESTAMP));
+        }
+        Interval step = Interval.unpack(literal.value());
+        if (step.months() != 0 || step.span() <= 0) {
+            throw SqlException.notSupported("A stride that has months, or is not positive,");
+        }
+        Expression remainder =
+                Intervals.whole(Function.MODULO, Intervals.whole(Function.SUBTRACT, time, origin), step.span());
+        Expression excess =
+                Intervals.whole(Function.MODULO, Intervals.whole(Function.ADD, remainder, step.span()), step.span());
+        return TypedExpression.of(new Call(Function.SUBTRACT, List.of(time, excess), Type.TIMESTAMP));
+    }
+
+    private TypedExpression truncate(TypedExpression written, TypedExpression time) {
+        String unit = unit(written, Set.of());
+        if (Intervals.is(time)) {
+            return TypedExpression.of(
+                    unit == null ? new Literal(null, Type.INTERVAL) : Intervals.truncate(unit, time.value()));
+        }
+        return TypedExpression.of(byUnit(Function.DATE_TRUNC, unit, time("date_trunc", time), Type.TIMESTAMP));
+    }
+
+    private TypedExpression extract(TypedExpression field, TypedExpression source) {
+        String unit = unit(field, OTHER_FIELDS);
+        Type type = switch (String.valueOf(unit)) {
+            case "epoch" -> Type.decimal(Type.MAX_LONG_PRECISION, 6);
+            case "second" -> Type.decimal(8, 6);
+            case "millisecond" -> Type.decimal(8, 3);
+            default -> Type.decimal(8, 0);
+        };
+        if (Intervals.is(source)) {
+            return unit == null ? TypedExpression.of(new Literal(null, type)) : Intervals.extract(unit, source.value());
+        }
+        return TypedExpression.of(byUnit(Function.EXTRACT, unit, time("extract", source), type));
+    }
+
+    private static Expression byUnit(Function function, String unit, Expression time, Type type) {
+        return unit == null ? new Literal(null, type) : new Call(function, List.of(Literals.text(unit), time), type);
+    }
+
+    private String unit(TypedExpression term, Set<String> alsoAllowed) {
+        if (!(literal(term, "a unit of time").value() instanceof String written)) {
+            return null;
+        }
+        String unit = Units.canonical(written);
+        if (!TRUNCATION_UNITS.contains(unit) && !alsoAllowed.contains(unit)) {
+            throw SqlException.notSupported("The unit \"" + written + "\"");
+        }
+        return unit;
+    }
+
+    private Literal literal(TypedExpression term, String purpose) {
+        if (folder.apply(Coercions.cast(term.value(), Type.TEXT)) instanceof Literal literal) {
+            return literal;
+        }
+        throw SqlException.notSupported("Anything but a constant for " + purpose);
+    }
+
+    private static Expression time(String function, TypedExpression term) {
+        return as(Type.TIMESTAMP, function, term);
+    }
+
+    private static Expression as(Type type, String function, TypedExpression term) {
+        return Coercions.implicit(term, type).orElseThrow(() -> Coercions.undefined(function, List.of(term)));
+    }
+}

@@ -1,0 +1,63 @@
+package dev.tideline.sql.typing;
+
+import dev.tideline.columns.Type;
+import dev.tideline.columns.text.ValueText;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Literal;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** What an expression in a query stands for.  */
+public sealed interface TypedExpression {
+    record Typed(Expression expression) implements TypedExpression {}
+
+    /**
+     * A quoted literal, a NULL or a parameter, which takes the type that its surroundings ask for.
+     *
+     * @param onTyped told which type that was
+     */
+    record Untyped(String text, Consumer<Type> onTyped) implements TypedExpression {
+        public Untyped(String text) {
+            this(text, _ -> {});
+        }
+
+        /** A decimal keeps all its digits, whatever the scale asked for. */
+        Literal as(Type type) {
+            onTyped.accept(type);
+            if (text != null && type.kind() == Type.Kind.DECIMAL) {
+                return Literals.decimal(text);
+            }
+            return new Literal(text == null ? null : ValueText.parse(type, text), type);
+        }
+    }
+
+    static TypedExpression of(Expression expression) {
+        return new Typed(expression);
+    }
+
+    /** The term as a value, where nothing asks for a type. */
+    default Expression value() {
+        return switch (this) {
+            case Typed typed -> typed.expression();
+            case Untyped untyped -> untyped.as(Type.TEXT);
+        };
+    }
+
+    default boolean is(Type.Kind kind) {
+        return this instanceof Typed typed && typed.expression().type().kind() == kind;
+    }
+
+    default TypedExpression map(UnaryOperator<Expression> change) {
+        return switch (this) {
+            case Typed typed -> new Typed(change.apply(typed.expression()));
+            case Untyped _ -> this;
+        };
+    }
+
+    default String typeName() {
+        return switch (this) {
+            case Typed typed -> typed.expression().type().toString();
+            case Untyped _ -> "unknown";
+        };
+    }
+}

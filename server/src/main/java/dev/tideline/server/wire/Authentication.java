@@ -1,0 +1,77 @@
+package dev.tideline.server.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.server.access.Account;
+import dev.tideline.server.access.Logins;
+import dev.tideline.server.access.Verifier;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The login, in the PostgreSQL protocol. */
+final class Authentication {
+    private static final Logger LOG = LoggerFactory.getLogger(Authentication.class);
+    private static final int OK = 0;
+    private static final int SASL = 10;
+    private static final int SASL_CONTINUE = 11;
+    private static final int SASL_FINAL = 12;
+
+    private final Logins logins;
+    private final Optional<byte[]> certificateHash;
+
+    Authentication(Logins logins, Optional<byte[]> certificateHash) {
+        this.logins = logins;
+        this.certificateHash = certificateHash;
+    }
+
+    Account admit(String user, InetAddress from, MessageReader in, MessageWriter out) throws IOException {
+        if (user == null || user.isEmpty()) {
+            throw new SqlException(SqlState.INVALID_AUTHORIZATION, "no user name was given");
+        }
+        Account account = Account.BUILT_IN;
+        if (!logins.needsNoPassword(user, from)) {
+            Logins.Challenge challenge = logins.challenge(user);
+            if (!provesPassword(challenge.verifier(), in, out)) {
+                // The name is left out, since people type passwords there.
+                LOG.info("Refused a login from {}", from.getHostAddress());
+                throw new SqlException(
+                        SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
+            }
+            account = challenge.account();
+        }
+        out.begin('R').int32(OK).end();
+        return account;
+    }
+
+    private boolean provesPassword(Verifier verifier, MessageReader in, MessageWriter out) throws IOException {
+        out.begin('R').int32(SASL);
+        Scram.mechanisms(certificateHash).forEach(out::string);
+        out.int8(0).end().flush();
+        WireMessage first = response(in);
+        String mechanism = first.string();
+        String greeting = first.value() instanceof byte[] bytes ? WireMessage.utf8(bytes) : "";
+        Scram scram = new Scram(verifier, certificateHash, mechanism, greeting);
+        out.begin('R')
+                .int32(SASL_CONTINUE)
+                .bytes(scram.challenge().getBytes(UTF_8))
+                .end()
+                .flush();
+        Optional<String> proof = scram.verify(WireMessage.utf8(response(in).rest()));
+        proof.ifPresent(ours ->
+                out.begin('R').int32(SASL_FINAL).bytes(ours.getBytes(UTF_8)).end());
+        return proof.isPresent();
+    }
+
+    private static WireMessage response(MessageReader in) throws IOException {
+        WireMessage message = in.nextInHandshake(true);
+        if (message.type() != 'p') {
+            throw new SqlException(SqlState.PROTOCOL_VIOLATION, "expected a password message");
+        }
+        return message;
+    }
+}

@@ -1,0 +1,328 @@
+package dev.tideline.server.wire;
+
+import dev.tideline.columns.Heap;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.server.access.Account;
+import dev.tideline.server.session.Database;
+import dev.tideline.server.session.Rows;
+import dev.tideline.server.session.Session;
+import dev.tideline.sql.Planner.Parameter;
+import dev.tideline.sql.Statement;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ProtocolException;
+import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One client after its handshake: the simple and the extended query protocol. */
+final class ConnectionHandler implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
+    private static final String UNNAMED = "";
+    private static final int MAX_NAMED = 10_000;
+
+    private final MessageReader in;
+    private final MessageWriter out;
+    private final Replies replies;
+    private final Session session;
+    private final TextAllowance allowance;
+    private final Map<String, Prepared> statements = new HashMap<>();
+    private final Map<String, Portal> portals = new HashMap<>();
+    private final Map<String, String> reportedSettings = new HashMap<>();
+    /** The statement that an error's position would refer to. */
+    private Excerpt current = Excerpt.NONE;
+
+    private boolean idle;
+    private boolean skippingToSync;
+
+    ConnectionHandler(
+            MessageReader in,
+            MessageWriter out,
+            Database database,
+            Account account,
+            Map<String, String> startup,
+            TextAllowance allowance) {
+        this.allowance = allowance;
+        this.in = in;
+        this.out = out;
+        this.replies = new Replies(in, out);
+        this.session = new Session(database, account, replies, startup);
+    }
+
+    Session session() {
+        return session;
+    }
+
+    void run(BusyClients turnstile) throws IOException {
+        try {
+            answerAll(turnstile);
+        } finally {
+            turnstile.leave(this);
+        }
+    }
+
+    private void answerAll(BusyClients turnstile) throws IOException {
+        sendReady();
+        for (WireMessage message = in.next(); message.type() != 'X'; message = in.next()) {
+            if (idle) {
+                turnstile.enter(this);
+                // A cancel that came while nothing ran was meant for something that is over.
+                session.interruption().forgetCancel();
+                idle = false;
+            }
+            if (message.type() == 'S') {
+                skippingToSync = false;
+                sendReady();
+            } else if (!skippingToSync) {
+                boolean succeeded = attempt(message);
+                if (message.type() == 'Q') {
+                    sendReady();
+                } else {
+                    skippingToSync = !succeeded;
+                }
+            }
+            if (idle) {
+                turnstile.leave(this);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        closePortals();
+        session.close();
+        allowance.release();
+    }
+
+    private boolean attempt(WireMessage message) throws IOException {
+        SqlException error;
+        try {
+            handle(message);
+            return true;
+        } catch (SqlException e) {
+            error = e;
+        } catch (OutOfMemoryError e) {
+            error = Heap.survive(e);
+        } catch (StackOverflowError e) {
+            error = new SqlException(SqlState.RESOURCE_LIMIT, "The statement is nested too deeply.");
+        } catch (RuntimeException | AssertionError e) {
+            if (e instanceof UncheckedIOException io
+                    && (io.getCause() instanceof SocketException || in.isDisconnected())) {
+                throw e;
+            }
+            error = new SqlException(SqlState.INTERNAL, "Internal error: " + e, e);
+        }
+        if (error.state() == SqlState.INTERNAL) {
+            LOG.error("A statement failed", error);
+        }
+        closePortals();
+        session.statementFailed();
+        // The rows before the error are still in the buffer, so they reach the client first.
+        ErrorResponse.write(out, "ERROR", error, current.positionOf(error)).flush();
+        return false;
+    }
+
+    private void handle(WireMessage message) throws IOException {
+        switch (message.type()) {
+            case 'Q' -> simpleQuery(allowance.take(message.string()));
+            case 'P' -> parse(message);
+            case 'B' -> bind(message);
+            case 'D' -> describe(message.character(), message.string());
+            case 'E' -> execute(portal(message.string()), message.int32());
+            case 'C' -> forget(message.character(), message.string());
+            case 'H' -> replies.flush();
+            case 'd', 'c', 'f' -> {
+                // The rest of a COPY that has already failed.
+            }
+            default -> throw new ProtocolException("unknown message type " + (int) message.type());
+        }
+    }
+
+    private void simpleQuery(String text) throws IOException {
+        // As in PostgreSQL, a syntax error anywhere means that nothing runs.
+        List<Prepared> all = new ArrayList<>();
+        for (Excerpt part : split(text)) {
+            current = part;
+            all.add(new Prepared(part, List.of()));
+        }
+        if (all.isEmpty()) {
+            out.begin('I').end();
+        }
+        for (Prepared prepared : all) {
+            current = prepared.source();
+            Portal portal = new Portal(prepared, List.of(), FormatCodes.TEXT);
+            replace(UNNAMED, portal);
+            portal.open(session).ifPresent(rows -> replies.describe(rows.columns(), FormatCodes.TEXT));
+            execute(portal, 0);
+        }
+    }
+
+    private List<Excerpt> split(String text) {
+        current = new Excerpt(text, 0);
+        return Excerpt.split(text);
+    }
+
+    private void parse(WireMessage message) {
+        String name = message.string();
+        List<Excerpt> parts = split(allowance.take(message.string()));
+        if (parts.size() > 1) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+        }
+        List<WireType> types = new ArrayList<>();
+        for (int left = message.int16(); left > 0; left--) {
+            types.add(WireType.ofOid(message.int32()));
+        }
+        checkRoom(statements);
+        current = parts.isEmpty() ? Excerpt.NONE : parts.getFirst();
+        statements.put(name, new Prepared(current, types));
+        out.begin('1').end();
+    }
+
+    private void bind(WireMessage message) {
+        String name = message.string();
+        Prepared prepared = prepared(message.string());
+        FormatCodes formats = FormatCodes.read(message);
+        boolean[] binary = formats.forEach(message.int16());
+        List<Parameter> parameters = new ArrayList<>();
+        for (int i = 0; i < binary.length; i++) {
+            parameters.add(ParameterDecoder.decode(prepared.typeOf(i, binary[i], session), binary[i], message.value()));
+        }
+        checkRoom(portals);
+        replace(name, new Portal(prepared, parameters, FormatCodes.read(message)));
+        out.begin('2').end();
+    }
+
+    private void describe(char kind, String name) {
+        if (kind == 'S') {
+            Prepared prepared = prepared(name);
+            Prepared.Description description = prepared.describe(session);
+            out.begin('t').int16(description.parameters().size());
+            description.parameters().forEach(type -> out.int32(type.oid));
+            out.end();
+            description
+                    .columns()
+                    .ifPresentOrElse(columns -> replies.describe(columns, FormatCodes.TEXT), replies::noData);
+        } else {
+            Portal portal = portal(name);
+            portal.open(session)
+                    .ifPresentOrElse(rows -> replies.describe(rows.columns(), portal.formats()), replies::noData);
+        }
+    }
+
+    private void execute(Portal portal, int maxRows) throws IOException {
+        Statement statement = portal.request().statement();
+        Optional<Rows> rows = portal.open(session);
+        if (rows.isPresent()) {
+            session.beginStatement(statement);
+            long limit = maxRows > 0 ? maxRows : Long.MAX_VALUE;
+            long sent = replies.sendRows(rows.get(), portal.formats(), limit);
+            if (sent == limit) {
+                out.begin('s').end();
+            } else {
+                replies.complete(rowsTag(statement, sent));
+            }
+        } else if (statement instanceof Statement.Empty) {
+            out.begin('I').end();
+        } else {
+            portal.runOnce();
+            replies.complete(session.execute(portal.request()));
+            followUp(statement);
+        }
+        session.interruption().stopClock();
+    }
+
+    private static String rowsTag(Statement statement, long rows) {
+        return switch (statement) {
+            case Statement.Fetch _ -> "FETCH " + rows;
+            case Statement.Explain _ -> "EXPLAIN";
+            case Statement.ShowSetting _ -> "SHOW";
+            default -> "SELECT " + rows;
+        };
+    }
+
+    /** What a command means for the statements and portals, which only the protocol knows about. */
+    private void followUp(Statement statement) {
+        switch (statement) {
+            case Statement.Commit _, Statement.Rollback _ -> closePortals();
+            case Statement.Deallocate(Optional<String> name) ->
+                name.ifPresentOrElse(statements::remove, statements::clear);
+            case Statement.DiscardAll _ -> statements.clear();
+            default -> {}
+        }
+    }
+
+    private void forget(char kind, String name) {
+        if (kind == 'S') {
+            statements.remove(name);
+        } else if (portals.containsKey(name)) {
+            portals.remove(name).close();
+        }
+        out.begin('3').end();
+    }
+
+    private void sendReady() {
+        session.interruption().stopClock();
+        char status = switch (session.block()) {
+            case NONE -> 'I';
+            case OPEN -> 'T';
+            case FAILED -> 'E';
+        };
+        session.settings().reported().forEach((name, value) -> {
+            if (!value.equals(reportedSettings.put(name, value))) {
+                out.begin('S').string(name).string(value).end();
+            }
+        });
+        if (status == 'I') {
+            closePortals();
+        }
+        out.begin('Z').int8(status).end();
+        replies.flush();
+        allowance.release();
+        current = Excerpt.NONE;
+        idle = true;
+    }
+
+    private Prepared prepared(String name) {
+        Prepared prepared = statements.get(name);
+        if (prepared == null) {
+            throw new SqlException(SqlState.UNKNOWN_STATEMENT, "prepared statement \"" + name + "\" does not exist");
+        }
+        current = prepared.source();
+        return prepared;
+    }
+
+    private Portal portal(String name) {
+        Portal portal = portals.get(name);
+        if (portal == null && session.hasCursor(name)) {
+            // In PostgreSQL a cursor is a portal, and some drivers describe it as one.
+            String fetch = "FETCH ALL FROM \"" + name.replace("\"", "\"\"") + "\"";
+            return new Portal(new Prepared(Excerpt.ours(fetch), List.of()), List.of(), FormatCodes.TEXT);
+        }
+        if (portal == null) {
+            throw new SqlException(SqlState.UNKNOWN_CURSOR, "portal \"" + name + "\" does not exist");
+        }
+        current = portal.source();
+        return portal;
+    }
+
+    private void replace(String name, Portal portal) {
+        Optional.ofNullable(portals.put(name, portal)).ifPresent(Portal::close);
+    }
+
+    private void closePortals() {
+        portals.values().forEach(Portal::close);
+        portals.clear();
+    }
+
+    private static void checkRoom(Map<String, ?> named) {
+        if (named.size() >= MAX_NAMED) {
+            throw new SqlException(SqlState.RESOURCE_LIMIT, "Too many statements or portals are open. Close some.");
+        }
+    }
+}

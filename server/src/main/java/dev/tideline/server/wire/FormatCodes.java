@@ -1,0 +1,30 @@
+package dev.tideline.server.wire;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import java.util.Arrays;
+
+/** Which values are binary. No code means all text, and one code speaks for all. */
+record FormatCodes(boolean[] binary) {
+    static final FormatCodes TEXT = new FormatCodes(new boolean[0]);
+
+    static FormatCodes read(WireMessage message) {
+        boolean[] binary = new boolean[message.int16()];
+        for (int i = 0; i < binary.length; i++) {
+            binary[i] = message.int16() != 0;
+        }
+        return new FormatCodes(binary);
+    }
+
+    boolean[] forEach(int count) {
+        if (binary.length == count) {
+            return binary;
+        }
+        if (binary.length > 1) {
+            throw new SqlException(SqlState.PROTOCOL_VIOLATION, binary.length + " formats for " + count + " values");
+        }
+        boolean[] all = new boolean[count];
+        Arrays.fill(all, binary.length == 1 && binary[0]);
+        return all;
+    }
+}

@@ -1,0 +1,59 @@
+package dev.tideline.server.wire;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.text.ValueText;
+import dev.tideline.sql.Planner.Parameter;
+import java.math.BigDecimal;
+
+/** Turns a parameter's bytes into a value for the planner. */
+final class ParameterDecoder {
+    private static final int MAX_NUMBER_LENGTH = 1000;
+
+    private ParameterDecoder() {}
+
+    /** Null bytes are NULL. Text of an unknown type stays text, for the planner to read as the query suggests. */
+    static Parameter decode(WireType type, boolean binary, byte[] bytes) {
+        if (bytes == null) {
+            return new Parameter(type == WireType.NUMERIC ? Type.decimal(1, 0) : type.type, null);
+        }
+        Object value = binary ? BinaryValues.read(type, bytes) : parse(type, WireMessage.utf8(bytes));
+        return value instanceof BigDecimal number ? decimal(number) : new Parameter(type.type, value);
+    }
+
+    private static Object parse(WireType type, String text) {
+        return switch (type) {
+            case UNKNOWN -> text;
+            case NUMERIC -> parseDecimal(text);
+
+            default -> ValueText.parse(type.type, text);
+        };
+    }
+
+    private static BigDecimal parseDecimal(String text) {
+        try {
+            if (text.length() <= MAX_NUMBER_LENGTH) {
+                return new BigDecimal(text.strip());
+            }
+        } catch (NumberFormatException e) {
+            throw new SqlException(SqlState.INVALID_TEXT, "invalid input syntax for type numeric: \"" + text + "\"");
+        }
+        throw tooManyDigits();
+    }
+
+    /** A decimal parameter is as wide as its value, like a literal. */
+    private static Parameter decimal(BigDecimal number) {
+        long scale = Math.max(0, number.scale());
+        long precision = Math.max(0L, (long) number.precision() - number.scale()) + scale;
+        if (precision > Type.MAX_PRECISION) {
+            throw tooManyDigits();
+        }
+        Type type = Type.decimal((int) Math.max(1, precision), (int) scale);
+        return new Parameter(type, ValueText.parse(type, number.toPlainString()));
+    }
+
+    private static SqlException tooManyDigits() {
+        return new SqlException(SqlState.OVERFLOW, "a numeric parameter has more than 38 digits");
+    }
+}

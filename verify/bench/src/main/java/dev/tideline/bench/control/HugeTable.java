@@ -1,0 +1,188 @@
+package dev.tideline.bench.control;
+
+import dev.tideline.bench.workload.Freight;
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Upload;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SegmentList;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.dataflow.protocol.SplitListing;
+import dev.tideline.dataflow.roster.ScanSplits;
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.estimate.Pruning;
+import dev.tideline.plan.rewrite.Rewriter;
+import dev.tideline.sql.Planner;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
+import java.lang.management.ManagementFactory;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** The catalog's record of a 60 TB shipment_events: 60 MB segments with made-up statistics, and no files. */
+final class HugeTable {
+    static final List<String> QUERIES = List.of(
+            "SELECT carrier, SUM(charge) FROM shipment_events GROUP BY carrier",
+            "SELECT CAST(event_time AS DATE), COUNT(*) FROM shipment_events GROUP BY 1",
+            "SELECT COUNT(*) FROM shipment_events WHERE status = 'held' AND weight_kg > 100",
+            "SELECT * FROM shipment_events WHERE shipment_id = 123456789012",
+            "SELECT COUNT(*) FROM shipment_events WHERE event_time >= DATE '2026-02-01' AND event_time < DATE '2026-02-08'",
+            "SELECT COUNT(*) FROM shipment_events WHERE delay_minutes > 990000");
+
+    private static final String NAME = "shipment_events";
+    private static final long FIRST_MICROS =
+            Instant.parse("2026-01-01T00:00:00Z").toEpochMilli() * 1000;
+    private static final long MICROS_PER_LOAD = 6_220_800_000L;
+    private static final long SHIPMENTS_PER_LOAD = 300_000_000;
+    private static final int FIRST_ABSENT_NODE = 100;
+    private static final int NODES = 200;
+    private static final int WRITERS = 8;
+
+    private final Catalog catalog;
+
+    HugeTable(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    /** Commits a segment to every partition, over and over. Gives the number of segments. */
+    int fill(int segments) {
+        var create = (Statement.CreateTable)
+                Statements.parse(Freight.workload(1000, 1).definition(NAME));
+        catalog.submit(new Command.CreateTable(NAME, create.columns(), List.of(0), Members.PARTITIONS))
+                .orThrow();
+        while (content().segmentCount() < segments) {
+            commit(Members.PARTITIONS);
+        }
+        return content().segmentCount();
+    }
+
+    /** Of writes of this many segments each, from several threads. */
+    long commitsPerSecond(int segments) throws InterruptedException {
+        long before = content().arrivals();
+        long startNanos = System.nanoTime();
+        List<Thread> writers = new ArrayList<>();
+        for (int writer = 0; writer < WRITERS; writer++) {
+            writers.add(Thread.ofPlatform()
+                    .start(() -> IntStream.range(0, segments > 100 ? 10 : 200).forEach(_ -> commit(segments))));
+        }
+        for (Thread writer : writers) {
+            writer.join();
+        }
+        return (content().arrivals() - before) / segments * 1_000_000_000L / (System.nanoTime() - startNanos);
+    }
+
+    /** From text to certificate and numbered units, each time on a new snapshot: median wall and processor time, the
+     * segments left, and the first run's processor time. */
+    String planningMicros(int query) {
+        long[] micros = new long[101];
+        long[] processorMicros = new long[micros.length];
+        int left = 0;
+        for (int run = 0; run < micros.length; run++) {
+            commit(1);
+            long startNanos = System.nanoTime();
+            long startProcessorNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            Snapshot snapshot = catalog.snapshot();
+            var context = new Planner.Context(
+                    name -> Optional.of(snapshot.tables().get(name).table()), List.of(), Instant.now());
+            Plan plan = Rewriter.rewrite(
+                    new Planner(Evaluator::fold).plan((Statement.Query) Statements.parse(QUERIES.get(query)), context),
+                    snapshot);
+            Certifier.certify(plan, snapshot, false);
+            SegmentList pruned = prune(plan, Expression.TRUE, snapshot.tables().get(NAME));
+            ScanSplits.byMorsel(pruned.slices(), SplitListing.Cut.AS_ARRIVED, NODES);
+            left = pruned.size();
+            processorMicros[run] =
+                    (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startProcessorNanos) / 1000;
+            micros[run] = (System.nanoTime() - startNanos) / 1000;
+        }
+        long first = processorMicros[0];
+        Arrays.sort(micros);
+        Arrays.sort(processorMicros);
+        return micros[micros.length / 2] + " " + processorMicros[micros.length / 2] + " " + left + " " + first;
+    }
+
+    private static SegmentList prune(Plan plan, Expression condition, TableSnapshot table) {
+        return plan instanceof Plan.Scan scan
+                ? Pruning.segments(table, scan, condition)
+                : prune(
+                        plan.inputs().getFirst(),
+                        plan instanceof Plan.Filter filter ? filter.condition() : Expression.TRUE,
+                        table);
+    }
+
+    private TableSnapshot content() {
+        return catalog.local().table(NAME).orElseThrow();
+    }
+
+    private void commit(int count) {
+        RandomGenerator random = ThreadLocalRandom.current();
+        long upload = catalog.submit(new Command.BeginUpload(FIRST_ABSENT_NODE))
+                .orThrow()
+                .id();
+        long load = content().arrivals() / Members.PARTITIONS;
+        int first = random.nextInt(Members.PARTITIONS);
+        List<Segment> segments = IntStream.range(0, count)
+                .mapToObj(index ->
+                        segment(Upload.segmentId(upload, index), (first + index) % Members.PARTITIONS, load, random))
+                .toList();
+        catalog.submit(new Command.CommitLoad(upload, content().table().id(), segments, null))
+                .orThrow();
+    }
+
+    private static Segment segment(long id, int partition, long load, RandomGenerator random) {
+        int rows = random.nextInt(2_900_000, 3_100_000);
+        long shipment = load * SHIPMENTS_PER_LOAD;
+        long time = FIRST_MICROS + load * MICROS_PER_LOAD;
+        List<ColumnStatistics> statistics = List.of(
+                new ColumnStatistics(
+                        shipment + random.nextLong(9999),
+                        shipment + 3 * SHIPMENTS_PER_LOAD - random.nextLong(9999),
+                        rows,
+                        0,
+                        random.nextInt(350_000, 400_000)),
+                new ColumnStatistics(
+                        time + random.nextLong(999_999),
+                        time + MICROS_PER_LOAD - random.nextLong(999_999),
+                        rows,
+                        0,
+                        random.nextInt(6000, 6300)),
+                new ColumnStatistics(
+                        random.nextLong(2), 200_000 - random.nextLong(200), rows, 0, random.nextInt(90_000, 99_000)),
+                new ColumnStatistics("carrier-0", "carrier-9", rows, 0, 40),
+                new ColumnStatistics(0L, 50_000 - random.nextLong(20), rows, 0, random.nextInt(45_000, 50_000)),
+                new ColumnStatistics("damaged", "picked_up", rows, 0, 6),
+                new ColumnStatistics(1L, 200L, rows, 0, 200),
+                new ColumnStatistics(
+                        random.nextDouble(1, 1.1),
+                        random.nextDouble(19_900, 20_000),
+                        rows,
+                        random.nextInt(29_000, 31_000),
+                        random.nextInt(90_000, 99_000)),
+                new ColumnStatistics(
+                        random.nextLong(999) - 500_000,
+                        500_000 - random.nextLong(999),
+                        rows,
+                        0,
+                        random.nextInt(190_000, 210_000)),
+                new ColumnStatistics(
+                        -10L,
+                        random.nextLong(10_000, 1_000_000),
+                        rows,
+                        random.nextInt(590_000, 610_000),
+                        random.nextInt(2000, 3000)));
+        int home = FIRST_ABSENT_NODE + partition % 198;
+        return new Segment(
+                id, random.nextLong(), partition, rows, 20L * rows, statistics, List.of(home, home + 1, home + 2));
+    }
+}

@@ -1,0 +1,60 @@
+package dev.tideline.drill.history;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tideline.drill.model.Load;
+import dev.tideline.drill.model.ModelQuery;
+import java.util.List;
+
+/** One line of a history. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+@JsonSubTypes({
+    @Type(Event.Write.class),
+    @Type(Event.Read.class),
+    @Type(Event.Drop.class),
+    @Type(Event.Copies.class),
+    @Type(Event.Fault.class),
+    @Type(Event.Audit.class),
+    @Type(Event.Inspection.class)
+})
+public sealed interface Event {
+    /** One attempt at a write. A spoiled write ends in a row that the table must refuse. */
+    record Write(Call call, Load load, boolean withLoadId, boolean spoiled) implements Event {}
+
+    record Read(Call call, ModelQuery query, String settings, Answer answer) implements Event {}
+
+    record Drop(Call call, String table) implements Event {}
+
+    /** What system.replicas said straight after an acknowledgement. */
+    record Copies(Call call, int segmentsShortOfThree) implements Event {}
+
+    /**
+     * The nodes suffered from {@code start} until {@code lifted}. The cluster was whole again at {@code settled}.
+     *
+     * @param demand what the cluster had to do in the meantime
+     * @param trouble why it never became whole, or empty
+     */
+    record Fault(String kind, List<Integer> nodes, Demand demand, long start, long lifted, long settled, String trouble)
+            implements Event {}
+
+    /** The faults and the load are over, and healing has been waited for. A census of everything follows. */
+    record Audit(long start, String trouble) implements Event {}
+
+    /**
+     * What the disks held in the end, after some files had been damaged with no query to notice.
+     *
+     * @param unsound the segments that lack three equal files
+     * @param leftOver the files that no table lists
+     */
+    record Inspection(int filesDamaged, List<String> unsound, List<String> leftOver) implements Event {}
+
+    enum Demand {
+        /** At most two nodes are affected, so reading and writing go on. */
+        SERVE,
+        /** A partition has no replica left but the catalog has a quorum, so queries fail and name the partition. */
+        NAME_THE_PARTITION,
+        /** Too much is down to promise service. */
+        STAY_CORRECT
+    }
+}

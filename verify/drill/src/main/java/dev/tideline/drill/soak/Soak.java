@@ -1,0 +1,120 @@
+package dev.tideline.drill.soak;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.tideline.cli.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/** Runs {@link SoakTraffic} against a healthy cluster for a long time, and asks that every {@link Gauge} levels off. */
+public record Soak(Path folder, Duration duration, long seed) {
+    private static final int ROUNDS = 60;
+    private static final Duration REST = Duration.ofSeconds(1);
+
+    private record Sample(int node, Map<Gauge, Long> readings) {}
+
+    public record Result(boolean passed, String report) {}
+
+    /** Starts the cluster and stops it. The readings and each node's histograms are left in the folder. */
+    public Result runOn(LocalCluster cluster) throws Exception {
+        Thread cleanUp = new Thread(() -> cluster.kill(cluster.nodes()));
+        Runtime.getRuntime().addShutdownHook(cleanUp);
+        try {
+            cluster.start();
+            SoakTraffic traffic =
+                    new SoakTraffic(cluster.nodes().stream().map(cluster::url).toList(), seed);
+            traffic.start();
+            List<Sample> samples;
+            try {
+                samples = watch(cluster, traffic);
+            } finally {
+                traffic.stop();
+            }
+            return judge(cluster.nodes(), samples, traffic);
+        } finally {
+            Runtime.getRuntime().removeShutdownHook(cleanUp);
+            cluster.kill(cluster.nodes());
+        }
+    }
+
+    private List<Sample> watch(LocalCluster cluster, SoakTraffic traffic) throws IOException, InterruptedException {
+        List<Sample> samples = new ArrayList<>();
+        Instant start = Instant.now();
+        try (PrintWriter table = new PrintWriter(Files.newBufferedWriter(folder.resolve("readings.tsv")), true)) {
+            table.println("seconds\tnode\t"
+                    + Arrays.stream(Gauge.values()).map(Gauge::name).collect(joining("\t")));
+            for (int round = 0; round < ROUNDS; round++) {
+                Duration due = duration.multipliedBy(round + 1).dividedBy(ROUNDS);
+                Thread.sleep(Duration.between(Instant.now(), start.plus(due)));
+                for (Sample sample : sampleAtRest(cluster, traffic, 1 + 3 * round / ROUNDS)) {
+                    samples.add(sample);
+                    table.println(due.toSeconds() + "\t" + sample.node() + "\t"
+                            + sample.readings().values().stream()
+                                    .map(String::valueOf)
+                                    .collect(joining("\t")));
+                }
+            }
+        }
+        return samples;
+    }
+
+    /** A running query may hold ten times what its node does at rest, which would hide any leak. */
+    private List<Sample> sampleAtRest(LocalCluster cluster, SoakTraffic traffic, int third)
+            throws InterruptedException {
+        traffic.pause();
+        try {
+            Thread.sleep(REST);
+            return cluster.nodes().parallelStream()
+                    .map(node -> sample(cluster, node, third))
+                    .toList();
+        } finally {
+            traffic.resume();
+        }
+    }
+
+    private Sample sample(LocalCluster cluster, int node, int third) {
+        long pid = cluster.process(node)
+                .orElseThrow(() -> new IllegalStateException("Node " + node + " has died."))
+                .pid();
+        Path histogram = folder.resolve("objects-%d-third-%d.txt".formatted(node, third));
+        try {
+            return new Sample(node, new Probe(pid, cluster.dataDirectory(node), cluster.log(node)).read(histogram));
+        } catch (IOException | InterruptedException e) {
+            throw new IllegalStateException("Could not examine node " + node + ".", e);
+        }
+    }
+
+    private static Result judge(List<Integer> nodes, List<Sample> samples, SoakTraffic traffic) {
+        List<Trend> trends = new ArrayList<>();
+        for (Gauge gauge : Gauge.values()) {
+            for (int node : nodes) {
+                List<Long> readings = samples.stream()
+                        .filter(sample -> sample.node() == node)
+                        .map(sample -> sample.readings().get(gauge))
+                        .toList();
+                trends.add(Trend.of(node, gauge, readings));
+            }
+        }
+        boolean passed = trends.stream().allMatch(Trend::levelsOff)
+                && traffic.failures().isEmpty()
+                && !traffic.done().containsValue(0L);
+        return new Result(passed, """
+                done     %s
+                failed   %s
+                Levels in each third of the run:
+                %s
+                %s""".formatted(
+                        traffic.done(),
+                        traffic.failures(),
+                        trends.stream().map(Trend::toString).collect(joining("\n")),
+                        passed ? "The soak passed." : "The soak FAILED."));
+    }
+}

@@ -1,0 +1,78 @@
+package dev.tideline.drill;
+
+import static dev.tideline.drill.faults.FaultKind.AMBUSH;
+import static dev.tideline.drill.faults.FaultKind.BLACKOUT;
+import static dev.tideline.drill.faults.FaultKind.FLIPPED_BYTES;
+import static dev.tideline.drill.faults.FaultKind.PAUSE;
+import static dev.tideline.drill.faults.FaultKind.RESTART_ALL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.cli.LocalCluster;
+import dev.tideline.drill.check.Findings;
+import dev.tideline.drill.clients.DrillWorkload;
+import dev.tideline.drill.faults.FaultKind;
+import dev.tideline.drill.history.ClientHistory;
+import dev.tideline.drill.soak.Soak;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+class DrillTest {
+    private static final int NODES = 7;
+
+    /** Each reshaping adds one. */
+    private static final int MOST_NODES = 20;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @Test
+    void promisesHoldThroughAShortDrill() throws Exception {
+        drill(List.of(PAUSE, BLACKOUT, AMBUSH, FLIPPED_BYTES, RESTART_ALL), Duration.ZERO, false);
+    }
+
+    @Test
+    @Tag("long")
+    void promisesHoldThroughEveryFault() throws Exception {
+        drill(List.of(FaultKind.values()), Duration.ofMinutes(15), true);
+    }
+
+    @Test
+    @Tag("long")
+    void nothingGrowsThroughAnHourOfUse() throws Exception {
+        var settings = new LocalCluster.Settings(LocalCluster.VOTERS, freePorts(), "1g", 2, LocalCluster.NOT_PINNED);
+        Soak.Result result = new Soak(directory, Duration.ofHours(1), 1)
+                .runOn(LocalCluster.create(directory, settings).secure());
+        assertThat(result.passed())
+                .withFailMessage("%s%nThe readings and the logs are in %s.", result.report(), directory)
+                .isTrue();
+    }
+
+    private void drill(List<FaultKind> faults, Duration duration, boolean heavy) throws Exception {
+        Drill drill = new Drill(directory.resolve("history.jsonl"), duration, new DrillWorkload.Crowd(NODES, heavy), 1);
+        drill.runOn(
+                LocalCluster.create(
+                        directory, new LocalCluster.Settings(NODES, freePorts(), "1g", 2, LocalCluster.NOT_PINNED)),
+                faults);
+
+        Findings verdict = Findings.on(ClientHistory.read(List.of(drill.historyFile())));
+        assertThat(verdict.violations().size())
+                .withFailMessage("%s%nThe history and the logs are in %s.", verdict.report(), directory)
+                .isZero();
+    }
+
+    private static int freePorts() {
+        return new Random()
+                .ints(20_000, 32_000)
+                .filter(first -> IntStream.range(first, first + MOST_NODES * LocalCluster.PORTS_PER_NODE)
+                        .allMatch(LocalCluster::isFree))
+                .findFirst()
+                .orElseThrow();
+    }
+}

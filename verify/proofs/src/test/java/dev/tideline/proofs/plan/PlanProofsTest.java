@@ -1,0 +1,51 @@
+package dev.tideline.proofs.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class PlanProofsTest {
+    private static final Path REPOSITORY = Path.of("../..");
+
+    @Test
+    void theTheoremsHoldAndAreAboutTheCheckersTable() throws Exception {
+        assertThat(PlanProofs.prove(PlanProofs.sources(REPOSITORY)).get("Soundness.v"))
+                .contains("released_rows_are_right", "nothing_is_retracted", "final_means_covered");
+    }
+
+    @Test
+    void aJavaTableThatDiffersIsRejected() throws Exception {
+        List<String> cells = new ArrayList<>(JavaTable.cells());
+        cells.set(cells.indexOf("rule ANTI_JOIN AT_ONCE = NEVER"), "rule ANTI_JOIN AT_ONCE = ALWAYS");
+        try (Coq coq = new Coq()) {
+            coq.compile("Rules.v", PlanProofs.sources(REPOSITORY).get("Rules.v"));
+            assertThatThrownBy(() -> coq.compile("JavaTable.v", JavaTable.asCoq(cells)))
+                    .hasMessageContaining("Java says");
+        }
+    }
+
+    @Test
+    void aStepThatOnlyCoqKnowsIsRejected() throws Exception {
+        String rules =
+                PlanProofs.sources(REPOSITORY).get("Rules.v").replace("Inductive step :=", "Inductive step := PIVOT");
+        assertThatThrownBy(() -> PlanProofs.prove(Map.of("Rules.v", rules))).hasMessageContaining("JavaTable.v");
+    }
+
+    @Test
+    void weakeningBothTablesAlikeBreaksTheProof() throws Exception {
+        Map<String, String> sources = PlanProofs.sources(REPOSITORY);
+        sources.compute("Rules.v", (_, rules) -> rules.replace("AT_ONCE, (SCAN |", "AT_ONCE, (ANTI_JOIN | SCAN |"));
+        assertThatThrownBy(() -> PlanProofs.prove(sources)).hasMessageContaining("Operators.v");
+    }
+
+    @Test
+    void anAdmittedLemmaIsFoundOut() {
+        String cheat = "Lemma gap : False. Admitted.\nTheorem anything : 1 = 2. Proof. destruct gap. Qed.\n";
+        assertThatThrownBy(() -> PlanProofs.prove(Map.of("Cheat.v", cheat))).hasMessageContaining("gap : False");
+    }
+}
