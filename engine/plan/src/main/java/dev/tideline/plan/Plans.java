@@ -1,7 +1,7 @@
 package dev.tideline.plan;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
-import dev.tideline.columns.Heap;
 import dev.tideline.plan.Expression.Reference;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -48,7 +48,7 @@ public final class Plans {
 
     /** Changes every step, inputs first. */
     public static Plan transformUp(Plan plan, UnaryOperator<Plan> change) {
-        Heap.check();
+        Cancellation.check();
         return change.apply(mapInputs(plan, input -> transformUp(input, change)));
     }
 

@@ -62,7 +62,7 @@ public final class Query {
         this.options = options;
         this.budget = nodeBudget.child();
         this.whenOver = whenOver;
-        this.strand = new Strand(host(), this::failNow);
+        this.strand = new Strand(host(), results::throwIfFailed, this::failNow);
         this.results = results;
         this.startedAt = host().nanos();
         this.progressedAt = startedAt;

@@ -29,7 +29,7 @@ public final class RunningQuery implements AutoCloseable {
     private Runnable stopWork;
     private boolean anyRow;
     private boolean complete;
-    private SqlException error;
+    private volatile SqlException error;
 
     /** Rows that wait are charged to the budget: holding work back cannot stop one join from multiplying its input. */
     public RunningQuery(MemoryBudget budget) {
@@ -115,6 +115,13 @@ public final class RunningQuery implements AutoCloseable {
         passes.clear();
         if (error != null) {
             stop.run();
+        }
+    }
+
+    /** Stops operators whose rows nobody will read. */
+    void throwIfFailed() {
+        if (error != null) {
+            throw error;
         }
     }
 

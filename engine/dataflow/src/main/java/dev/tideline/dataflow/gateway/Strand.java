@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.dataflow.host.Host;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -10,13 +11,15 @@ final class Strand {
     private static final int BURST = 16;
 
     private final Host host;
+    private final Cancellation.Signal signal;
     private final Consumer<Throwable> onFailure;
     private final ArrayDeque<Runnable> events = new ArrayDeque<>();
     private boolean scheduled;
     private boolean stopped;
 
-    Strand(Host host, Consumer<Throwable> onFailure) {
+    Strand(Host host, Cancellation.Signal signal, Consumer<Throwable> onFailure) {
         this.host = host;
+        this.signal = signal;
         this.onFailure = onFailure;
     }
 
@@ -43,7 +46,7 @@ final class Strand {
                 if (event == null) {
                     return;
                 }
-                event.run();
+                Cancellation.run(signal, event);
             }
             host.compute(this::run);
         } catch (RuntimeException | Error failure) {

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
@@ -206,7 +207,7 @@ final class TaskQueue {
                 }
                 Task task = take();
                 if (task != null) {
-                    driver.run(task);
+                    Cancellation.run(Cancellation.when(() -> stopped), () -> driver.run(task));
                     fetches.release(task);
                     readAhead.release(task);
                 }

@@ -1,7 +1,7 @@
 package dev.tideline.operators.expression;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.Heap;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Vector;
@@ -68,7 +68,7 @@ public abstract class Evaluator {
     }
 
     public final Vector evaluate(Batch batch) {
-        Heap.check();
+        Cancellation.check();
         return evaluate(ActiveRows.all(batch));
     }
 
@@ -84,7 +84,7 @@ public abstract class Evaluator {
     static Vector[] evaluateAll(List<Evaluator> arguments, ActiveRows input) {
         Vector[] vectors = new Vector[arguments.size()];
         for (int index = 0; index < vectors.length; index++) {
-            Heap.check();
+            Cancellation.check();
             vectors[index] = arguments.get(index).evaluate(input);
         }
         return vectors;

@@ -1,7 +1,7 @@
 package dev.tideline.operators.scan;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.Heap;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Vector;
@@ -61,7 +61,7 @@ final class Stripe {
 
     Chunk chunk(int column) {
         if (chunks[column] == null) {
-            Heap.check();
+            Cancellation.check();
             fetched.set(column);
             chunks[column] = segment.chunk(number, ordinals.get(column));
         }

@@ -1,6 +1,6 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.columns.Heap;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.plan.Expression;
@@ -71,7 +71,7 @@ public final class Binding {
 
     /** A number for a variable or a recursion, unique within the statement. */
     int freshNumber() {
-        Heap.check();
+        Cancellation.check();
         if (nextNumber == MOST_VARIABLES) {
             throw new SqlException(SqlState.RESOURCE_LIMIT, "The statement is too complex");
         }
