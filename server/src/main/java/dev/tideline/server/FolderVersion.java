@@ -5,11 +5,13 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Keeps a node off a folder that another version wrote. Each file would refuse to be read too, but the node would take
+ * Keeps a node off a folder that a later version wrote. Each file would refuse to be read too, but the node would take
  * its segments for damaged and replace them. The version is an empty file's name, so no byte can flip.
  */
 final class FolderVersion {
@@ -20,7 +22,10 @@ final class FolderVersion {
 
     private FolderVersion() {}
 
-    /** Marks a new folder, and refuses one of another version. */
+    /**
+     * Marks the folder as this version's, or refuses it. Earlier files are read as they are, so one rename is the whole
+     * upgrade. It is on disk before anything is written that the earlier build could not read.
+     */
     static void check(Path folder) throws IOException {
         List<String> found;
         try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
@@ -30,16 +35,28 @@ final class FolderVersion {
                     .toList();
         }
         boolean hasData = Files.exists(folder.resolve("catalog")) || Files.exists(folder.resolve("storage"));
+        Path mark = folder.resolve(PREFIX + Versions.DISK);
         if (found.isEmpty() && !hasData) {
-            Files.createFile(folder.resolve(PREFIX + Versions.DISK));
-            try (FileChannel names = FileChannel.open(folder)) {
-                names.force(true);
-            }
-        } else if (!found.equals(List.of(Integer.toString(Versions.DISK)))) {
+            Files.createFile(mark);
+        } else if (found.size() == 1 && isReadable(found.getFirst())) {
+            Files.move(folder.resolve(PREFIX + found.getFirst()), mark, StandardCopyOption.ATOMIC_MOVE);
+        } else {
             throw new IOException(
-                    "%s is in disk format %s, and this build reads only format %d. Nothing was changed; see docs/operations.md."
+                    "%s is in disk format %s, and this build reads formats %d to %d. Nothing was changed; see docs/operations.md."
                             .formatted(
-                                    folder, found.isEmpty() ? UNMARKED : String.join(" and ", found), Versions.DISK));
+                                    folder,
+                                    found.isEmpty() ? UNMARKED : String.join(" and ", found),
+                                    Versions.OLDEST_DISK,
+                                    Versions.DISK));
         }
+        try (FileChannel names = FileChannel.open(folder)) {
+            names.force(true);
+        }
+    }
+
+    private static boolean isReadable(String version) {
+        return IntStream.rangeClosed(Versions.OLDEST_DISK, Versions.DISK)
+                .mapToObj(Integer::toString)
+                .anyMatch(version::equals);
     }
 }

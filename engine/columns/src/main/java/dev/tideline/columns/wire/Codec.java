@@ -5,53 +5,56 @@ import java.util.List;
 /**
  * Turns values into bytes and back, by their declared types: records, sealed interfaces, enums,
  * primitives and their boxes, strings, arrays of bytes, ints and longs, lists, sets, maps, optionals,
- * batches and vectors. An {@code Object} is a boxed SQL value. Any reference may be null.
+ * batches and vectors. An {@code Object} is a boxed SQL value. Any reference may be null. Thread-safe.
  *
- * <p>The bytes carry no names, so the order of components, constants and permitted subtypes is part of
- * the format. Thread-safe.
+ * <p>Types can grow. A record takes new components at its end, and bytes without them give zero, false, an empty
+ * container or null. Constants and subtypes go by their names, and may be added anywhere. An earlier build reads
+ * every value that does not use the addition, and refuses the others with {@link UnknownTagException}, unless the
+ * addition is {@link Ignorable}.
  */
 public final class Codec<T> {
+    private final Class<T> type;
     private final Format format;
+    private final boolean stored;
 
-    private Codec(Format format) {
-        this.format = format;
+    /** Keeps a stored value from passing for one of another type. */
+    private final int rootSignature;
+
+    /** Made when the first value of that age is met. */
+    private volatile PositionalReader positional;
+
+    private Codec(Class<T> type, boolean stored) {
+        this.type = type;
+        this.format = Formats.of(type);
+        this.stored = stored;
+        this.rootSignature = stored ? Tags.of(Tags.name(type)) : 0;
     }
 
     public static <T> Codec<T> of(Class<T> type) {
-        return new Codec<>(Formats.of(type));
+        return new Codec<>(type, false);
     }
 
-    /**
-     * For what goes to disk: the bytes begin with {@link Versions#DISK} and a hash of the type's {@link Shapes}, and any
-     * others are refused. Read by position, a record of another shape could pass for a different value.
-     */
+    /** For what goes to disk. The bytes begin with {@link Versions#DISK}, and those of earlier versions are read too. */
     public static <T> Codec<T> stored(Class<T> type) {
-        Format plain = Formats.of(type);
-        long shape = Integer.toUnsignedLong(Shapes.of(List.of(type)).hashCode());
-        return new Codec<>(Format.of(
-                type,
-                (out, value) -> {
-                    out.writeUnsigned(Versions.DISK);
-                    out.writeUnsigned(shape);
-                    plain.write(out, value);
-                },
-                in -> {
-                    long version = in.readUnsigned();
-                    if (version != Versions.DISK) {
-                        throw new MalformedException("A stored %s is in format %d, and this build reads only format %d"
-                                .formatted(type.getSimpleName(), version, Versions.DISK));
-                    }
-                    if (in.readUnsigned() != shape) {
-                        throw new MalformedException("A stored %s has another shape than this build gives format %d"
-                                .formatted(type.getSimpleName(), version));
-                    }
-                    return type.cast(plain.read(in));
-                }));
+        var codec = new Codec<>(type, true);
+        for (Shape shape : Shapes.of(List.of(type))) {
+            if (shape.members().stream().anyMatch(member -> member.startsWith(Shapes.IGNORABLE))) {
+                throw new IllegalArgumentException("Nothing that is stored may be ignorable: " + shape);
+            }
+        }
+        return codec;
+    }
+
+    public boolean isStored() {
+        return stored;
     }
 
     public byte[] encode(T value) {
         WireWriter out = new WireWriter();
-        format.write(out, value);
+        if (stored) {
+            out.writeUnsigned(Versions.DISK);
+        }
+        format.writeWhole(out, rootSignature, value);
         return out.toBytes();
     }
 
@@ -61,7 +64,7 @@ public final class Codec<T> {
         WireReader in = new WireReader(bytes);
         T value;
         try {
-            value = (T) format.read(in);
+            value = (T) read(in);
         } catch (StackOverflowError _) {
             // The limit on depth is not enough: how many levels fit a stack depends on what has been compiled so far.
             throw new MalformedException("Values are nested too deeply");
@@ -70,5 +73,20 @@ public final class Codec<T> {
             throw new MalformedException(in.remaining() + " bytes are left over");
         }
         return value;
+    }
+
+    private Object read(WireReader in) {
+        long version = stored ? in.readUnsigned() : Versions.DISK;
+        if (version == Versions.DISK) {
+            return format.readWhole(in, rootSignature);
+        }
+        if (version != PositionalReader.VERSION) {
+            throw new MalformedException("A stored %s is in format %d, and this build reads formats %d to %d"
+                    .formatted(type.getSimpleName(), version, Versions.OLDEST_DISK, Versions.DISK));
+        }
+        if (positional == null) {
+            positional = new PositionalReader(type);
+        }
+        return positional.read(in);
     }
 }

@@ -9,6 +9,37 @@ interface Format {
 
     Object read(WireReader in);
 
+    /**
+     * Writes a value, and then a hash of the names and types of all the components that it used. So if a build has moved
+     * or retyped a component by mistake, others refuse its values and do not misread them.
+     */
+    default void writeWhole(WireWriter out, int signature, Object value) {
+        out.sign(signature);
+        write(out, value);
+        if (out.signature() != 0) {
+            out.writeTag(out.signature());
+        }
+    }
+
+    default Object readWhole(WireReader in, int signature) {
+        in.sign(signature);
+        Object value = read(in);
+        if (in.signature() != 0 && in.readTag() != in.signature()) {
+            throw new MalformedException("A value's components have other names or types than this build gives them");
+        }
+        return value;
+    }
+
+    /** For a format that is no longer written. */
+    static Format reading(Function<WireReader, Object> reader) {
+        return of(
+                Object.class,
+                (_, _) -> {
+                    throw new UnsupportedOperationException();
+                },
+                reader);
+    }
+
     static <T> Format of(Class<T> type, BiConsumer<WireWriter, T> writer, Function<WireReader, T> reader) {
         return new Format() {
             @Override

@@ -8,6 +8,7 @@ import java.lang.reflect.Type;
 import java.lang.reflect.WildcardType;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,10 +19,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
+import java.util.function.ToIntFunction;
 
 /** Derives a {@link Format} from a declared type. */
 final class Formats {
     private static final Map<Class<?>, Format> KNOWN = new HashMap<>();
+
+    /** Their positions are stored, so a new one goes at the end. */
+    private static final List<Class<?>> SQL_VALUES = List.of(Long.class, Double.class, BigInteger.class, String.class);
 
     static {
         add(Boolean.class, Format.of(Boolean.class, WireWriter::writeBoolean, WireReader::readBoolean));
@@ -50,7 +56,7 @@ final class Formats {
         add(long[].class, Format.of(long[].class, Formats::writeLongs, in -> in.readLongs(in.readCount())));
         add(Vector.class, Format.of(Vector.class, VectorFormat::write, VectorFormat::read));
         add(Batch.class, Format.of(Batch.class, VectorFormat::writeBatch, VectorFormat::readBatch));
-        add(Object.class, choice(List.of(Long.class, Double.class, BigInteger.class, String.class)));
+        add(Object.class, choice(SQL_VALUES, WireWriter::writeUnsigned, in -> in.readBelow(SQL_VALUES.size())));
     }
 
     private Formats() {}
@@ -61,32 +67,32 @@ final class Formats {
             when plain.isPrimitive() ->
                 present(MethodType.methodType(plain).wrap().returnType());
             case Class<?> plain -> new Format.Nullable(present(plain));
-            case ParameterizedType generic -> new Format.Nullable(container(generic));
+            case ParameterizedType generic -> new Format.Nullable(container(generic, index -> of(generic.getActualTypeArguments()[index])));
             case WildcardType wildcard -> of(wildcard.getUpperBounds()[0]);
             default -> throw new IllegalArgumentException("Cannot encode " + type);
         };
+    }
+
+    static boolean isByHand(Class<?> type) {
+        return type == Batch.class || type == Vector.class;
     }
 
     private static void add(Class<?> type, Format format) {
         KNOWN.put(type, format);
     }
 
-    private static Format present(Class<?> type) {
+    static synchronized Format present(Class<?> type) {
         if (KNOWN.containsKey(type)) {
             return KNOWN.get(type);
         }
         if (type.isEnum()) {
-            Object[] constants = type.getEnumConstants();
-            return Format.of(
-                    Object.class,
-                    (out, value) -> out.writeUnsigned(((Enum<?>) value).ordinal()),
-                    in -> constants[in.readBelow(constants.length)]);
+            return constants(type);
         }
         if (type.isRecord()) {
             return record(type);
         }
         if (type.isSealed()) {
-            return choice(leaves(type));
+            return subtypes(type);
         }
         throw new IllegalArgumentException("Cannot encode " + type);
     }
@@ -105,7 +111,7 @@ final class Formats {
         return format;
     }
 
-    private static List<Class<?>> leaves(Class<?> type) {
+    static List<Class<?>> leaves(Class<?> type) {
         if (!type.isSealed() || type.isEnum()) {
             return List.of(type);
         }
@@ -116,25 +122,44 @@ final class Formats {
         return List.copyOf(leaves);
     }
 
-    private static Format choice(List<Class<?>> types) {
+    private static Format constants(Class<?> type) {
+        Object[] constants = type.getEnumConstants();
+        var tags = new Tags(
+                type,
+                Arrays.stream(constants).map(each -> Tags.name((Enum<?>) each)).toList());
+        return Format.of(
+                Object.class,
+                (out, value) -> tags.write(out, ((Enum<?>) value).ordinal()),
+                in -> constants[tags.read(in)]);
+    }
+
+    private static Format subtypes(Class<?> type) {
+        List<Class<?>> leaves = leaves(type);
+        var tags = new Tags(type, leaves.stream().map(Tags::name).toList());
+        return choice(leaves, tags::write, tags::read);
+    }
+
+    private static Format choice(
+            List<Class<?>> types, ObjIntConsumer<WireWriter> writeIndex, ToIntFunction<WireReader> readIndex) {
         List<Format> formats = types.stream().map(Formats::present).toList();
         return Format.of(
                 Object.class,
                 (out, value) -> {
-                    int tag = types.indexOf(
+                    int index = types.indexOf(
                             value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass());
-                    if (tag < 0) {
+                    if (index < 0) {
                         throw new IllegalArgumentException("Cannot encode " + value.getClass() + " as one of " + types);
                     }
-                    out.writeUnsigned(tag);
-                    formats.get(tag).write(out, value);
+                    writeIndex.accept(out, index);
+                    formats.get(index).write(out, value);
                 },
-                in -> formats.get(in.readBelow(formats.size())).read(in));
+                in -> formats.get(readIndex.applyAsInt(in)).read(in));
     }
 
-    private static Format container(ParameterizedType type) {
+    /** Takes the format of each of the type's arguments. */
+    static Format container(ParameterizedType type, IntFunction<Format> arguments) {
         Type raw = type.getRawType();
-        Format first = of(type.getActualTypeArguments()[0]);
+        Format first = arguments.apply(0);
         if (raw == List.class) {
             return collection(first, ArrayList::new);
         }
@@ -142,7 +167,7 @@ final class Formats {
             return collection(first, LinkedHashSet::newLinkedHashSet);
         }
         if (raw == Map.class) {
-            return map(first, of(type.getActualTypeArguments()[1]));
+            return map(first, arguments.apply(1));
         }
         if (raw == Optional.class) {
             return Format.of(

@@ -1,58 +1,136 @@
 package dev.tideline.columns.wire;
 
 import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.List;
 
-/** A record is its components, in order. */
+/**
+ * A component's tag is its position in the record. The tags in use are written together, as bits of one number.
+ *
+ * <pre>
+ * record     = header, the components that it names, and then ignorables if its bit 0 is set
+ * header     = a varint whose bit n + 1 says that component n follows
+ * ignorables = a count, and for each its tag, its length and its bytes
+ * </pre>
+ */
 final class RecordFormat implements Format {
+    private static final int MOST_COMPONENTS = Long.SIZE - 2;
+    private static final long HAS_IGNORABLES = 1;
+
+    private final Class<?> type;
     private final Constructor<?> constructor;
-    private final Method[] accessors;
-    private final Format[] components;
+    private final Component[] components;
 
     RecordFormat(Class<?> type) {
-        accessors = Arrays.stream(type.getRecordComponents())
-                .map(RecordComponent::getAccessor)
-                .toArray(Method[]::new);
-        components = new Format[accessors.length];
+        this.type = type;
+        components = new Component[type.getRecordComponents().length];
+        if (components.length > MOST_COMPONENTS) {
+            throw new IllegalArgumentException(type + " has more than " + MOST_COMPONENTS + " components");
+        }
         try {
-            constructor = type.getDeclaredConstructor(
-                    Arrays.stream(accessors).map(Method::getReturnType).toArray(Class<?>[]::new));
+            constructor = type.getDeclaredConstructor(Arrays.stream(type.getRecordComponents())
+                    .map(RecordComponent::getType)
+                    .toArray(Class<?>[]::new));
         } catch (NoSuchMethodException impossible) {
             throw new IllegalStateException(impossible);
         }
         constructor.setAccessible(true);
-        Method.setAccessible(accessors, true);
     }
 
     void resolveComponents() {
-        Arrays.setAll(components, i -> Formats.of(accessors[i].getGenericReturnType()));
+        RecordComponent[] declared = type.getRecordComponents();
+        Arrays.setAll(components, tag -> new Component(declared[tag]));
+    }
+
+    List<Component> components() {
+        return List.of(components);
     }
 
     @Override
-    public void write(WireWriter out, Object value) {
-        try {
-            for (int i = 0; i < accessors.length; i++) {
-                components[i].write(out, accessors[i].invoke(value));
+    public void write(WireWriter out, Object record) {
+        Object[] values = new Object[components.length];
+        long present = 0;
+        long ignorables = 0;
+        for (int tag = 0; tag < values.length; tag++) {
+            values[tag] = components[tag].of(record);
+            long bit = components[tag].isDefault(values[tag]) ? 0 : 1L << tag;
+            if (components[tag].ignorable) {
+                ignorables |= bit;
+            } else {
+                present |= bit;
             }
-        } catch (ReflectiveOperationException failure) {
-            throw new IllegalArgumentException("Cannot encode " + value.getClass(), failure);
+        }
+        out.writeUnsigned(present << 1 | (ignorables == 0 ? 0 : HAS_IGNORABLES));
+        for (; present != 0; present &= present - 1) {
+            int tag = Long.numberOfTrailingZeros(present);
+            out.sign(components[tag].signature);
+            components[tag].format.write(out, values[tag]);
+        }
+        if (ignorables != 0) {
+            writeIgnorables(out, ignorables, values);
         }
     }
 
     @Override
     public Object read(WireReader in) {
-        Object[] arguments = new Object[components.length];
+        long header = in.readUnsigned();
+        long present = header >>> 1;
+        if (present >>> components.length != 0) {
+            throw new UnknownTagException("component %d of %s"
+                    .formatted(Long.SIZE - Long.numberOfLeadingZeros(present), type.getSimpleName()));
+        }
+        Object[] values = new Object[components.length];
         in.descend();
-        for (int i = 0; i < arguments.length; i++) {
-            arguments[i] = components[i].read(in);
+        for (int tag = 0; tag < values.length; tag++) {
+            if ((present >>> tag & 1) == 0) {
+                values[tag] = components[tag].defaultValue();
+            } else {
+                in.sign(components[tag].signature);
+                values[tag] = components[tag].format.read(in);
+            }
+        }
+        if ((header & HAS_IGNORABLES) != 0) {
+            readIgnorables(in, values);
         }
         in.ascend();
+        return construct(values);
+    }
+
+    Object construct(Object[] values) {
         try {
-            return constructor.newInstance(arguments);
-        } catch (ReflectiveOperationException refused) {
-            throw new MalformedException("Not a valid " + constructor.getName(), refused);
+            return constructor.newInstance(values);
+        } catch (ReflectiveOperationException | IllegalArgumentException refused) {
+            throw new MalformedException("Not a valid " + type.getName(), refused);
+        }
+    }
+
+    private void writeIgnorables(WireWriter out, long tags, Object[] values) {
+        out.writeUnsigned(Long.bitCount(tags));
+        for (; tags != 0; tags &= tags - 1) {
+            int tag = Long.numberOfTrailingZeros(tags);
+            var apart = new WireWriter();
+            components[tag].format.writeWhole(apart, components[tag].signature, values[tag]);
+            out.writeUnsigned(tag);
+            out.writeSizedBytes(apart.toBytes());
+        }
+    }
+
+    private void readIgnorables(WireReader in, Object[] values) {
+        for (int left = in.readBelow(MOST_COMPONENTS + 1); left > 0; left--) {
+            int tag = in.readBelow(MOST_COMPONENTS);
+            WireReader apart = in.readNested();
+            if (tag >= components.length) {
+                continue;
+            }
+            if (!components[tag].ignorable) {
+                throw new MalformedException(components[tag].name + " of " + type.getName() + " is not ignorable");
+            }
+            try {
+                values[tag] = components[tag].format.readWhole(apart, components[tag].signature);
+            } catch (UnknownTagException _) {
+                // What may be skipped as a whole may be skipped when a part of it is unknown.
+            }
         }
     }
 }

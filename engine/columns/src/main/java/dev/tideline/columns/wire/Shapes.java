@@ -3,64 +3,73 @@ package dev.tideline.columns.wire;
 import static java.util.stream.Collectors.joining;
 
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.lang.reflect.WildcardType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.Set;
 
-/** Spells out what the positional codec depends on: the order of components, constants and permitted subtypes. */
+/** Finds the {@link Shape} of every type that some types lead to. */
 public final class Shapes {
-    private final Map<String, String> lines = new TreeMap<>();
+    static final String IGNORABLE = "ignorable ";
+
+    private final Set<Class<?>> seen = new HashSet<>();
+    private final List<Shape> found = new ArrayList<>();
 
     private Shapes() {}
 
-    /** One line for each type that these lead to. */
-    public static List<String> of(Collection<Type> roots) {
+    public static List<Shape> of(Collection<Type> roots) {
         Shapes shapes = new Shapes();
         roots.forEach(shapes::visit);
-        return shapes.lines.entrySet().stream()
-                .map(line -> line.getKey() + line.getValue())
-                .toList();
+        return shapes.found.stream().sorted(Comparator.comparing(Shape::key)).toList();
+    }
+
+    /** With the types that enclose it, and without its package. */
+    static String name(Class<?> type) {
+        return (type.getEnclosingClass() == null ? "" : name(type.getEnclosingClass()) + ".") + Tags.name(type);
     }
 
     /** Returns the type's name. */
     private String visit(Type type) {
         return switch (type) {
             case ParameterizedType generic ->
-                visit(generic.getRawType()) + "<" + join(generic.getActualTypeArguments(), this::visit) + ">";
+                visit(generic.getRawType())
+                        + Arrays.stream(generic.getActualTypeArguments())
+                                .map(this::visit)
+                                .collect(joining(", ", "<", ">"));
             case WildcardType wildcard -> visit(wildcard.getUpperBounds()[0]);
             case Class<?> own
-            when own.getName().startsWith("dev.tideline.") -> {
-                String name = own.getName()
-                        .substring(own.getPackageName().length() + 1)
-                        .replace('$', '.');
-                String key = own.getName().split("\\.")[2] + "/" + name;
-                if (lines.putIfAbsent(key, "") == null) {
-                    lines.put(key, shape(own));
+            when own.getName().startsWith("dev.tideline.") && !Formats.isByHand(own) -> {
+                if (seen.add(own)) {
+                    found.add(new Shape(own.getName().split("\\.")[2], name(own), own.isRecord(), members(own)));
                 }
-                yield name;
+                yield name(own);
             }
             case Class<?> plain -> plain.getSimpleName();
             default -> type.getTypeName();
         };
     }
 
-    private String shape(Class<?> type) {
-        if (type.isEnum()) {
-            return " is one of " + join(type.getEnumConstants(), constant -> ((Enum<?>) constant).name());
-        }
+    private List<String> members(Class<?> type) {
         if (type.isRecord()) {
-            return "(" + join(type.getRecordComponents(), part -> visit(part.getGenericType()) + " " + part.getName())
-                    + ")";
+            return Arrays.stream(type.getRecordComponents()).map(this::member).toList();
         }
-        return type.isSealed() ? " is one of " + join(type.getPermittedSubclasses(), this::visit) : " by hand";
+        if (type.isEnum()) {
+            return Arrays.stream(type.getEnumConstants())
+                    .map(constant -> Tags.name((Enum<?>) constant))
+                    .sorted()
+                    .toList();
+        }
+        return Formats.leaves(type).stream().map(this::visit).sorted().toList();
     }
 
-    private static <T> String join(T[] parts, Function<T, String> text) {
-        return Arrays.stream(parts).map(text).collect(joining(", "));
+    private String member(RecordComponent component) {
+        return (component.isAnnotationPresent(Ignorable.class) ? IGNORABLE : "")
+                + visit(component.getGenericType()) + " " + Tags.name(component);
     }
 }

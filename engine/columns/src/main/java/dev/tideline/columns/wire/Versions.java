@@ -1,15 +1,18 @@
 package dev.tideline.columns.wire;
 
 /**
- * The versions of what a build writes. A build reads only its own, and refuses others by name. {@code FormatsTest}
- * fails when a record changes shape under the same number, and docs/operations.md says what a new number costs.
+ * The versions of what a build writes. Records {@linkplain Codec grow} under the same numbers. {@code FormatsTest} fails
+ * on any other change, and docs/operations.md says what a new number costs.
  */
 public final class Versions {
-    /** Messages between nodes. Every connection begins with it. */
-    public static final int WIRE = 2;
+    /** Messages between nodes. Every connection begins with it, and both ends must have the same. */
+    public static final int WIRE = 3;
 
     /** A node's folder. Each entry of the catalog's log, and each of its snapshots, begins with it too. */
-    public static final int DISK = 2;
+    public static final int DISK = 3;
+
+    /** Folders from this version on open in place. It never rises. */
+    public static final int OLDEST_DISK = 2;
 
     private Versions() {}
 }

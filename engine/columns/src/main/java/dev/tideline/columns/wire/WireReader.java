@@ -14,6 +14,7 @@ public final class WireReader {
     private final byte[] bytes;
     private int position;
     private int depth;
+    private int signature;
 
     public WireReader(byte[] bytes) {
         this.bytes = bytes;
@@ -149,6 +150,27 @@ public final class WireReader {
             offsets[code + 1] = offsets[code] + (int) lengths[code];
         }
         return new Dictionary(readBytes(offsets[lengths.length]), offsets, lengths.length);
+    }
+
+    int readTag() {
+        int from = take(3);
+        return bytes[from] & 0xFF | (bytes[from + 1] & 0xFF) << 8 | (bytes[from + 2] & 0xFF) << 16;
+    }
+
+    /** A reader of the sized bytes that come next, which this one skips. */
+    WireReader readNested() {
+        var nested = new WireReader(readBytes(readBelow(remaining() + 1)));
+        nested.depth = depth;
+        return nested;
+    }
+
+    /** See {@link Format#writeWhole}. */
+    void sign(int more) {
+        signature = Tags.chain(signature, more);
+    }
+
+    int signature() {
+        return signature;
     }
 
     /** Brackets a nested value, so that hostile bytes cannot exhaust the stack. */

@@ -11,6 +11,7 @@ import java.util.Arrays;
 public final class WireWriter {
     private byte[] bytes = new byte[256];
     private int size;
+    private int signature;
 
     public int size() {
         return size;
@@ -136,6 +137,22 @@ public final class WireWriter {
             LittleEndian.putLong(bytes, size + i * width, offsets[first + i + 1] - offsets[first + i] - least);
         }
         size += count * width;
+    }
+
+    void writeTag(int tag) {
+        makeRoom(3);
+        bytes[size++] = (byte) tag;
+        bytes[size++] = (byte) (tag >>> 8);
+        bytes[size++] = (byte) (tag >>> 16);
+    }
+
+    /** See {@link Format#writeWhole}. */
+    void sign(int more) {
+        signature = Tags.chain(signature, more);
+    }
+
+    int signature() {
+        return signature;
     }
 
     private void makeRoom(long more) {

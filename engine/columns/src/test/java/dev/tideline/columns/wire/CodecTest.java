@@ -127,9 +127,11 @@ class CodecTest {
     void endlessNestingIsMalformed() {
         Codec<Tree> codec = Codec.of(Tree.class);
         byte[] level = codec.encode(new Branch(Arrays.asList((Tree) null)));
+        // Without the null child and the signature.
+        int open = level.length - 4;
         byte[] bytes = new byte[1_000_000];
         for (int at = 0; at < bytes.length; at++) {
-            bytes[at] = level[at % (level.length - 1)];
+            bytes[at] = level[at % open];
         }
         assertThatThrownBy(() -> codec.decode(bytes))
                 .isInstanceOf(MalformedException.class)
