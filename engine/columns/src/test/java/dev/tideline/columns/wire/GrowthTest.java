@@ -127,7 +127,7 @@ class GrowthTest {
     @Test
     void theEncodingIsWhatEarlierBuildsWrote() {
         assertThat(HexFormat.of().formatHex(Codec.stored(Earlier.Step.class).encode(OLD)))
-                .isEqualTo("GOLD");
+                .isEqualTo("03011ba3ee062c1334010101901c810601740effba8a");
     }
 
     @Test
