@@ -67,7 +67,8 @@ final class Formats {
             when plain.isPrimitive() ->
                 present(MethodType.methodType(plain).wrap().returnType());
             case Class<?> plain -> new Format.Nullable(present(plain));
-            case ParameterizedType generic -> new Format.Nullable(container(generic, index -> of(generic.getActualTypeArguments()[index])));
+            case ParameterizedType generic ->
+                new Format.Nullable(container(generic, index -> of(generic.getActualTypeArguments()[index])));
             case WildcardType wildcard -> of(wildcard.getUpperBounds()[0]);
             default -> throw new IllegalArgumentException("Cannot encode " + type);
         };

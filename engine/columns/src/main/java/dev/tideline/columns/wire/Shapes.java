@@ -69,7 +69,7 @@ public final class Shapes {
     }
 
     private String member(RecordComponent component) {
-        return (component.isAnnotationPresent(Ignorable.class) ? IGNORABLE : "")
-                + visit(component.getGenericType()) + " " + Tags.name(component);
+        return (component.isAnnotationPresent(Ignorable.class) ? IGNORABLE : "") + visit(component.getGenericType())
+                + " " + Tags.name(component);
     }
 }

@@ -40,8 +40,12 @@ class GrowthTest {
         @WireName("Apply")
         record Call(Function function, @WireName("inputs") List<Step> arguments) implements Step {}
 
-        record Scan(String table, int partition, String filter, List<Long> deleted, @Ignorable Function hint)
-                implements Step {}
+        record Scan(
+                String table,
+                int partition,
+                String filter,
+                List<Long> deleted,
+                @Ignorable Function hint) implements Step {}
     }
 
     private static final Codec<Earlier.Step> EARLIER = Codec.of(Earlier.Step.class);
@@ -62,7 +66,9 @@ class GrowthTest {
     @Test
     void anUnknownComponentConstantOrSubtypeIsRefused() {
         for (Later.Step step : List.of(
-                call(Later.Function.ROUND, "x > 1", null), call(Later.Function.SQRT, null, null), new Later.Sample(0))) {
+                call(Later.Function.ROUND, "x > 1", null),
+                call(Later.Function.SQRT, null, null),
+                new Later.Sample(0))) {
             byte[] bytes = LATER.encode(step);
             assertThat(LATER.decode(bytes)).isEqualTo(step);
             assertThatThrownBy(() -> EARLIER.decode(bytes)).isInstanceOf(UnknownTagException.class);
@@ -101,7 +107,13 @@ class GrowthTest {
     }
 
     private record Defaults(
-            boolean flag, double real, Long boxed, List<Long> list, Set<Long> set, Map<Long, Long> map, Optional<Long> maybe) {}
+            boolean flag,
+            double real,
+            Long boxed,
+            List<Long> list,
+            Set<Long> set,
+            Map<Long, Long> map,
+            Optional<Long> maybe) {}
 
     @Test
     void whatLooksLikeADefaultIsKeptApartFromOne() {
@@ -133,7 +145,8 @@ class GrowthTest {
     @Test
     void aShapeGrowsOnlyByAddition() {
         Shape record = Shape.parse("m/R(Map<Long, String> a, int b)");
-        assertThat(Shape.parse("m/R(Map<Long, String> a, int b, long c)").grewFrom(record)).isTrue();
+        assertThat(Shape.parse("m/R(Map<Long, String> a, int b, long c)").grewFrom(record))
+                .isTrue();
         assertThat(List.of(
                         "m/R(Map<Long, String> a)",
                         "m/R(int b, Map<Long, String> a)",

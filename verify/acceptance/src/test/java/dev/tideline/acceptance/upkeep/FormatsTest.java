@@ -43,12 +43,16 @@ class FormatsTest {
 
     @Test
     void messagesOnlyGrow() throws IOException {
-        check("wire-" + Versions.WIRE, CODECS.stream().filter(field -> !isStored(field)).toList());
+        check(
+                "wire-" + Versions.WIRE,
+                CODECS.stream().filter(field -> !isStored(field)).toList());
     }
 
     @Test
     void storedRecordsOnlyGrow() throws IOException {
-        check("disk-" + Versions.DISK, CODECS.stream().filter(FormatsTest::isStored).toList());
+        check(
+                "disk-" + Versions.DISK,
+                CODECS.stream().filter(FormatsTest::isStored).toList());
     }
 
     private static void check(String version, List<Field> codecs) throws IOException {
