@@ -1,66 +1,198 @@
 package dev.tideline.columns;
 
-/** The bytes that operators may keep. A query's budget draws on its node's. Thread-safe. */
-public final class MemoryBudget implements AutoCloseable {
-    private final MemoryBudget parent;
-    private final long limitBytes;
-    private long usedBytes;
-    private boolean closed;
+import dev.tideline.columns.spill.Spill;
+import dev.tideline.columns.spill.SpillSpace;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 
+/**
+ * Some work's account with its node's {@link MemoryPool}, and its way to the disk. Budgets form a tree: node, query,
+ * job, task. Closing one gives back all the memory, grants and files beneath it. Thread-safe.
+ *
+ * <p>Memory is of two kinds. What is {@linkplain #reserve reserved} cannot be taken away, and so is for things of
+ * bounded size. State that grows with the data is {@linkplain #revocable revocable}, and goes to disk on demand.
+ */
+public final class MemoryBudget implements AutoCloseable {
+    private final MemoryPool pool;
+    private final MemoryBudget parent;
+    private final SpillSpace space;
+    private final long mostStateBytes;
+
+    /** Counted as used from the start, so that it is there when the work needs it. */
+    private final long grantedBytes;
+
+    private volatile boolean closed;
+
+    // Guarded by the pool.
+    private long usedBytes;
+    /** What must be let go when this budget is closed, in the order of its coming. Null until there is something. */
+    private Map<Object, Runnable> dependents;
+
+    /** The whole of a new pool, with no disk. */
     public MemoryBudget(long limitBytes) {
-        this(null, limitBytes);
+        this(new MemoryPool(limitBytes), null, SpillSpace.NONE, limitBytes, 0);
     }
 
-    private MemoryBudget(MemoryBudget parent, long limitBytes) {
+    private MemoryBudget(
+            MemoryPool pool, MemoryBudget parent, SpillSpace space, long mostStateBytes, long grantedBytes) {
+        this.pool = pool;
         this.parent = parent;
-        this.limitBytes = limitBytes;
+        this.space = space;
+        this.mostStateBytes = mostStateBytes;
+        this.grantedBytes = grantedBytes;
     }
 
     /** A share whose reservations count here too, until it is closed. */
     public MemoryBudget child() {
-        return new MemoryBudget(this, limitBytes);
+        return new MemoryBudget(pool, this, space, mostStateBytes, 0);
     }
 
-    /** Reserves more bytes, or gives some back if the number is negative. */
-    public synchronized void reserve(long bytes) {
-        if (closed) {
-            return;
-        }
-        if (parent != null) {
-            parent.reserve(bytes);
-        } else if (bytes > 0 && usedBytes + bytes > limitBytes) {
-            throw new SqlException(
-                    SqlState.RESOURCE_LIMIT,
-                    "The query needs more than the %d MB that a node has for queries. Filter earlier, or give the nodes more memory."
-                            .formatted(limitBytes >> 20));
-        } else if (bytes > 0) {
+    /** A child with a disk. No one holder of revocable memory beneath it gets more than {@code mostStateBytes}. */
+    public MemoryBudget spillingTo(SpillSpace disk, long mostStateBytes) {
+        return new MemoryBudget(pool, this, disk, mostStateBytes, 0);
+    }
+
+    /**
+     * Reserves more bytes, or gives some back if the number is negative. Holders of revocable memory are asked to make
+     * room, so this fails only if the pool is full of memory that cannot be revoked.
+     */
+    public void reserve(long bytes) {
+        if (bytes > 0) {
             Heap.check();
         }
-        usedBytes += bytes;
+        pool.reserve(this, bytes);
+    }
+
+    /** Memory for state that can go to disk. The owner learns that it must when it next tries to resize. */
+    public RevocableMemory revocable() {
+        return revocable(() -> {});
+    }
+
+    /**
+     * Likewise, for an owner that may be idle.
+     *
+     * @param whenRevoked runs on any thread, and so should only schedule the spilling
+     */
+    public RevocableMemory revocable(Runnable whenRevoked) {
+        return new RevocableMemory(pool, this, whenRevoked);
+    }
+
+    /**
+     * Waits in line, without blocking, for a child that is sure of this many bytes until it is closed. One grant is
+     * always given, however full the pool is, so there is no deadlock unless the holder of one waits for another.
+     *
+     * @param whenGranted runs at once if there is room, and otherwise on the thread that makes room, so it should only
+     *     schedule the work. It never runs if this budget is closed first.
+     */
+    public void grant(long bytes, Consumer<MemoryBudget> whenGranted) {
+        pool.request(new MemoryBudget(pool, this, space, mostStateBytes, pool.grantable(bytes)), whenGranted);
+    }
+
+    /** An empty file, which is deleted when it or this budget is closed. */
+    public Spill newSpill() {
+        Spill spill = new Spill(space, this::forget);
+        if (!remember(spill, spill::close)) {
+            spill.close();
+        }
+        return spill;
     }
 
     public long limitBytes() {
-        return limitBytes;
+        return pool.limitBytes();
     }
 
-    public synchronized long usedBytes() {
-        return usedBytes;
+    /** What an operator may use for buffers while it spills, however full the pool is. */
+    public long workingBytes() {
+        return Math.min(pool.workingBytes(), mostStateBytes / 2);
+    }
+
+    public long usedBytes() {
+        synchronized (pool) {
+            return usedBytes;
+        }
     }
 
     /** Whether the node's queries together hold half of all that they may, so that what can go to disk should. */
-    public synchronized boolean isTight() {
-        return parent == null ? usedBytes > limitBytes / 2 : parent.isTight();
+    public boolean isTight() {
+        return pool.isTight();
     }
 
     /** Whether the work that this budget was for has ended, so that whatever still runs may give up. */
-    public synchronized boolean isClosed() {
+    public boolean isClosed() {
         return closed || parent != null && parent.isClosed();
     }
 
     /** Gives everything back. Work that is still winding down reserves nothing more. */
     @Override
-    public synchronized void close() {
-        reserve(-usedBytes);
-        closed = true;
+    public void close() {
+        List<Runnable> releases;
+        synchronized (pool) {
+            if (closed) {
+                return;
+            }
+            charge(-usedBytes);
+            closed = true;
+            if (grantedBytes > 0) {
+                pool.withdraw(this);
+            }
+            releases = dependents == null ? List.of() : List.copyOf(dependents.values());
+        }
+        releases.forEach(Runnable::run);
+        pool.settle();
+    }
+
+    long mostStateBytes() {
+        return mostStateBytes;
+    }
+
+    long grantedBytes() {
+        return grantedBytes;
+    }
+
+    MemoryBudget parent() {
+        return parent;
+    }
+
+    /** Whether a grant covers this many more bytes. Call with the pool locked. */
+    boolean isCovered(long bytes) {
+        return grantedBytes > 0 ? usedBytes + bytes <= grantedBytes : parent != null && parent.isCovered(bytes);
+    }
+
+    /** Counts bytes here and above, except so far as a grant has counted them already. Call with the pool locked. */
+    void charge(long bytes) {
+        if (closed) {
+            return;
+        }
+        long beyondGrant = Math.max(grantedBytes, usedBytes + bytes) - Math.max(grantedBytes, usedBytes);
+        usedBytes += bytes;
+        if (parent == null) {
+            pool.count(beyondGrant);
+        } else {
+            parent.charge(beyondGrant);
+        }
+    }
+
+    /** Has {@code release} run when this budget or one above it is closed. Returns false if that has happened. */
+    boolean remember(Object dependent, Runnable release) {
+        synchronized (pool) {
+            if (isClosed()) {
+                return false;
+            }
+            for (MemoryBudget each = this; each != null; each = each.parent) {
+                each.dependents = each.dependents == null ? new LinkedHashMap<>() : each.dependents;
+                each.dependents.put(dependent, release);
+            }
+            return true;
+        }
+    }
+
+    void forget(Object dependent) {
+        synchronized (pool) {
+            for (MemoryBudget each = this; each != null && each.dependents != null; each = each.parent) {
+                each.dependents.remove(dependent);
+            }
+        }
     }
 }

@@ -40,9 +40,9 @@ public final class Engine {
     private final MemoryBudget budget;
     private final Set<QueryId> running = new HashSet<>();
 
-    public Engine(Host host, SegmentSource segments, MemoryBudget budget) {
+    public Engine(Host host, SegmentSource segments, MemoryBudget pool) {
         this.host = host;
-        this.budget = budget;
+        this.budget = pool.spillingTo(host::newSpillFile, pool.limitBytes() / 2);
         this.post = new Outbox(host, message -> handle(host.self(), message));
         this.suspicion = new FailureDetector(post);
         this.jobRegistry = new JobRegistry(post, suspicion);

@@ -4,6 +4,7 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.spill.Spill;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Sizes;
@@ -17,7 +18,6 @@ import dev.tideline.dataflow.roster.SplitSource;
 import dev.tideline.dataflow.schedule.FailureDetector;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.schedule.StageScheduler;
-import dev.tideline.dataflow.spill.Spill;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -103,11 +103,8 @@ public final class Query {
     /** A file that is deleted with the query, if not before. */
     public Spill newSpill() {
         note(Tactic.SPILL);
-        Spill spill = new Spill(host());
+        Spill spill = budget.newSpill();
         spills.add(spill);
-        if (budget.isClosed()) {
-            spill.close();
-        }
         return spill;
     }
 
@@ -277,7 +274,6 @@ public final class Query {
             over = true;
             List.copyOf(coordinators).forEach(StageScheduler::stop);
             budget.close();
-            spills.forEach(Spill::close);
             whenOver.run();
         });
     }

@@ -4,6 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.spill.Spill;
 import dev.tideline.operators.sort.Sorter;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.plan.Plan;

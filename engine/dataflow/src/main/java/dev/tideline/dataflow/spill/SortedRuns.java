@@ -3,6 +3,7 @@ package dev.tideline.dataflow.spill;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.spill.Spill;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

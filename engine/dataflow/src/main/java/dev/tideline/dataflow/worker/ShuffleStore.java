@@ -5,12 +5,12 @@ import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.spill.Spill;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import dev.tideline.dataflow.protocol.TaskOutput;
-import dev.tideline.dataflow.spill.Spill;
 import dev.tideline.operators.state.Room;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -55,7 +55,7 @@ final class ShuffleStore {
         this.post = post;
         this.host = post.host();
         this.budget = budget;
-        this.spill = new Spill(host);
+        this.spill = budget.newSpill();
     }
 
     TaskOutput.Held hold(List<Batch> batches, List<Integer> keys) {

@@ -1,38 +1,34 @@
-package dev.tideline.dataflow.spill;
+package dev.tideline.columns.spill;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.Codec;
-import dev.tideline.dataflow.host.Host;
-import dev.tideline.dataflow.host.SpillFile;
 import java.io.IOException;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** One query's batches on one node's disk. The file is made only if it is needed. Thread-safe. */
-public final class Spill {
+/** Batches in one file, which is made only if it is needed. Get one from a memory budget. Thread-safe. */
+public final class Spill implements AutoCloseable {
     /** The checksum stays in memory, so a block that was lost, swapped or damaged cannot pass for this one. */
     public record Block(long position, int length, int checksum) {}
 
-    private static final Logger LOG = LoggerFactory.getLogger(Spill.class);
     private static final Codec<Batch> BATCHES = Codec.of(Batch.class);
 
-    private final Host host;
-    private SpillFile file;
+    private final SpillSpace space;
+    private final Consumer<Spill> whenClosed;
+    private volatile SpillFile file;
     private volatile String refusal;
-    private volatile boolean used;
     private volatile boolean closed;
 
-    public Spill(Host host) {
-        this.host = host;
+    public Spill(SpillSpace space, Consumer<Spill> whenClosed) {
+        this.space = space;
+        this.whenClosed = whenClosed;
     }
 
     public Block write(Batch batch) throws IOException {
         byte[] bytes = BATCHES.encode(batch);
         synchronized (this) {
-            used = true;
             try {
                 return new Block(file().append(bytes), bytes.length, checksum(bytes));
             } catch (IOException failure) {
@@ -53,12 +49,14 @@ public final class Spill {
         return BATCHES.decode(bytes);
     }
 
-    /** Never blocks: deleting a large file takes a while, so a compute thread does it. */
+    /** Never blocks. */
+    @Override
     public void close() {
         closed = true;
-        if (used) {
-            host.compute(this::delete);
+        if (file != null) {
+            file.delete();
         }
+        whenClosed.accept(this);
     }
 
     public boolean hasRefused() {
@@ -75,21 +73,17 @@ public final class Spill {
     }
 
     private SpillFile file() throws IOException {
+        if (file == null && !closed) {
+            file = space.newFile();
+            // A close may have come meanwhile, and found no file.
+            if (closed) {
+                file.delete();
+            }
+        }
         if (closed) {
             throw new IOException("the query has ended");
         }
-        file = file == null ? host.newSpillFile() : file;
         return file;
-    }
-
-    private synchronized void delete() {
-        try {
-            if (file != null) {
-                file.delete();
-            }
-        } catch (IOException failure) {
-            LOG.warn("A spill file could not be deleted", failure);
-        }
     }
 
     private static int checksum(byte[] bytes) {

@@ -1,4 +1,4 @@
-package dev.tideline.dataflow.host;
+package dev.tideline.columns.spill;
 
 import java.io.IOException;
 
@@ -9,5 +9,6 @@ public interface SpillFile {
 
     byte[] read(long position, int length) throws IOException;
 
-    void delete() throws IOException;
+    /** Never blocks, and may be called from any thread. A read or write that is under way may then fail. */
+    void delete();
 }

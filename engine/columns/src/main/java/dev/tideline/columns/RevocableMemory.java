@@ -1,0 +1,43 @@
+package dev.tideline.columns;
+
+/** Memory whose owner can give it back by spilling. For one thread at a time. */
+public final class RevocableMemory {
+    private final MemoryPool pool;
+    final MemoryBudget budget;
+    final Runnable whenRevoked;
+
+    // Written with the pool locked.
+    volatile long bytes;
+    volatile boolean revoked;
+
+    RevocableMemory(MemoryPool pool, MemoryBudget budget, Runnable whenRevoked) {
+        this.pool = pool;
+        this.budget = budget;
+        this.whenRevoked = whenRevoked;
+    }
+
+    /**
+     * Holds exactly this much from now on, or returns false and holds what it did. Then the owner must spill, and
+     * resize to what is left. Up to the budget's {@linkplain MemoryBudget#workingBytes working bytes} is never refused.
+     * State grows in steps, so most calls take no lock.
+     */
+    public boolean tryResize(long newBytes) {
+        return newBytes == bytes && !revoked || pool.resize(this, newBytes, false);
+    }
+
+    /** Holds exactly this much, room or not: to shrink, or for the few batches without which nothing could go on. */
+    public void resize(long newBytes) {
+        if (newBytes != bytes || revoked) {
+            pool.resize(this, newBytes, true);
+        }
+    }
+
+    /** Whether the pool wants this memory back. */
+    public boolean isRevoked() {
+        return revoked;
+    }
+
+    public long bytes() {
+        return bytes;
+    }
+}

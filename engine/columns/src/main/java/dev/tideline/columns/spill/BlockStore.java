@@ -1,0 +1,74 @@
+package dev.tideline.columns.spill;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SqlException;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A {@link Spill} as operators use it. What the disk will not take stays in memory, if it fits. One thread at a time. */
+public final class BlockStore implements AutoCloseable {
+    private static final long MOST_BLOCK_BYTES = 256 << 10;
+
+    /** A merge holds one block of each of its runs. */
+    private static final int BLOCKS_IN_WORKING_MEMORY = 64;
+
+    private final MemoryBudget budget;
+    private Spill file;
+
+    public BlockStore(MemoryBudget budget) {
+        this.budget = budget.child();
+    }
+
+    /** Writes the batch as one block. */
+    public StoredBlock write(Batch rows) {
+        Cancellation.check();
+        Spill spill = file = file == null ? budget.newSpill() : file;
+        try {
+            Spill.Block block = spill.write(rows);
+            return () -> read(spill, block);
+        } catch (IOException _) {
+            // The disk may be full, and yet the pool may have room.
+        }
+        try {
+            budget.reserve(Batches.bytes(rows));
+        } catch (SqlException noRoom) {
+            throw spill.explain(noRoom);
+        }
+        return () -> rows;
+    }
+
+    /** Writes the rows in order, joined or cut into blocks of a good size. */
+    public void writeAll(List<Batch> batches, Consumer<StoredBlock> out) {
+        long blockBytes = Math.min(budget.workingBytes() / BLOCKS_IN_WORKING_MEMORY, MOST_BLOCK_BYTES);
+        for (int first = 0, end = 0; first < batches.size(); first = end) {
+            long bytes = 0;
+            do {
+                bytes += Batches.rowBytes(batches.get(end++));
+            } while (end < batches.size() && bytes < blockBytes / 2);
+            Batch rows = Batches.concatenate(batches.subList(first, end));
+            long blocks = Math.ceilDiv(1 + bytes, Math.max(1, blockBytes));
+            int blockRows = (int) Math.max(2, Math.ceilDiv(rows.size(), blocks));
+            for (int from = 0; from < rows.size(); from += blockRows) {
+                out.accept(write(Batches.slice(rows, from, Math.min(blockRows, rows.size() - from))));
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        budget.close();
+    }
+
+    private static Batch read(Spill spill, Spill.Block block) {
+        Cancellation.check();
+        try {
+            return spill.read(block);
+        } catch (IOException failure) {
+            throw new SpillLostException(failure);
+        }
+    }
+}

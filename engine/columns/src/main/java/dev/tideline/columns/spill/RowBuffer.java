@@ -1,0 +1,86 @@
+package dev.tideline.columns.spill;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.RevocableMemory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Any number of rows, in the order of their coming: in memory while there is room, and on disk beyond. One thread at a time. */
+public final class RowBuffer implements AutoCloseable {
+    private final MemoryBudget budget;
+    private final RevocableMemory memory;
+    private final BlockStore store;
+    private final List<StoredBlock> spilled = new ArrayList<>();
+    private final List<Batch> held = new ArrayList<>();
+    private long heldBytes;
+    private long rows;
+    private long bytes;
+
+    public RowBuffer(MemoryBudget budget) {
+        this.budget = budget;
+        this.memory = budget.revocable();
+        this.store = new BlockStore(budget);
+    }
+
+    /** Keeps the batch itself, so its arrays must not be reused. */
+    public void add(Batch batch) {
+        if (batch.size() == 0) {
+            return;
+        }
+        long size = Batches.bytes(batch);
+        held.add(batch);
+        heldBytes += size;
+        bytes += size;
+        rows += batch.size();
+        // Once some rows are on disk, keeping the latest in memory would save little.
+        if (!spilled.isEmpty() && heldBytes > budget.workingBytes() / 4 || !memory.tryResize(heldBytes)) {
+            spill();
+        }
+    }
+
+    public long rows() {
+        return rows;
+    }
+
+    /** What all the rows would take in memory. */
+    public long bytes() {
+        return bytes;
+    }
+
+    /**
+     * Gives all the rows, as often as it is called. It spills those in memory midway if the pool wants the room.
+     *
+     * @throws SpillLostException if the disk does not give back what it took
+     */
+    public void forEach(Consumer<Batch> out) {
+        for (int next = 0; next < spilled.size() + held.size(); next++) {
+            if (memory.isRevoked()) {
+                held.forEach(batch -> spilled.add(store.write(batch)));
+                forgetHeld();
+            }
+            out.accept(next < spilled.size() ? spilled.get(next).read() : held.get(next - spilled.size()));
+        }
+    }
+
+    /** Moves what is in memory to disk. */
+    public void spill() {
+        store.writeAll(held, spilled::add);
+        forgetHeld();
+    }
+
+    @Override
+    public void close() {
+        forgetHeld();
+        spilled.clear();
+        store.close();
+    }
+
+    private void forgetHeld() {
+        held.clear();
+        heldBytes = 0;
+        memory.resize(0);
+    }
+}
