@@ -35,9 +35,9 @@ public final class TestCluster implements AutoCloseable {
     private final LocalCluster cluster;
     private final Thread cleanUpOnExit = new Thread(this::destroy);
 
-    private TestCluster(int nodes, String memory) throws IOException {
+    private TestCluster(int nodes, String memory, ServerSocket reservation) throws IOException {
         directory = Files.createTempDirectory("tideline-test");
-        reservation = reservePorts(nodes);
+        this.reservation = reservation;
         int port = reservation.getLocalPort() + 1;
         cluster = LocalCluster.create(
                 directory, new LocalCluster.Settings(nodes, port, memory, 1, LocalCluster.NOT_PINNED));
@@ -64,10 +64,18 @@ public final class TestCluster implements AutoCloseable {
     /** Ports and a folder, with nothing started. */
     public static TestCluster create(int nodes, String memory) {
         try {
-            return new TestCluster(nodes, memory);
+            return new TestCluster(nodes, memory, reservePorts(nodes));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** For folders that already hold their nodes' addresses. It waits for any other test that has these ports. */
+    public static TestCluster createAt(int port, int nodes, String memory) throws IOException, InterruptedException {
+        for (int seconds = 0; seconds < 300 && !LocalCluster.isFree(port - 1); seconds++) {
+            Thread.sleep(1000);
+        }
+        return new TestCluster(nodes, memory, new ServerSocket(port - 1, 1, InetAddress.getLoopbackAddress()));
     }
 
     public LocalCluster local() {

@@ -1,0 +1,139 @@
+package dev.tideline.acceptance.upkeep;
+
+import static dev.tideline.acceptance.TestCluster.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.TestCluster;
+import dev.tideline.cli.client.Connections;
+import dev.tideline.columns.wire.Versions;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A crashed cluster's folders, which build 43ed0e0 wrote in disk format 2, open in place. The script beside the archive
+ * says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
+ *
+ * <p>Never write that archive again with a later build. A new format gets an archive of its own.
+ */
+class OldFolderTest {
+    private static final Path ARCHIVE = Path.of("src/test/resources/formats/folder-2.tar.xz");
+    private static final int PORT_IN_ARCHIVE = 8750;
+    private static final List<String> AGES = List.of("early", "late");
+
+    private static final String ROWS_WRITTEN = """
+            SELECT n, n % 3 = 0, n % 100, CASE WHEN n % 7 > 0 THEN n * n END, n * 0.25, n * 12345678901234567.0625, (n % 8 * 0.5)::real,
+                sqrt(n % 50), 'label-' || n % 5, 'note é ' || n, DATE '2026-01-01' + (n % 400)::int,
+                TIMESTAMP '2026-01-01' + n * INTERVAL '1 minute', n % 9 * INTERVAL '1 day 1 second'
+            FROM generate_series(1, 1000) AS numbers (n) ORDER BY n""";
+
+    @Test
+    void itOpensWithAllThatWasInItThoughTheFirstStartCrashes() throws Exception {
+        try (TestCluster cluster = TestCluster.createAt(PORT_IN_ARCHIVE, 5, "768m")) {
+            Finished unpacked = Finished.run(
+                    "",
+                    "tar",
+                    "-xf",
+                    ARCHIVE.toString(),
+                    "-C",
+                    cluster.directory().toString());
+            assertThat(unpacked.exitCode()).as(unpacked.errors()).isZero();
+            cluster.local().secure();
+            crashWhileStarting(cluster);
+            cluster.restart();
+            for (String age : AGES) {
+                assertRows(cluster, age);
+                assertDefinitions(cluster, age);
+                assertUser(cluster, age);
+            }
+            assertThat(cluster.query(1, "SELECT table_name FROM system.tables"))
+                    .containsExactlyInAnyOrder("early", "early_copy", "late", "late_copy", "ticks");
+            assertThat(cluster.query(1, "SELECT name FROM system.aggregates"))
+                    .containsExactlyInAnyOrder("early_mean", "late_mean");
+            for (String loadId : List.of("early", "tick-1", "tick-4400", "late", "new")) {
+                cluster.execute(2, "SET tideline.load_id = '" + loadId + "'", "INSERT INTO ticks VALUES (-1)");
+            }
+            assertTicks(cluster, 3);
+
+            // Each log now has entries of both formats. An empty disk is sent them, and an old one replays them.
+            cluster.kill(3, 4);
+            cluster.wipe(4);
+            cluster.restart();
+            for (int node : List.of(3, 4)) {
+                assertTicks(cluster, node);
+            }
+        }
+    }
+
+    /** Two nodes are killed as soon as one has marked its folder. The others have not begun. */
+    private static void crashWhileStarting(TestCluster cluster) throws InterruptedException {
+        var starting = CompletableFuture.runAsync(() -> cluster.restart(0, 1));
+        Path mark = cluster.local().dataDirectory(0).resolve("format-" + Versions.DISK);
+        while (!starting.isDone()
+                && !(Files.exists(mark) && cluster.local().process(1).isPresent())) {
+            Thread.sleep(5);
+        }
+        cluster.kill(0, 1);
+        starting.exceptionally(_ -> null).join();
+        assertThat(mark).exists();
+        assertThat(mark.resolveSibling("format-2"))
+                .as("the mark that would let the old build back in")
+                .doesNotExist();
+    }
+
+    private static void assertRows(TestCluster cluster, String table) throws SQLException {
+        List<String> rows = cluster.query(0, "SELECT * FROM " + table + " ORDER BY id");
+        assertThat(rows.getFirst()).isEqualTo("0" + "|NULL".repeat(12));
+        assertThat(rows.subList(1, rows.size())).hasSize(1000).isEqualTo(cluster.query(0, ROWS_WRITTEN));
+        // These depend on the old statistics, and on rows being hashed to the same partitions.
+        assertThat(cluster.query(0, "SELECT note FROM " + table + " WHERE id IN (3, 777, 1000) ORDER BY id"))
+                .containsExactly("note é 3", "note é 777", "note é 1000");
+        assertThat(cluster.query(
+                        0, "SELECT id FROM " + table + " WHERE wide > 12345678901234567062 AND note >= 'note é 1'"))
+                .containsExactly("1000");
+        assertThat(cluster.query(0, "SELECT count(*) FROM " + table + "_copy JOIN " + table + " USING (id, note)"))
+                .containsExactly("9");
+    }
+
+    private static void assertDefinitions(TestCluster cluster, String age) throws SQLException {
+        assertThat(cluster.query(1, "SELECT mean FROM " + age + "_view WHERE label = 'label-0'"))
+                .containsExactly("167.0833");
+        assertThat(cluster.query(1, "SELECT n FROM " + age + "_long")).containsExactly("300000");
+        String[] totals = cluster.query(1, "SELECT total, average FROM " + age + "_totals")
+                .getFirst()
+                .split("\\|");
+        assertThat(totals[0]).isEqualTo("500500");
+        assertThat(new BigDecimal(totals[1])).isEqualByComparingTo("500");
+        assertFails("42P01", () -> cluster.query(1, "SELECT * FROM " + age + "_dropped_view"));
+        assertFails("2BP01", () -> cluster.execute(1, "DROP TABLE " + age));
+        assertFails("23502", () -> cluster.execute(1, "INSERT INTO " + age + " (flag) VALUES (true)"));
+        assertFails(
+                "22001", () -> cluster.execute(1, "INSERT INTO " + age + " (id, label) VALUES (1, repeat('x', 13))"));
+    }
+
+    private static void assertUser(TestCluster cluster, String age) throws SQLException {
+        String url = "postgresql://%s_user:%s%%20password@127.0.0.1:%d/tideline"
+                .formatted(age, age, cluster.local().sqlPort(2));
+        try (Connection user = Connections.open(url)) {
+            assertThat(TestCluster.query(user, "SELECT roles FROM system.users").getFirst())
+                    .contains("reader", "writer");
+        }
+        assertThat(cluster.query(2, "SELECT user_name FROM system.users"))
+                .contains(age + "_user")
+                .doesNotContain(age + "_left");
+        assertThat(cluster.query(2, "SELECT running_queries FROM system.limits WHERE user_name = '" + age + "_user'"))
+                .containsExactly("2");
+    }
+
+    /** The old rows, and the one whose load id was new. */
+    private static void assertTicks(TestCluster cluster, int node) throws SQLException {
+        assertThat(cluster.query(node, "SELECT count(*), count(DISTINCT n), sum(n) FROM ticks"))
+                .containsExactly("4401|4401|" + (4400 * 4401 / 2 - 1));
+    }
+}
