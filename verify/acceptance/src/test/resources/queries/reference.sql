@@ -31,7 +31,6 @@ CREATE FUNCTION add(total numeric[], x float8) RETURNS numeric[] IMMUTABLE STRIC
 CREATE FUNCTION add(total numeric[], x real) RETURNS numeric[] IMMUTABLE STRICT LANGUAGE plpgsql AS
   'BEGIN RETURN ARRAY[total[1] + exact(x), total[2] + 1]; END';
 
-CREATE FUNCTION as_bigint(total numeric[]) RETURNS bigint IMMUTABLE RETURN CASE WHEN total[2] > 0 THEN total[1] END::bigint;
 CREATE FUNCTION as_double(total numeric[]) RETURNS float8 IMMUTABLE RETURN CASE WHEN total[2] > 0 THEN total[1] END::float8;
 CREATE FUNCTION as_real(total numeric[]) RETURNS real IMMUTABLE RETURN CASE WHEN total[2] > 0 THEN total[1] END::real;
 
@@ -42,12 +41,15 @@ BEGIN
   RETURN CASE WHEN abs(quotient) <= 2.47032822920623273e-324 THEN 0 ELSE quotient END;
 END $$;
 
-CREATE AGGREGATE sum(bigint) (sfunc = add, stype = numeric[], initcond = '{0,0}', finalfunc = as_bigint);
+-- PostgreSQL's own keeps about 16 significant digits. Ours has 18 after the point.
+CREATE FUNCTION decimal_mean(total numeric[]) RETURNS numeric IMMUTABLE
+  RETURN round(round(total[1], 60) / nullif(total[2], 0), 18);
+
 CREATE AGGREGATE sum(float8) (sfunc = add, stype = numeric[], initcond = '{0,0}', finalfunc = as_double);
 CREATE AGGREGATE sum(real) (sfunc = add, stype = numeric[], initcond = '{0,0}', finalfunc = as_real);
-CREATE AGGREGATE avg(smallint) (sfunc = add, stype = numeric[], initcond = '{0,0}', finalfunc = mean);
-CREATE AGGREGATE avg(int) (sfunc = add, stype = numeric[], initcond = '{0,0}', finalfunc = mean);
-CREATE AGGREGATE avg(bigint) (sfunc = add, stype = numeric[], initcond = '{0,0}', finalfunc = mean);
-CREATE AGGREGATE avg(numeric) (sfunc = add, stype = numeric[], initcond = '{0,0}', finalfunc = mean);
+CREATE AGGREGATE avg(smallint) (sfunc = add, stype = numeric[], initcond = '{0,0}', finalfunc = decimal_mean);
+CREATE AGGREGATE avg(int) (sfunc = add, stype = numeric[], initcond = '{0,0}', finalfunc = decimal_mean);
+CREATE AGGREGATE avg(bigint) (sfunc = add, stype = numeric[], initcond = '{0,0}', finalfunc = decimal_mean);
+CREATE AGGREGATE avg(numeric) (sfunc = add, stype = numeric[], initcond = '{0,0}', finalfunc = decimal_mean);
 CREATE AGGREGATE avg(float8) (sfunc = add, stype = numeric[], initcond = '{0,0}', finalfunc = mean);
 CREATE AGGREGATE avg(real) (sfunc = add, stype = numeric[], initcond = '{0,0}', finalfunc = mean);

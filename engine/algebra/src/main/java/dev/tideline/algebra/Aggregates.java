@@ -13,19 +13,36 @@ import java.util.stream.Collectors;
 
 /** Finds the aggregate that a function and its argument types name. */
 public final class Aggregates {
-    private record Signature(AggregateFunction.BuiltIn function, List<Type> argumentTypes) {}
+    private record Signature(AggregateFunction.BuiltIn function, List<Type> argumentTypes, Type resultType) {}
 
     private static final Map<Signature, Aggregate> BOUND = new ConcurrentHashMap<>();
 
     private Aggregates() {}
 
-    /** Fails with 0A000 if the types do not fit. */
-    public static Aggregate bind(AggregateFunction function, List<Type> argumentTypes) {
+    /** The type that SQL gives the result. Fails with 0A000 if the arguments' types do not fit. */
+    public static Type resultType(AggregateFunction function, List<Type> argumentTypes) {
+        return switch (function) {
+            case AggregateFunction.BuiltIn builtIn -> {
+                BuiltIns.requireAccepted(builtIn, argumentTypes);
+                yield ResultTypes.of(builtIn, argumentTypes);
+            }
+            case AggregateFunction.Defined defined ->
+                bindDefined(defined, argumentTypes).resultType();
+        };
+    }
+
+    /**
+     * Fails with 0A000 if the arguments' types do not fit.
+     *
+     * @param resultType usually {@link #resultType}. A rewrite keeps the type of the call that it replaces, so an exact
+     *     sum or average may be asked for in another precision: a count made of partial counts is a SUM, but a BIGINT.
+     */
+    public static Aggregate bind(AggregateFunction function, List<Type> argumentTypes, Type resultType) {
         return switch (function) {
             case AggregateFunction.BuiltIn builtIn ->
                 BOUND.computeIfAbsent(
-                        new Signature(builtIn, List.copyOf(argumentTypes)),
-                        signature -> BuiltIns.bind(builtIn, signature.argumentTypes()));
+                        new Signature(builtIn, List.copyOf(argumentTypes), resultType),
+                        signature -> BuiltIns.bind(builtIn, signature.argumentTypes(), resultType));
             case AggregateFunction.Defined defined -> bindDefined(defined, argumentTypes);
         };
     }

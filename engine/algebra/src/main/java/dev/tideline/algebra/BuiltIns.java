@@ -8,6 +8,7 @@ import dev.tideline.algebra.fold.Sums;
 import dev.tideline.algebra.state.Bitwise;
 import dev.tideline.algebra.state.Count;
 import dev.tideline.algebra.state.DoubleSum;
+import dev.tideline.algebra.state.IntegerAverage;
 import dev.tideline.algebra.state.IntegerSum;
 import dev.tideline.algebra.state.JoinedTexts;
 import dev.tideline.algebra.state.SingleValue;
@@ -27,27 +28,31 @@ import java.util.Set;
 final class BuiltIns {
     private BuiltIns() {}
 
-    static ProvedAggregate bind(BuiltIn function, List<Type> types) {
-        if (!accepts(function, types)) {
-            throw Aggregates.notSupported(function, types);
-        }
+    static ProvedAggregate bind(BuiltIn function, List<Type> types, Type result) {
+        requireAccepted(function, types);
         return switch (function) {
             case COUNT -> count();
-            case SUM -> sum(types.getFirst());
-            case AVG -> average(types.getFirst());
+            case SUM -> sum(types.getFirst(), result);
+            case AVG -> average(types.getFirst(), result);
             case MIN, BOOL_AND, ARG_MIN -> extreme(false, types);
             case MAX, BOOL_OR, ARG_MAX -> extreme(true, types);
             case BIT_AND -> bitwise(Bits.AND, types.getFirst());
             case BIT_OR -> bitwise(Bits.OR, types.getFirst());
-            case VAR_POP -> variance(types.getFirst(), false, false);
-            case VAR_SAMP -> variance(types.getFirst(), true, false);
-            case STDDEV_POP -> variance(types.getFirst(), false, true);
-            case STDDEV_SAMP -> variance(types.getFirst(), true, true);
+            case VAR_POP -> variance(types.getFirst(), result, false, false);
+            case VAR_SAMP -> variance(types.getFirst(), result, true, false);
+            case STDDEV_POP -> variance(types.getFirst(), result, false, true);
+            case STDDEV_SAMP -> variance(types.getFirst(), result, true, true);
             case SINGLE_VALUE -> singleValue(types);
             case STRING_AGG ->
                 new ProvedAggregate(
                         Type.TEXT, List.of(Type.TEXT), ProvedLaws.ofModel(JoinedTexts.MODEL), JoinedTexts::new);
         };
+    }
+
+    static void requireAccepted(BuiltIn function, List<Type> types) {
+        if (!accepts(function, types)) {
+            throw Aggregates.notSupported(function, types);
+        }
     }
 
     private static boolean accepts(BuiltIn function, List<Type> types) {
@@ -70,22 +75,22 @@ final class BuiltIns {
         return new ProvedAggregate(Type.BIGINT, words(Sums.COUNT), ProvedLaws.of(Sums.COUNT), Count::new);
     }
 
-    private static ProvedAggregate sum(Type type) {
+    private static ProvedAggregate sum(Type type, Type result) {
         if (type.layout() == Type.Layout.DOUBLE) {
             return withBands(Sums.DOUBLES, false, type);
         }
         Fold fold = type.layout() == Type.Layout.WIDE ? Sums.WIDES : Sums.LONGS;
-        Type result = type.isInteger() ? Type.BIGINT : Type.decimal(Type.MAX_PRECISION, type.scale());
+
         return new ProvedAggregate(result, words(fold), ProvedLaws.of(fold), () -> new IntegerSum(fold, type, result));
     }
 
-    private static ProvedAggregate average(Type type) {
+    private static ProvedAggregate average(Type type, Type result) {
         if (type.layout() == Type.Layout.DOUBLE) {
             return withBands(Sums.COUNTED_DOUBLES, true, Type.DOUBLE);
         }
         Fold fold = type.layout() == Type.Layout.WIDE ? Sums.COUNTED_WIDES : Sums.COUNTED_LONGS;
         return new ProvedAggregate(
-                Type.DOUBLE, words(fold), ProvedLaws.of(fold), () -> new IntegerSum(fold, type, Type.DOUBLE));
+                result, words(fold), ProvedLaws.of(fold), () -> new IntegerAverage(fold, type, result));
     }
 
     private static ProvedAggregate withBands(Fold window, boolean average, Type result) {
@@ -96,14 +101,14 @@ final class BuiltIns {
                 () -> new DoubleSum(window, average, result.equals(Type.REAL)));
     }
 
-    private static ProvedAggregate variance(Type type, boolean sample, boolean root) {
-        ProvedAggregate average = average(type);
+    private static ProvedAggregate variance(Type type, Type result, boolean sample, boolean root) {
+        ProvedAggregate average = average(type, result);
         boolean ofLongs = type.layout() == Type.Layout.LONG;
         return new ProvedAggregate(
-                Type.DOUBLE,
+                result,
                 concatenate(ofLongs ? words(Sums.SQUARES) : List.of(Type.TEXT), average.stateTypes()),
                 both(average.laws(), ProvedLaws.of(ofLongs ? Sums.SQUARES : Sums.SHIFTED)),
-                () -> new Variance((Total) average.newAccumulator(), type, sample, root));
+                () -> new Variance((Total) average.newAccumulator(), type, result, sample, root));
     }
 
     private static ProvedAggregate extreme(boolean greatest, List<Type> types) {

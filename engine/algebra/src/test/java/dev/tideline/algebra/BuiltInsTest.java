@@ -30,7 +30,7 @@ class BuiltInsTest {
 
     private record Call(BuiltIn function, List<Type> types) {
         Aggregate aggregate() {
-            return Aggregates.bind(function, types);
+            return Aggregates.bind(function, types, Aggregates.resultType(function, types));
         }
     }
 
@@ -95,7 +95,7 @@ class BuiltInsTest {
     @Example
     void aSumMovesOnlyIfItsSignIsKnown() {
         for (Type type : List.of(Type.INTEGER, Type.decimal(38, 2), Type.DOUBLE)) {
-            Aggregate sum = Aggregates.bind(BuiltIn.SUM, List.of(type));
+            Aggregate sum = new Call(BuiltIn.SUM, List.of(type)).aggregate();
             assertThat(List.of(sum.motion(), sum.motionGivenSign(true), sum.motionGivenSign(false)))
                     .containsExactly(Motion.UNKNOWN, Motion.RISING, Motion.FALLING);
         }
@@ -128,7 +128,8 @@ class BuiltInsTest {
         long[] values = new long[Batch.USUAL_ROWS];
         Arrays.fill(values, (1L << 38) - 1);
         int batches = 10_000;
-        Accumulator sum = Aggregates.bind(BuiltIn.SUM, List.of(Type.BIGINT)).newAccumulator();
+        Accumulator sum =
+                Aggregates.bind(BuiltIn.SUM, List.of(Type.BIGINT), Type.BIGINT).newAccumulator();
         sum.ensureGroups(2);
         int[] groups = new int[values.length];
         Arrays.setAll(groups, row -> row % 2);
@@ -165,7 +166,7 @@ class BuiltInsTest {
 
     @Example
     void typesThatDoNotFitAreRefused() {
-        assertThatThrownBy(() -> Aggregates.bind(BuiltIn.SUM, List.of(Type.TEXT)))
+        assertThatThrownBy(() -> Aggregates.resultType(BuiltIn.SUM, List.of(Type.TEXT)))
                 .isInstanceOfSatisfying(
                         SqlException.class, error -> assertThat(error.state()).isEqualTo(SqlState.NOT_SUPPORTED));
     }
@@ -202,7 +203,7 @@ class BuiltInsTest {
         for (BuiltIn function : BuiltIn.values()) {
             for (List<Type> types : signatures) {
                 try {
-                    Aggregates.bind(function, types);
+                    Aggregates.resultType(function, types);
                     calls.add(new Call(function, types));
                 } catch (SqlException _) {
                     // Not a signature of this function.

@@ -7,6 +7,7 @@ import dev.tideline.columns.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -41,7 +42,7 @@ final class Reference {
             case BIT_AND -> values.stream().mapToLong(Long.class::cast).reduce(-1, (a, b) -> a & b);
             case BIT_OR -> values.stream().mapToLong(Long.class::cast).reduce(0, (a, b) -> a | b);
             case STRING_AGG -> joined(rows);
-            case SUM, AVG -> total(function == BuiltIn.AVG, types.getFirst(), values);
+            case SUM, AVG -> total(function, types.getFirst(), values);
             case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> spread(function, types.getFirst(), values);
         };
     }
@@ -59,18 +60,18 @@ final class Reference {
         return left instanceof Double number ? number.compareTo((Double) right) : Values.compare(left, right);
     }
 
-    private static Object total(boolean average, Type type, List<Object> values) {
+    private static Object total(BuiltIn function, Type type, List<Object> values) {
         if (nonFinite(values) != 0) {
             return nonFinite(values);
         }
         BigDecimal total = values.stream().map(value -> exact(type, value)).reduce(BigDecimal.ZERO, BigDecimal::add);
-        if (average) {
-            return rounded(total.divide(BigDecimal.valueOf(values.size()), PLENTY));
+        if (function == BuiltIn.AVG) {
+            return fraction(function, type, total.divide(BigDecimal.valueOf(values.size()), PLENTY));
         }
-        if (type.isInteger()) {
+        if (type.equals(Type.SMALLINT) || type.equals(Type.INTEGER)) {
             return total.toBigInteger().bitLength() < 64 ? total.longValueExact() : SqlState.OVERFLOW;
         }
-        if (type.kind() == Type.Kind.DECIMAL) {
+        if (type.layout() != Type.Layout.DOUBLE) {
             return total.precision() <= Type.MAX_PRECISION ? total.unscaledValue() : SqlState.OVERFLOW;
         }
         if (type.equals(Type.REAL)) {
@@ -97,7 +98,8 @@ final class Reference {
             }
         }
         BigDecimal variance = squares.divide(BigDecimal.valueOf(values.size() * freedom), PLENTY);
-        return rounded(function.name().startsWith("STDDEV") ? variance.sqrt(new MathContext(800)) : variance);
+        return fraction(
+                function, type, function.name().startsWith("STDDEV") ? variance.sqrt(new MathContext(800)) : variance);
     }
 
     private static double nonFinite(List<Object> values) {
@@ -105,6 +107,16 @@ final class Reference {
                 .filter(value -> value instanceof Double number && !Double.isFinite(number))
                 .map(Double.class::cast)
                 .reduce(0.0, Double::sum);
+    }
+
+    /** Only a result of more than 38 digits may fail, whatever precision its type claims. */
+    private static Object fraction(BuiltIn function, Type argument, BigDecimal value) {
+        if (argument.layout() == Type.Layout.DOUBLE) {
+            return rounded(value);
+        }
+        Type type = Aggregates.resultType(function, List.of(argument));
+        BigDecimal rounded = value.setScale(Math.max(18, type.scale()), RoundingMode.HALF_UP);
+        return rounded.precision() <= Type.MAX_PRECISION ? rounded.unscaledValue() : SqlState.OVERFLOW;
     }
 
     private static Object rounded(BigDecimal value) {

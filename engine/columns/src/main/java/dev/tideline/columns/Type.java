@@ -65,6 +65,16 @@ public record Type(Kind kind, int precision, int scale) {
         return isInteger() || kind == Kind.DECIMAL || kind == Kind.DOUBLE;
     }
 
+    /** The most digits that an integer or a decimal can have before its point. */
+    public int wholeDigits() {
+        return switch (kind) {
+            case SMALLINT -> 5;
+            case INTEGER -> 10;
+            case BIGINT -> 19;
+            default -> precision - scale;
+        };
+    }
+
     @Override
     public String toString() {
         return switch (kind) {

@@ -4,6 +4,7 @@ import dev.tideline.algebra.Aggregate;
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.Aggregates;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -14,8 +15,11 @@ import java.util.stream.Collectors;
  */
 public record AggregateCall(AggregateFunction function, List<Integer> arguments, Column result) {
     public Aggregate bind(Plan input) {
-        return Aggregates.bind(
-                function, arguments.stream().map(input.types()::get).toList());
+        return bind(input.types());
+    }
+
+    public Aggregate bind(List<Type> inputTypes) {
+        return Aggregates.bind(function, arguments.stream().map(inputTypes::get).toList(), result.type());
     }
 
     /** The call as SQL, for people. */

@@ -13,7 +13,7 @@ public final class Casts {
 
     /** Whether this is a cast that never turns a greater value into a lesser one. It may round, or fail. */
     public static boolean keepsOrder(Call call) {
-        if (call.function() != Function.CAST) {
+        if (call.function() != Function.CAST && call.function() != Function.SATURATING_CAST) {
             return false;
         }
         Type from = call.arguments().getFirst().type();

@@ -34,6 +34,11 @@ public enum Function {
 
     /** Converts its argument to the call's type. */
     CAST,
+    /**
+     * A CAST to a 38-digit decimal of no smaller scale, for a value that is only compared with one of that type. It cannot
+     * fail: a value that is too large becomes 10^38 units, with its sign, which lies just beyond all the type's values.
+     */
+    SATURATING_CAST,
     /** Conditions and results in pairs, then the ELSE result. Branches not taken cannot fail. */
     CASE,
     COALESCE,

@@ -20,7 +20,7 @@ public final class Rising {
                 && last instanceof Literal(Number constant, Type _)
                 && Double.isFinite(constant.doubleValue());
         return switch (call.function()) {
-            case CAST -> Casts.keepsOrder(call) ? subject(first) : call;
+            case CAST, SATURATING_CAST -> Casts.keepsOrder(call) ? subject(first) : call;
             case DATE_TRUNC -> first instanceof Literal(String _, Type _) ? subject(last) : call;
             case ADD, SUBTRACT -> byConstant ? subject(first) : call;
             case MULTIPLY, DIVIDE ->

@@ -2,11 +2,14 @@ package dev.tideline.algebra.state;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.function.Supplier;
 
 /**
- * Rounds an exact result to the nearest double, once. Each method works out more bits than a double
+ * Rounds an exact result once. For a double, each method works out more bits than a double
  * holds and sets the last of them if anything was left over, which is all that rounding needs to know.
  */
 public final class Rounding {
@@ -76,6 +79,23 @@ public final class Rounding {
         BigInteger[] division = dividend.integer().shiftLeft(shift).divideAndRemainder(divisor);
         BigInteger[] root = division[0].sqrtAndRemainder();
         return round(root[0], division[1].signum() == 0 && root[1].signum() == 0, (dividend.exponent() - shift) / 2);
+    }
+
+    /** The unscaled value of a decimal, rounded half away from zero. Throws if it is out of the type's range. */
+    static BigInteger toDecimal(BigInteger dividend, BigInteger divisor, Type type) {
+        BigDecimal rounded = new BigDecimal(dividend).divide(new BigDecimal(divisor), 0, RoundingMode.HALF_UP);
+        if (rounded.precision() > type.precision()) {
+            throw new SqlException(
+                    SqlState.OVERFLOW,
+                    "The aggregate is out of range for %s. Cast its argument to DOUBLE PRECISION for a rounded one."
+                            .formatted(type));
+        }
+        return rounded.unscaledValue();
+    }
+
+    /** Rounding the root half up needs only the whole part of twice the root. */
+    static BigInteger rootToDecimal(BigInteger dividend, BigInteger divisor, Type type) {
+        return toDecimal(dividend.shiftLeft(2).divide(divisor).sqrt(), BigInteger.TWO, type);
     }
 
     /** Takes zero, or a number of more than 54 bits. */

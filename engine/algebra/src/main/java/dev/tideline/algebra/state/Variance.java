@@ -21,15 +21,17 @@ public final class Variance implements Accumulator {
 
     private final Total values;
     private final Type argument;
+    private final Type result;
     private final boolean sample;
     private final boolean root;
     // Squares of longs have a fixed width. Those of doubles and wide decimals go to bands, in pieces.
     private final Words longSquares = new Words(Sums.SQUARES);
     private final Bands otherSquares = new Bands();
 
-    public Variance(Total average, Type argument, boolean sample, boolean root) {
+    public Variance(Total average, Type argument, Type result, boolean sample, boolean root) {
         this.values = average;
         this.argument = argument;
+        this.result = result;
         this.sample = sample;
         this.root = root;
     }
@@ -102,14 +104,14 @@ public final class Variance implements Accumulator {
 
     @Override
     public Vector finish(int[] groups, int count) {
-        VectorBuilder results = new VectorBuilder(Type.DOUBLE);
+        VectorBuilder results = new VectorBuilder(result);
         for (int i = 0; i < count; i++) {
             results.add(result(groups[i]));
         }
         return results.build();
     }
 
-    private Double result(int group) {
+    private Object result(int group) {
         long rows = values.rows(group);
         long freedom = sample ? rows - 1 : rows;
         if (freedom <= 0) {
@@ -125,7 +127,14 @@ public final class Variance implements Accumulator {
                 .pow(2 * argument.scale())
                 .multiply(BigInteger.valueOf(rows))
                 .multiply(BigInteger.valueOf(freedom));
-        return root ? Rounding.rootOfQuotient(spread, divisor) : Rounding.quotient(spread, divisor);
+        if (result.equals(Type.DOUBLE)) {
+            return root ? Rounding.rootOfQuotient(spread, divisor) : Rounding.quotient(spread, divisor);
+        }
+        BigInteger unit = BigInteger.TEN.pow(result.scale());
+        BigInteger scaled = spread.integer().shiftLeft(spread.exponent()).multiply(unit);
+        return root
+                ? Rounding.rootToDecimal(scaled.multiply(unit), divisor, result)
+                : Rounding.toDecimal(scaled, divisor, result);
     }
 
     @Override

@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.protocol;
 
-import dev.tideline.algebra.Aggregates;
-import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Plan;
 import java.util.List;
 
@@ -32,11 +30,7 @@ public record OutputSpec(Form form, Route route) {
     /** Whether a split that is part of two accepted pieces does no harm. */
     boolean idempotent() {
         return form instanceof Form.Partials(var grouping)
-                && grouping.calls().stream().allMatch(call -> isIdempotent(call, grouping));
-    }
-
-    private static boolean isIdempotent(AggregateCall call, Plan.Grouped grouping) {
-        var types = call.arguments().stream().map(grouping.input().types()::get).toList();
-        return Aggregates.bind(call.function(), types).idempotent();
+                && grouping.calls().stream()
+                        .allMatch(call -> call.bind(grouping.input()).idempotent());
     }
 }

@@ -6,6 +6,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.text.ValueText;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 
@@ -15,13 +16,16 @@ final class CastEvaluators extends Evaluator {
     private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
 
     private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
+    private static final BigInteger BEYOND_DECIMALS = BigInteger.TEN.pow(Type.MAX_PRECISION);
     private static final long LARGEST_EXACT_DOUBLE = 1L << 53;
 
     private final Type from;
     private final Type to;
     private final Evaluator operand;
+    private final boolean saturates;
 
-    private CastEvaluators(Type from, Type to, Evaluator operand) {
+    private CastEvaluators(Type from, Type to, Evaluator operand, boolean saturates) {
+        this.saturates = saturates;
         this.from = from;
         this.to = to;
         this.operand = operand;
@@ -31,7 +35,11 @@ final class CastEvaluators extends Evaluator {
         boolean widens = from.isInteger() && to.isInteger() && Exact.greatest(from) <= Exact.greatest(to);
         return from.equals(to) || widens || from.equals(Type.REAL) && to.equals(Type.DOUBLE)
                 ? operand
-                : new CastEvaluators(from, to, operand);
+                : new CastEvaluators(from, to, operand, false);
+    }
+
+    static Evaluator saturating(Type from, Type to, Evaluator operand) {
+        return new CastEvaluators(from, to, operand, true);
     }
 
     @Override
@@ -59,6 +67,10 @@ final class CastEvaluators extends Evaluator {
         }
         if (from.equals(Type.TIMESTAMP) || from.equals(Type.DATE)) {
             return new LongVector(betweenDaysAndMicros(values, source.nulls(), size), source.nulls(), size);
+        }
+        if (to.layout() == Type.Layout.WIDE
+                && (to.precision() == Type.MAX_PRECISION || from.wholeDigits() <= to.wholeDigits())) {
+            return WideArithmetic.scaleUp(source, to.scale() - from.scale());
         }
         long[] scaled = to.scale() < from.scale() ? null : Exact.scaleUp(values, size, to.scale() - from.scale());
         return scaled == null ? null : Exact.vector(scaled, source.nulls(), size, to);
@@ -100,6 +112,10 @@ final class CastEvaluators extends Evaluator {
     private Object convert(Object value) {
         if (value instanceof String text) {
             return ValueText.parse(to, text);
+        }
+        if (saturates) {
+            BigInteger unscaled = Exact.number(value, from).setScale(to.scale()).unscaledValue();
+            return unscaled.min(BEYOND_DECIMALS).max(BEYOND_DECIMALS.negate());
         }
         return switch (to.kind()) {
             case TEXT -> from.equals(Type.BOOLEAN) ? String.valueOf((long) value != 0) : ValueText.format(from, value);

@@ -65,6 +65,8 @@ final class Compiler {
                 new RowByRow(
                         Type.DOUBLE, arguments, values -> StrictMath.atan2((double) values[0], (double) values[1]));
             case CAST -> CastEvaluators.of(call.arguments().getFirst().type(), call.type(), arguments.getFirst());
+            case SATURATING_CAST ->
+                CastEvaluators.saturating(call.arguments().getFirst().type(), call.type(), arguments.getFirst());
             case CASE, COALESCE -> new Choice(call, arguments);
             case GREATEST, LEAST -> new GreatestOrLeast(call, arguments);
             case ONLY_VALUE -> new OnlyValue(arguments.get(0), arguments.get(1));

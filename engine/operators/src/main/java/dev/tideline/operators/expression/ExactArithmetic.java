@@ -14,7 +14,7 @@ import java.util.List;
 
 /**
  * Arithmetic on integers, decimals of any scales, dates and timestamps. {@link #exactly} is the
- * definition. A batch is first tried in longs, and redone by the definition if they did not suffice.
+ * definition. A batch is first tried in longs, then in 128 bits, and otherwise done by the definition.
  */
 final class ExactArithmetic extends Evaluator {
     private final Function function;
@@ -72,9 +72,23 @@ final class ExactArithmetic extends Evaluator {
         Vector second = right.evaluate(input);
         boolean[] nulls = Masks.either(first.nulls(), second.nulls(), size);
         long[] result = inLongs(Exact.longs(first), Exact.longs(second), nulls, size);
-        return result == null
-                ? RowByRow.apply(type, this::exactly, first, second)
-                : Exact.vector(result, nulls, size, type);
+        if (result != null) {
+            return Exact.vector(result, nulls, size, type);
+        }
+        Vector wide = inWides(first, second, nulls);
+        return wide != null ? wide : RowByRow.apply(type, this::exactly, first, second);
+    }
+
+    /** The type of a sum or difference has room for any result, unless that would take more than 38 digits. */
+    private Vector inWides(Vector first, Vector second, boolean[] nulls) {
+        if (type.layout() != Type.Layout.WIDE || function != Function.ADD && function != Function.SUBTRACT) {
+            return null;
+        }
+        return WideArithmetic.add(
+                WideArithmetic.scaleUp(first, type.scale() - leftType.scale()),
+                WideArithmetic.scaleUp(second, type.scale() - rightType.scale()),
+                function == Function.SUBTRACT,
+                nulls);
     }
 
     private Object exactly(Object[] operands) {

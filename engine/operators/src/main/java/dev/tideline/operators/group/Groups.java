@@ -42,7 +42,10 @@ final class Groups {
         List<Type> keyTypes = types(input, plan.keys());
         List<Aggregate> aggregates = new ArrayList<>();
         for (AggregateCall call : plan.calls()) {
-            aggregates.add(Aggregates.bind(call.function(), types(input, call.arguments())));
+            aggregates.add(Aggregates.bind(
+                    call.function(),
+                    types(input, call.arguments()),
+                    call.result().type()));
         }
         return () -> new Groups(plan, keyTypes, aggregates);
     }

@@ -1,7 +1,6 @@
 package dev.tideline.operators.window;
 
 import dev.tideline.algebra.Aggregate;
-import dev.tideline.algebra.Aggregates;
 import dev.tideline.algebra.state.Accumulator;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
@@ -31,8 +30,7 @@ final class SegmentTree {
 
     /** @param onWork told the bytes held, between pieces of work; it may stop the work by throwing */
     SegmentTree(AggregateCall call, List<Type> types, Batch rows, LongConsumer onWork) {
-        this.aggregate = Aggregates.bind(
-                call.function(), call.arguments().stream().map(types::get).toList());
+        this.aggregate = call.bind(types);
         this.onWork = onWork;
         levels.add(new Batch(rows.size(), rows.columns(call.arguments())));
     }

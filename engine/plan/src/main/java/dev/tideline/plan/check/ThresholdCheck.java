@@ -1,7 +1,6 @@
 package dev.tideline.plan.check;
 
 import dev.tideline.algebra.Aggregate;
-import dev.tideline.algebra.Aggregates;
 import dev.tideline.algebra.Motion;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Snapshot;
@@ -36,9 +35,7 @@ record ThresholdCheck(List<Motion> claimed) {
     }
 
     private static boolean movesAsClaimed(AggregateCall call, Plan input, Motion claim, Snapshot snapshot) {
-        Aggregate aggregate = Aggregates.bind(
-                call.function(),
-                call.arguments().stream().map(input.types()::get).toList());
+        Aggregate aggregate = call.bind(input);
         if (claim == Motion.UNKNOWN || !aggregate.mergeable()) {
             return claim == Motion.UNKNOWN;
         }
@@ -86,7 +83,7 @@ record ThresholdCheck(List<Motion> claimed) {
         }
         Motion first = arguments.getFirst();
         Motion last = arguments.getLast();
-        if (call.function() == Function.CAST) {
+        if (call.function() == Function.CAST || call.function() == Function.SATURATING_CAST) {
             return Checker.orderedCast(call) ? first : Motion.UNKNOWN;
         }
         if (!Checker.exact(call) || !call.arguments().stream().allMatch(Checker::exact)) {

@@ -134,6 +134,14 @@ public record Bounds(Snapshot snapshot) {
         if (call.function() == BuiltIn.COUNT) {
             return new Range(0L, (long) mostRows(grouped.input()), true, false, false);
         }
+        if (call.function() == BuiltIn.SUM) {
+            int summed = call.arguments().getFirst();
+            return ExactRanges.ofTotal(
+                    column(grouped.input(), summed),
+                    grouped.input().types().get(summed),
+                    mostRows(grouped.input()),
+                    call.result().type());
+        }
         if (call.function() == BuiltIn.MIN
                 || call.function() == BuiltIn.MAX
                 || call.function() == BuiltIn.SINGLE_VALUE) {

@@ -71,6 +71,21 @@ final class ExactRanges {
         return largest * rows < greatest(totalType).doubleValue() / 2;
     }
 
+    /** Where any total of up to this many such values lies. */
+    static Range ofTotal(Range range, Type type, double rows, Type totalType) {
+        if (!totalFits(range, type, rows, totalType)) {
+            return Range.ANY;
+        }
+        BigDecimal[] ends = ends(range, type);
+        // The count was worked out in doubles, so it is given some slack.
+        BigInteger count = new BigDecimal(Math.ceil(rows * 1.5)).toBigInteger();
+        BigInteger low = ends[0].unscaledValue().min(BigInteger.ZERO).multiply(count);
+        BigInteger high = ends[1].unscaledValue().max(BigInteger.ZERO).multiply(count);
+        return fits(low, totalType) && fits(high, totalType)
+                ? new Range(box(low, totalType), box(high, totalType), true, true, false)
+                : Range.ANY;
+    }
+
     private static BigInteger apply(
             Function function, BigDecimal left, BigDecimal right, int scale, RoundingMode rounding) {
         BigDecimal result = switch (function) {

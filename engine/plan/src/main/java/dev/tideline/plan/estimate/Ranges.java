@@ -68,6 +68,10 @@ public final class Ranges {
             case COALESCE ->
                 Arrays.stream(arguments).reduce(first, Range::union).withNullable(all(arguments, Range::nullable));
             case CAST -> cast(call, first);
+            case SATURATING_CAST -> {
+                Range plain = cast(new Call(Function.CAST, call.arguments(), call.type()), first);
+                yield plain.withMayFail(mayFail);
+            }
             case GREATEST, LEAST -> Range.ANY.withMayFail(mayFail);
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, NEGATE, ABS ->
                 call.type().equals(Type.DOUBLE)

@@ -1,10 +1,13 @@
 package dev.tideline.plan.rewrite;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.estimate.Bounds;
 import java.util.ArrayList;
@@ -57,11 +60,28 @@ final class FuseGroupings {
                         || !Regrouping.combiner(part, inner.input(), bounds).equals(Optional.of(call.function()))) {
                     return plan;
                 }
-                calls.add(new AggregateCall(part.function(), part.arguments(), call.result()));
+                calls.add(
+                        part.function() == BuiltIn.COUNT
+                                ? part
+                                : new AggregateCall(part.function(), part.arguments(), call.result()));
             } else {
                 return plan;
             }
         }
-        return new Plan.Aggregate(MergeProjections.apply(input.build()), keys, calls);
+        return withColumns(new Plan.Aggregate(MergeProjections.apply(input.build()), keys, calls), outer.columns());
+    }
+
+    /** A sum of counts is a decimal, but the count that replaces it is a BIGINT. */
+    private static Plan withColumns(Plan fused, List<Column> columns) {
+        List<Type> types = Lists.map(columns, Column::type);
+        if (fused.types().equals(types)) {
+            return fused;
+        }
+        List<Expression> converted = new ArrayList<>();
+        for (Type type : types) {
+            Expression value = new Reference(converted.size(), fused.types().get(converted.size()));
+            converted.add(value.type().equals(type) ? value : new Expression.Call(Function.CAST, List.of(value), type));
+        }
+        return new Plan.Project(fused, converted, columns);
     }
 }

@@ -41,7 +41,7 @@ final class NarrowSums {
                 : Plans.withInputs(plan, List.of(new Plan.Project(project.input(), expressions, columns)));
     }
 
-    /** The type of a sum of decimals depends only on their scale. */
+    /** The call keeps its type, which needs only that the argument keeps its scale. */
     private static boolean isOnlySummed(Plan.Grouped grouped, int column) {
         return !grouped.keys().contains(column)
                 && grouped.calls().stream()

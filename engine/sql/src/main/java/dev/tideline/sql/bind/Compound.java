@@ -42,10 +42,13 @@ record Compound(List<Measure> parts, java.util.function.Function<List<Expression
         if (measure.distinct()) {
             throw SqlException.notSupported("A DISTINCT sum or average of intervals");
         }
+        Type part = measure.function() == BuiltIn.SUM ? Type.BIGINT : Type.DOUBLE;
         return new Compound(
                 Intervals.parts(measure.arguments().getFirst()).stream()
-                        .map(part -> new Measure(measure.function(), List.of(part)))
+                        .map(field -> new Measure(measure.function(), List.of(field)))
                         .toList(),
-                Intervals::fromParts);
+                results -> Intervals.fromParts(results.stream()
+                        .map(result -> Coercions.cast(result, part))
+                        .toList()));
     }
 }

@@ -27,15 +27,18 @@ record Measure(AggregateFunction function, List<Expression> arguments, boolean d
     }
 
     Type type() {
-        return aggregate().resultType();
-    }
-
-    Aggregate aggregate() {
         try {
-            return Aggregates.bind(
-                    function, arguments.stream().map(Expression::type).toList());
+            return Aggregates.resultType(function, argumentTypes());
         } catch (SqlException unfit) {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, unfit.getMessage());
         }
+    }
+
+    Aggregate aggregate() {
+        return Aggregates.bind(function, argumentTypes(), type());
+    }
+
+    private List<Type> argumentTypes() {
+        return arguments.stream().map(Expression::type).toList();
     }
 }

@@ -117,7 +117,7 @@ public final class Arithmetic {
     private static int wholeDigits(Expression operand) {
         return operand instanceof Literal(Long value, Type type) && type.isInteger()
                 ? BigDecimal.valueOf(value).precision()
-                : Types.wholeDigits(operand.type());
+                : operand.type().wholeDigits();
     }
 
     static SqlException undefined(Function function, TypedExpression left, TypedExpression right) {

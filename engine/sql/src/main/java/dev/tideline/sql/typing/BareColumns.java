@@ -41,7 +41,7 @@ public final class BareColumns {
     }
 
     private static Expression comparison(Function function, Expression left, Expression right) {
-        if (left instanceof Call cast && cast.function() == Function.CAST && right instanceof Literal literal) {
+        if (left instanceof Call cast && isCast(cast) && right instanceof Literal literal) {
             Expression bare = cast.arguments().getFirst();
             if (bare.type().equals(Type.TIMESTAMP)
                     && literal instanceof Literal(Long day, Type type)
@@ -65,7 +65,7 @@ public final class BareColumns {
 
     private static Expression membership(List<Expression> arguments) {
         Expression unchanged = new Call(Function.IN, arguments, Type.BOOLEAN);
-        if (!(arguments.getFirst() instanceof Call cast) || cast.function() != Function.CAST) {
+        if (!(arguments.getFirst() instanceof Call cast) || !isCast(cast)) {
             return unchanged;
         }
         List<Expression> bare = new ArrayList<>(cast.arguments());
@@ -128,6 +128,10 @@ public final class BareColumns {
                         Literals.exact(floor.unscaledValue(), narrow),
                         floor.multiply(unit).compareTo(value) == 0))
                 : Optional.empty();
+    }
+
+    private static boolean isCast(Call call) {
+        return call.function() == Function.CAST || call.function() == Function.SATURATING_CAST;
     }
 
     private static boolean isLossless(Type from, Type to) {

@@ -12,6 +12,7 @@ import dev.tideline.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -61,6 +62,18 @@ public final class Coercions {
     }
 
     static Optional<List<Expression>> tryToUnify(List<TypedExpression> terms) {
+        return tryToUnify(terms, Coercions::cast);
+    }
+
+    /** As {@link #cast}, but a number that has too many digits for the type is still greater, or less, than all its values. */
+    static Expression castToCompare(Expression expression, Type type) {
+        boolean mayNotFit =
+                type.kind() == Type.Kind.DECIMAL && expression.type().wholeDigits() > type.wholeDigits();
+        return mayNotFit ? new Call(Function.SATURATING_CAST, List.of(expression), type) : cast(expression, type);
+    }
+
+    static Optional<List<Expression>> tryToUnify(
+            List<TypedExpression> terms, BiFunction<Expression, Type, Expression> conversion) {
         Type type = null;
         for (TypedExpression term : terms) {
             if (!(term instanceof TypedExpression.Untyped)) {
@@ -78,7 +91,7 @@ public final class Coercions {
             common = Types.common(common, values.getLast().type()).orElseThrow();
         }
         Type target = common;
-        values.replaceAll(value -> cast(value, target));
+        values.replaceAll(value -> conversion.apply(value, target));
         return Optional.of(values);
     }
 
@@ -140,7 +153,7 @@ public final class Coercions {
     private static Type openDecimal(TypedExpression term) {
         return term instanceof TypedExpression.Typed(Expression value)
                         && value.type().isInteger()
-                ? Type.decimal(Types.wholeDigits(value.type()), 0)
+                ? Type.decimal(value.type().wholeDigits(), 0)
                 : Type.decimal(Type.MAX_PRECISION, Types.SAFE_SCALE);
     }
 

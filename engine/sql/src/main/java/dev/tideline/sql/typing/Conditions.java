@@ -40,6 +40,12 @@ public final class Conditions {
             return inWithReals(value, list, folder);
         }
         List<Expression> operands = comparable(terms);
+        if (operands.getFirst() instanceof Call cast && cast.function() == Function.SATURATING_CAST) {
+            // A member might saturate too, and then seem equal.
+            return or(list.stream()
+                    .map(member -> compare(Function.EQUAL, value, member))
+                    .toList());
+        }
         List<Expression> members = operands.subList(1, operands.size());
         // One that is folded only in part would no longer match the GROUP BY key that it repeats.
         members.replaceAll(member -> Expressions.columnsUsed(member).isEmpty() ? folder.apply(member) : member);
@@ -74,8 +80,8 @@ public final class Conditions {
     }
 
     private static List<Expression> comparable(List<TypedExpression> terms) {
-        List<Expression> values =
-                Coercions.tryToUnify(terms).orElseThrow(() -> Coercions.undefined("comparison", terms));
+        List<Expression> values = Coercions.tryToUnify(terms, Coercions::castToCompare)
+                .orElseThrow(() -> Coercions.undefined("comparison", terms));
         values.replaceAll(value -> Coercions.sortable(TypedExpression.of(value)));
         return values;
     }

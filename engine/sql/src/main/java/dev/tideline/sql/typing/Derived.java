@@ -75,8 +75,8 @@ record Derived(Library library, UnaryOperator<Expression> folder) {
     private TypedExpression wholeQuotient(TypedExpression dividend, TypedExpression divisor) {
         TypedExpression multiple =
                 Arithmetic.apply(Function.SUBTRACT, dividend, Arithmetic.apply(Function.MODULO, dividend, divisor));
-        int digits = Types.wholeDigits(dividend.value().type())
-                + divisor.value().type().scale();
+        int digits =
+                dividend.value().type().wholeDigits() + divisor.value().type().scale();
         return TypedExpression.of(
                 new Call(Function.DIVIDE, List.of(multiple.value(), divisor.value()), Types.decimal(digits, 0)));
     }

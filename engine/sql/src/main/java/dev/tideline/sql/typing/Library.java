@@ -158,8 +158,8 @@ public final class Library {
             values.set(0, Coercions.cast(value, Type.DOUBLE));
         }
         boolean exact = Types.isExact(values.getFirst().type());
-        return TypedExpression.of(new Call(
-                function, values, exact ? Types.decimal(Types.wholeDigits(value.type()) + 1, scale) : Type.DOUBLE));
+        return TypedExpression.of(
+                new Call(function, values, exact ? Types.decimal(value.type().wholeDigits() + 1, scale) : Type.DOUBLE));
     }
 
     private static TypedExpression bitwise(Function function, TypedExpression left, TypedExpression right) {

@@ -23,16 +23,6 @@ public final class Types {
         return type.kind() == Kind.DATE || type.kind() == Kind.TIMESTAMP;
     }
 
-    /** The most digits that an exact number can have before its point. */
-    static int wholeDigits(Type type) {
-        return switch (type.kind()) {
-            case SMALLINT -> 5;
-            case INTEGER -> 10;
-            case BIGINT -> 19;
-            default -> type.precision() - type.scale();
-        };
-    }
-
     static Type decimal(int wholeDigits, int scale) {
         return Type.decimal(Math.clamp(wholeDigits + scale, 1, Type.MAX_PRECISION), scale);
     }
@@ -52,9 +42,9 @@ public final class Types {
             return Optional.of(left.equals(Type.DOUBLE) || right.equals(Type.DOUBLE) ? Type.DOUBLE : Type.REAL);
         }
         if (left.isInteger() && right.isInteger()) {
-            return Optional.of(wholeDigits(left) > wholeDigits(right) ? left : right);
+            return Optional.of(left.wholeDigits() > right.wholeDigits() ? left : right);
         }
         return Optional.of(
-                decimal(Math.max(wholeDigits(left), wholeDigits(right)), Math.max(left.scale(), right.scale())));
+                decimal(Math.max(left.wholeDigits(), right.wholeDigits()), Math.max(left.scale(), right.scale())));
     }
 }

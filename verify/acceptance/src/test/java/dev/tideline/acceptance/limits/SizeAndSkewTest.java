@@ -94,9 +94,9 @@ class SizeAndSkewTest {
         assertThat(cluster.query(0, many + "SELECT x / %d, count(*) FROM t GROUP BY 1".formatted(STORED)))
                 .containsExactly("0|" + rows);
         long largest = Long.MAX_VALUE / rows;
-        assertThat(cluster.query(0, many + "SELECT sum(x * 0 + %d) FROM t".formatted(largest)))
+        assertThat(cluster.query(0, many + "SELECT sum(x * 0 + %d)::bigint FROM t".formatted(largest)))
                 .containsExactly("" + largest * rows);
-        assertFails("22003", () -> cluster.query(0, many + "SELECT sum(x * 0 + %d) FROM t".formatted(largest + 1)));
+        assertFails("22003", () -> cluster.query(0, many + "SELECT sum(x * 0 + %d)::bigint FROM t".formatted(largest + 1)));
     }
 
     /** Table t has a different k in each row, and eight columns of eight bytes. */

@@ -13,16 +13,19 @@ record Aggregates(Dice dice, Scalars scalars, List<Term> scope) {
     String plain(Kind kind) {
         return switch (kind) {
             case TRUTH -> on(dice.pick("bool_and", "bool_or"), kind);
-            case TEXT, DAY, TIME -> extreme(kind);
+            case TEXT -> dice.oneIn(4) ? average("") + "::text" : extreme(kind);
+            case DAY, TIME -> extreme(kind);
             case SMALL -> dice.oneIn(4) ? "count(*)%1$s" : dice.oneIn(6) ? on("count", Kind.any(dice)) : additive(kind);
             case WHOLE -> dice.oneIn(4) ? on(dice.pick("bit_and", "bit_or"), kind) : extreme(kind);
             case DOUBLE ->
                 dice.oneIn(3)
-                        ? on(
-                                "avg",
-                                dice.pick(List.of(Kind.SMALL, Kind.WHOLE, Kind.DECIMAL, Kind.WIDE, Kind.REAL, kind)))
+                        ? dice.oneIn(2) ? on("avg", dice.pick(List.of(Kind.REAL, kind))) : average("") + "::float8"
                         : additive(kind);
-            case DECIMAL, WIDE, REAL, SPAN -> additive(kind);
+            case WIDE ->
+                dice.oneIn(3)
+                        ? dice.oneIn(2) ? on("sum", Kind.WHOLE) : "round(" + average("") + ", 4)"
+                        : additive(kind);
+            case DECIMAL, REAL, SPAN -> additive(kind);
         };
     }
 
@@ -39,6 +42,7 @@ record Aggregates(Dice dice, Scalars scalars, List<Term> scope) {
                 && dice.oneIn(2);
         String value = summed ? on("sum", kind).formatted("") : of(kind);
         if (dice.oneIn(3)) {
+            value = kind == Kind.SMALL ? asSmall(value) : value;
             value = scalars.of(kind, List.of(new Term(value, kind), new Term(of(kind), kind)));
         }
         return value + " " + dice.pick(">", ">=", "<", "<=", scalars.comparison()) + " " + kind.literal(dice)
@@ -57,7 +61,7 @@ record Aggregates(Dice dice, Scalars scalars, List<Term> scope) {
                     .formatted(fraction, argument(kind), dice.pick("", " DESC"));
         }
         return switch (kind) {
-            case SMALL -> dice.oneIn(3) ? distinct("sum", kind) : distinct("count", Kind.any(dice));
+            case SMALL -> dice.oneIn(3) ? asSmall(distinct("sum", kind)) : distinct("count", Kind.any(dice));
             case TEXT -> {
                 String text = argument(kind);
                 String order = dice.oneIn(2) ? "" : escaped(scalars.key(scope).sql()) + scalars.direction() + ", ";
@@ -77,12 +81,27 @@ record Aggregates(Dice dice, Scalars scalars, List<Term> scope) {
                                 .formatted(
                                         dice.pick("var_pop", "variance", "stddev", "stddev_pop"),
                                         argument(dice.pick(List.of(Kind.SMALL, Kind.DECIMAL))));
-            case WHOLE, WIDE, REAL, TRUTH, DAY, TIME, SPAN -> plain(kind);
+            case WIDE -> dice.oneIn(2) ? "round(" + average("DISTINCT ") + ")" : plain(kind);
+            case WHOLE, REAL, TRUTH, DAY, TIME, SPAN -> plain(kind);
         };
     }
 
     private String additive(Kind kind) {
-        return dice.oneIn(2) ? on("sum", kind) : extreme(kind);
+        if (dice.oneIn(2)) {
+            return extreme(kind);
+        }
+        return kind == Kind.SMALL ? asSmall(on("sum", kind)) : on("sum", kind);
+    }
+
+    /** A sum of BIGINTs is a decimal, which the templates for integers cannot take. */
+    private static String asSmall(String sum) {
+        return "(" + sum + ")::bigint";
+    }
+
+    /** Of exact numbers. One of more than 20 whole digits would not fit. */
+    private String average(String quantifier) {
+        Kind kind = dice.pick(List.of(Kind.SMALL, Kind.WHOLE, Kind.DECIMAL, Kind.WIDE));
+        return "(avg(" + quantifier + argument(kind) + (kind == Kind.WIDE ? " %% 1e19" : "") + ")%1$s)";
     }
 
     private String extreme(Kind kind) {

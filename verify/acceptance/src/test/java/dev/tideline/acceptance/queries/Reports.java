@@ -70,7 +70,7 @@ record Reports(Dice dice, Selects selects, Scalars scalars, Sources sources, Wor
     }
 
     private static Term sum(Term value) {
-        return new Term("sum(" + value.sql() + ")", value.kind());
+        return new Term("sum(" + value.sql() + ")", value.kind() == Kind.SMALL ? Kind.DECIMAL : value.kind());
     }
 
     private Relation regrouped() {

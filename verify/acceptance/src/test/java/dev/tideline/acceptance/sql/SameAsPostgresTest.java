@@ -55,7 +55,17 @@ class SameAsPostgresTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"expressions", "queries", "windows", "corners", "intervals", "functions", "traps", "fuzzed"})
+            strings = {
+                "expressions",
+                "queries",
+                "windows",
+                "corners",
+                "intervals",
+                "functions",
+                "traps",
+                "fuzzed",
+                "sums"
+            })
     void writtenCases(String file) throws IOException {
         assertThat(differences(twins, cases(file))).isEmpty();
     }
@@ -123,6 +133,22 @@ class SameAsPostgresTest {
         assertThat(Answer.of(twins.tideline(), query.formatted("avg")).rows())
                 .containsExactly(List.of("100000 years 01:00:00"));
         assertThat(Answer.of(twins.tideline(), query.formatted("sum")).error()).isEqualTo("22008");
+    }
+
+    @Test
+    void anAverageKeepsEighteenDigitsAndFailsOnlyIfItDoesNotFitItself() {
+        String query = "SELECT %s(x::decimal(38,0))::text FROM (VALUES (%s), (%s), (%s)) v (x)";
+        assertThat(Answer.of(twins.tideline(), query.formatted("avg", 1, 1, 0)).rows())
+                .containsExactly(List.of("0.666666666666666667"));
+        assertThat(Answer.of(twins.tideline(), query.formatted("avg", "9e37", "-9e37", "-1e20"))
+                        .rows())
+                .containsExactly(List.of("-33333333333333333333.333333333333333333"));
+        assertThat(Answer.of(twins.tideline(), query.formatted("avg", "1e20", "1e20", "1e20"))
+                        .error())
+                .isEqualTo("22003");
+        assertThat(Answer.of(twins.tideline(), query.formatted("sum", "9e37", "1e37", 0))
+                        .error())
+                .isEqualTo("22003");
     }
 
     @Test

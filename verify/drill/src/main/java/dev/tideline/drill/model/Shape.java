@@ -17,8 +17,8 @@ public enum Shape {
                     + " GROUP BY a % 7",
             EVENTS, NOTES),
     DOUBLE_SUM("SELECT SUM(CAST(amount AS DOUBLE PRECISION) / 7) FROM $events e", EVENTS),
-    /** Terms near the limits of BIGINT, of both signs. The total sometimes fits. */
-    HUGE_SUM("SELECT SUM((amount - 1000) * 9000000000000000) FROM $events e WHERE n = 0", EVENTS),
+    /** Terms near the limits of BIGINT, of both signs. The total sometimes fits one. */
+    HUGE_SUM("SELECT CAST(SUM((amount - 1000) * 9000000000000000) AS BIGINT) FROM $events e WHERE n = 0", EVENTS),
     DISTINCT("SELECT DISTINCT b % 5000 FROM $events e WHERE amount < $p", EVENTS),
     COUNT_DISTINCT("SELECT n % 3, COUNT(DISTINCT b) FROM $events e GROUP BY n % 3", EVENTS),
     THRESHOLD("SELECT b % 1000 FROM $events e WHERE amount < $p GROUP BY b % 1000 HAVING COUNT(*) > 1", EVENTS),

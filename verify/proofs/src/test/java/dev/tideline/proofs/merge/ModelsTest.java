@@ -219,8 +219,7 @@ class ModelsTest {
 
     /** Calls the function on every column that is not a key. */
     private static Plan.Grouped aggregate(BuiltIn function, List<Integer> keys, Type... types) {
-        Type result = Aggregates.bind(function, List.of(types).subList(keys.size(), types.length))
-                .resultType();
+        Type result = function == BuiltIn.SUM ? types[keys.size()] : Aggregates.resultType(function, List.of(types).subList(keys.size(), types.length));
         List<Integer> arguments =
                 IntStream.range(keys.size(), types.length).boxed().toList();
         return new Plan.Aggregate(
