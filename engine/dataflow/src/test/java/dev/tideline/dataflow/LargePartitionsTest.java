@@ -55,6 +55,6 @@ class LargePartitionsTest {
                         .sorted()
                         .toArray())
                 .isEqualTo(LongStream.range(0, ROWS).toArray());
-        assertThat(client.rows()).allMatch(row -> row.getLast().equals(1L));
+        assertThat(client.rows()).allMatch(row -> row.getLast().toString().equals("1"));
     }
 }

@@ -24,6 +24,7 @@ import dev.tideline.plan.rewrite.Rewriter;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -70,7 +71,7 @@ class LargeStateTest {
         assertThat(
                         answer(
                                 "SELECT count(*), sum(n), max(s) FROM (SELECT count(*) AS n, sum(x) AS s, min(x) + max(x) + max(hot) AS m FROM t GROUP BY y) g WHERE m >= 0"))
-                .containsExactly(List.of(ROWS, ROWS, ROWS - 1));
+                .containsExactly(List.of(ROWS, BigInteger.valueOf(ROWS), BigInteger.valueOf(ROWS - 1)));
         assertThat(spilledBytes()).isGreaterThan(NODES * BUDGET);
     }
 

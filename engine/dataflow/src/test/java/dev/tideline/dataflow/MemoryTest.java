@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.SimulatedNode;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -19,7 +20,7 @@ class MemoryTest {
         // One morsel's 144 million sums would not fit in a node's gigabyte.
         Trial trial = new Trial().table("t", 12_000, 1).on(Trial.BROADCAST);
         assertThat(trial.answer("SELECT count(*), sum(a.x + b.x) FROM t a, t b"))
-                .containsExactly(List.of(144_000_000L, 144_000_000L * 11_999));
+                .containsExactly(List.of(144_000_000L, BigInteger.valueOf(144_000_000L * 11_999)));
     }
 
     @Test

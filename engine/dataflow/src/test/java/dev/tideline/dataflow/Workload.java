@@ -13,6 +13,7 @@ import dev.tideline.plan.rewrite.Rewriter;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
+import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -226,7 +227,12 @@ final class Workload implements Subject {
         while (result.next()) {
             List<Object> row = new ArrayList<>();
             for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-                row.add(result.getObject(column) instanceof Number number ? (Object) number.longValue() : null);
+                // A sum of BIGINTs is wide there, as it is here.
+                Object value = result.getObject(column);
+                row.add(
+                        value instanceof Number number && !(value instanceof BigInteger)
+                                ? (Object) number.longValue()
+                                : value);
             }
             rows.add(row);
         }

@@ -46,7 +46,7 @@ class CreateAggregateTest extends SharedCluster {
     @Test
     void aRunningMeanIsProvedThoughItDividesAsItGoes() throws SQLException {
         assertThat(create("""
-                running_mean(x NUMERIC) RETURNS DOUBLE PRECISION STATE (mean NUMERIC, n BIGINT) LIFT (x, 1)
+                running_mean(x NUMERIC) RETURNS DECIMAL(38,18) STATE (mean NUMERIC, n BIGINT) LIFT (x, 1)
                 MERGE ((a.mean * a.n + b.mean * b.n) / (a.n + b.n), a.n + b.n) FINALIZE (mean)""")).startsWith("Proved");
         assertSameRows(
                 "SELECT depot, running_mean(charge) FROM parcels GROUP BY depot",

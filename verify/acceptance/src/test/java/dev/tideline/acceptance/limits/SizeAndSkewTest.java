@@ -96,7 +96,8 @@ class SizeAndSkewTest {
         long largest = Long.MAX_VALUE / rows;
         assertThat(cluster.query(0, many + "SELECT sum(x * 0 + %d)::bigint FROM t".formatted(largest)))
                 .containsExactly("" + largest * rows);
-        assertFails("22003", () -> cluster.query(0, many + "SELECT sum(x * 0 + %d)::bigint FROM t".formatted(largest + 1)));
+        assertFails(
+                "22003", () -> cluster.query(0, many + "SELECT sum(x * 0 + %d)::bigint FROM t".formatted(largest + 1)));
     }
 
     /** Table t has a different k in each row, and eight columns of eight bytes. */

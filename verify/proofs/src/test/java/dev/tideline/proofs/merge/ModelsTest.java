@@ -219,7 +219,9 @@ class ModelsTest {
 
     /** Calls the function on every column that is not a key. */
     private static Plan.Grouped aggregate(BuiltIn function, List<Integer> keys, Type... types) {
-        Type result = function == BuiltIn.SUM ? types[keys.size()] : Aggregates.resultType(function, List.of(types).subList(keys.size(), types.length));
+        Type result = function == BuiltIn.SUM
+                ? types[keys.size()]
+                : Aggregates.resultType(function, List.of(types).subList(keys.size(), types.length));
         List<Integer> arguments =
                 IntStream.range(keys.size(), types.length).boxed().toList();
         return new Plan.Aggregate(
