@@ -12,6 +12,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
@@ -30,6 +31,9 @@ record LocalNode(Path cluster, int number, int sqlPort) {
 
     Process launch(List<String> command) {
         try {
+            // The log quotes statements, and so perhaps data.
+            log().toFile().createNewFile();
+            Files.setPosixFilePermissions(log(), PosixFilePermissions.fromString("rw-------"));
             ProcessBuilder builder = new ProcessBuilder(command);
             builder.environment().remove(Protection.SECRET_VARIABLE);
             Process process = builder.redirectInput(new File("/dev/null"))

@@ -64,6 +64,7 @@ public final class Node {
         ObjectInputFilter.Config.setSerialFilter(_ -> ObjectInputFilter.Status.REJECTED);
         try {
             Heap.guard();
+            PrivateFolder.createOnlyPrivateFiles();
             start(NodeOptions.fromArguments(arguments), Runtime.getRuntime()::addShutdownHook);
         } catch (Exception | Error e) {
             LOG.error("The node could not start", e);
@@ -81,6 +82,7 @@ public final class Node {
         SqlListener listener = new SqlListener(options.sqlAddress(), logins, toClients, workingBytes);
         Readiness readiness = new Readiness(listener);
         HttpPort http = new HttpPort(options.httpAddress(), options.host(), toClients, logins, readiness::isReady);
+        PrivateFolder.secure(options.directory());
         FolderVersion.check(options.directory());
         if (keys.credentials().isPresent()) {
             Path file = Files.createDirectories(options.directory()).resolve("authority.pem");

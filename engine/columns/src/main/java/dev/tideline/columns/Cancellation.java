@@ -1,7 +1,6 @@
 package dev.tideline.columns;
 
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /**
  * Lets long loops notice that their result is no longer wanted. Whoever starts a piece of work says when it should stop,
@@ -33,8 +32,8 @@ public final class Cancellation {
         ScopedValue.where(CURRENT, signal).run(work);
     }
 
-    public static <T> T call(Signal signal, Supplier<T> work) {
-        return ScopedValue.where(CURRENT, signal).call(work::get);
+    public static <T, X extends Throwable> T call(Signal signal, ScopedValue.CallableOp<T, X> work) throws X {
+        return ScopedValue.where(CURRENT, signal).call(work);
     }
 
     /**

@@ -5,14 +5,21 @@ import dev.tideline.catalog.state.User;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Who must prove what, on the SQL port and the HTTP port alike. */
 public final class Logins {
     /** Whoever satisfies the verifier is that account. Nobody satisfies a decoy, which has none. */
     public record Challenge(Verifier verifier, Account account) {}
 
+    private static final Logger LOG = LoggerFactory.getLogger(Logins.class);
+
     private final Protection.Keys keys;
+    private final LoginThrottle throttle = new LoginThrottle(System::nanoTime, Logins::sleep);
     private volatile Catalog catalog;
 
     public Logins(Protection.Keys keys) {
@@ -37,6 +44,31 @@ public final class Logins {
                 ? keys.password().map(verifier -> new Challenge(verifier, Account.BUILT_IN))
                 : stored(name);
         return real.orElseGet(() -> new Challenge(Verifier.decoy(name), null));
+    }
+
+    /** Every password is tested through this, which slows guessing down and logs it. */
+    public boolean attempt(String name, InetAddress from, String port, BooleanSupplier isRight) {
+        boolean right = throttle.attempt(name, from, isRight);
+        if (!right) {
+            // Other names are left out, since people type passwords there.
+            boolean known = name.equals(Account.BUILT_IN.name())
+                    || catalog != null && catalog.local().users().find(name).isPresent();
+            LOG.warn(
+                    "Refused a login from {} on the {} port: wrong password for {}",
+                    from.getHostAddress(),
+                    port,
+                    known ? name : "an unknown user");
+        }
+        return right;
+    }
+
+    private static void sleep(long nanos) {
+        try {
+            Thread.sleep(Duration.ofNanos(nanos));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new SqlException(SqlState.CANCELLED, "The login was cancelled.");
+        }
     }
 
     private Optional<Challenge> stored(String name) {

@@ -53,22 +53,26 @@ final class Script {
 
     void run(String sql, Database database, Account account) throws IOException {
         try (Session session = new Session(database, account, browser, Map.of())) {
-            // As on the SQL port, a syntax error anywhere means that nothing runs.
-            List<Statements.Part> parts = Statements.locate(sql);
-            List<Request> requests = parts.stream().map(this::parse).toList();
-            String tag = "";
-            for (int index = 0; index < parts.size(); index++) {
-                offset = parts.get(index).offset();
-                tag = run(requests.get(index), session);
-                session.interruption().stopClock();
-            }
-            browser.report();
-            browser.send("final", tag);
+            session.interruption().run(() -> runAll(sql, session));
         } catch (StackOverflowError tooDeep) {
             fail(new SqlException(SqlState.RESOURCE_LIMIT, "The statement is nested too deeply."));
         } catch (RuntimeException | AssertionError | OutOfMemoryError failure) {
             fail(Errors.forClient("A statement from the console", failure));
         }
+    }
+
+    private void runAll(String sql, Session session) throws IOException {
+        // As on the SQL port, a syntax error anywhere means that nothing runs.
+        List<Statements.Part> parts = Statements.locate(sql);
+        List<Request> requests = parts.stream().map(this::parse).toList();
+        String tag = "";
+        for (int index = 0; index < parts.size(); index++) {
+            offset = parts.get(index).offset();
+            tag = run(requests.get(index), session);
+            session.interruption().stopClock();
+        }
+        browser.report();
+        browser.send("final", tag);
     }
 
     private Request parse(Statements.Part part) {

@@ -77,7 +77,8 @@ final class Guard {
         }
         if (given.length == 2) {
             Logins.Challenge challenge = logins.challenge(given[0]);
-            if (challenge.verifier().accepts(given[1])) {
+            if (logins.attempt(
+                    given[0], from, "HTTP", () -> challenge.verifier().accepts(given[1]))) {
                 return challenge.account();
             }
         }

@@ -3,11 +3,9 @@ package dev.tideline.server.http;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsParameters;
-import com.sun.net.httpserver.HttpsServer;
 import dev.tideline.catalog.state.User.Role;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.access.FairShares;
 import dev.tideline.server.access.Logins;
 import dev.tideline.transport.tls.Credentials;
 import dev.tideline.transport.tls.Identity;
@@ -15,51 +13,72 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
-import javax.net.ssl.SSLParameters;
+import org.eclipse.jetty.http.spi.JettyHttpServer;
+import org.eclipse.jetty.server.AbstractConnectionFactory;
+import org.eclipse.jetty.server.ConnectionFactory;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.handler.ContextHandlerCollection;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
 /**
  * The HTTP port, under TLS on a secured node. {@code /health} says that the process runs, and {@code /ready} that it
  * answers SQL. Those two are open to all. The only way to add a page is behind the {@link Guard}.
  */
 public final class HttpPort {
-    /** The JDK's server has no limits unless these properties give it some. */
-    private static final Map<String, String> LIMITS = Map.of(
-            "jdk.httpserver.maxConnections", "500",
-            "sun.net.httpserver.maxReqTime", "30",
-            "sun.net.httpserver.maxReqHeaderSize", "32768");
+    private static final int MOST_ANONYMOUS = 500;
+    private static final int MOST_REQUESTS = 500;
+    private static final int MOST_HEADER_BYTES = 32 << 10;
+    private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
 
     public interface Page {
         void serve(HttpExchange exchange, Account account) throws IOException;
     }
 
-    private final HttpServer server;
+    /** The longest path comes first among those that begin alike. */
+    private final Map<String, HttpHandler> routes = new ConcurrentSkipListMap<>(Comparator.reverseOrder());
+
     private final Guard guard;
+    private final HttpConnections connections = new HttpConnections(MOST_ANONYMOUS);
+    private final FairShares requests = new FairShares(MOST_REQUESTS, 0.5);
 
     public HttpPort(
             InetSocketAddress address, String host, Optional<Identity> identity, Logins logins, BooleanSupplier ready)
             throws IOException {
-        LIMITS.forEach(System.getProperties()::putIfAbsent);
-        server = identity.isPresent() ? secured(address, identity.get()) : HttpServer.create(address, 0);
+        // An idle socket takes no thread. A request does, so there are more threads than both limits allow requests.
+        QueuedThreadPool threads = new QueuedThreadPool(4 * (MOST_ANONYMOUS + MOST_REQUESTS), 2);
+        threads.setName("http");
+        threads.setDaemon(true);
+        Server jetty = new Server(threads);
+        jetty.addConnector(connector(jetty, address, identity));
+        jetty.setHandler(new ContextHandlerCollection());
+        HttpServer server = new JettyHttpServer(jetty, false);
+        server.bind(address, 0);
+        server.createContext("/", this::answer);
         guard = new Guard(logins, host);
-        route("/", exchange -> answerProbe(exchange, ready));
+        routes.put("/", exchange -> answerProbe(exchange, ready));
         serve(
                 "/whoami",
                 Role.READER,
                 (exchange, account) -> reply(exchange, HttpURLConnection.HTTP_OK, account.name()));
-        // A client that stalls in the middle of its request must not hold up the others.
-        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.start();
     }
 
     /** Serves all paths that begin so, to those who have logged in and hold the role. */
     public void serve(String path, Role role, Page page) {
-        route(path, exchange -> {
+        routes.put(path, exchange -> {
             if (guard.admit(exchange, role).orElse(null) instanceof Account account) {
-                page.serve(exchange, account);
+                serve(exchange, account, page);
             }
         });
     }
@@ -71,15 +90,32 @@ public final class HttpPort {
         exchange.getResponseBody().write(body);
     }
 
-    private void route(String path, HttpHandler handler) {
-        server.createContext(path, exchange -> {
-            try (exchange) {
-                exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-                exchange.getResponseHeaders().set("X-Frame-Options", "DENY");
-                exchange.getResponseHeaders().set("Cache-Control", "no-store");
-                handler.handle(exchange);
-            }
-        });
+    private void serve(HttpExchange exchange, Account account, Page page) throws IOException {
+        if (!requests.tryTake(account.id(), 1)) {
+            reply(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "Too many of your requests are running.");
+            return;
+        }
+        Runnable unprotect = connections.protect(exchange);
+        try {
+            page.serve(exchange, account);
+        } finally {
+            unprotect.run();
+            requests.giveBack(account.id(), 1);
+        }
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+            exchange.getResponseHeaders().set("X-Frame-Options", "DENY");
+            exchange.getResponseHeaders().set("Cache-Control", "no-store");
+            String path = String.valueOf(exchange.getRequestURI().getPath());
+            routes.get(routes.keySet().stream()
+                            .filter(path::startsWith)
+                            .findFirst()
+                            .orElse("/"))
+                    .handle(exchange);
+        }
     }
 
     private static void answerProbe(HttpExchange exchange, BooleanSupplier ready) throws IOException {
@@ -94,16 +130,29 @@ public final class HttpPort {
         }
     }
 
-    private static HttpServer secured(InetSocketAddress address, Identity identity) throws IOException {
-        HttpsServer server = HttpsServer.create(address, 0);
-        server.setHttpsConfigurator(new HttpsConfigurator(identity.context()) {
-            @Override
-            public void configure(HttpsParameters connection) {
-                SSLParameters parameters = getSSLContext().getDefaultSSLParameters();
-                parameters.setProtocols(new String[] {Credentials.PROTOCOL});
-                connection.setSSLParameters(parameters);
-            }
-        });
-        return server;
+    private ServerConnector connector(Server jetty, InetSocketAddress address, Optional<Identity> identity)
+            throws IOException {
+        HttpConfiguration http = new HttpConfiguration();
+        http.setSendServerVersion(false);
+        http.setRequestHeaderSize(MOST_HEADER_BYTES);
+        // Clients check the name on the certificate. A probe may well use an address that is not on it.
+        http.addCustomizer(new SecureRequestCustomizer(false));
+        ConnectionFactory[] layers = AbstractConnectionFactory.getFactories(
+                identity.map(HttpPort::tls).orElse(null), new HttpConnectionFactory(http));
+        ((AbstractConnectionFactory) layers[0]).addEventListener(connections);
+        ServerConnector connector = new ServerConnector(jetty, 1, 1, layers);
+        connector.setHost(address.getAddress().getHostAddress());
+        connector.setPort(address.getPort());
+        connector.setAcceptQueueSize(MOST_ANONYMOUS);
+        connector.setIdleTimeout(IDLE_LIMIT.toMillis());
+        connector.open();
+        return connector;
+    }
+
+    private static SslContextFactory.Server tls(Identity identity) {
+        SslContextFactory.Server tls = new SslContextFactory.Server();
+        tls.setSslContext(identity.context());
+        tls.setIncludeProtocols(Credentials.PROTOCOL);
+        return tls;
     }
 }

@@ -1,7 +1,9 @@
 package dev.tideline.server.session;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
@@ -16,6 +18,13 @@ public final class Interruption {
     /** The longest that a waiting statement goes without looking. */
     public static final int CHECK_MILLIS = 50;
 
+    /** Planning asks millions of times a second, and reading the clock would cost more than the rest. */
+    private static final int CHECKS_PER_LOOK = 16;
+
+    public interface Work {
+        void run() throws IOException;
+    }
+
     private static final long PROBE_NANOS = Duration.ofMillis(250).toNanos();
 
     private final Client client;
@@ -25,6 +34,7 @@ public final class Interruption {
     private long startNanos;
     private long timeoutNanos;
     private long probedNanos;
+    private int checks;
 
     Interruption(Client client) {
         this.client = client;
@@ -34,6 +44,14 @@ public final class Interruption {
     public void cancel() {
         cancelled = true;
         wake();
+    }
+
+    /** Runs work on the session's thread. Its parsing, planning and evaluating then stop for any of the three reasons. */
+    public void run(Work work) throws IOException {
+        Cancellation.call(this::look, () -> {
+            work.run();
+            return null;
+        });
     }
 
     /** Runs something that blocks and is safe to interrupt, such as a read of the catalog. */
@@ -63,11 +81,12 @@ public final class Interruption {
     }
 
     /** Does nothing if the statement's clock is already running. Zero means no timeout. */
-    void startClock(Duration timeout) {
+    public void startClock(Duration timeout) {
         if (!timing) {
             timing = true;
             startNanos = System.nanoTime();
             probedNanos = startNanos;
+            checks = 0;
             timeoutNanos = timeout.toNanos();
         }
     }
@@ -89,15 +108,30 @@ public final class Interruption {
     public Duration beforeWaiting() {
         client.flushRows();
         check();
+        checkClient();
         long now = System.nanoTime();
-        if (now - probedNanos >= PROBE_NANOS) {
-            probedNanos = now;
+        long left = timing && timeoutNanos > 0 ? startNanos + timeoutNanos - now : Long.MAX_VALUE;
+        return Duration.ofNanos(Math.clamp(left, 0, CHECK_MILLIS * 1_000_000L));
+    }
+
+    private void look() {
+        if (++checks % CHECKS_PER_LOOK == 0) {
+            // If the caller swallows the error, as constant folding does, the very next look throws again.
+            checks--;
+            check();
+            checkClient();
+            checks++;
+        }
+    }
+
+    private void checkClient() {
+        long now = System.nanoTime();
+        if (timing && now - probedNanos >= PROBE_NANOS) {
             if (client.hasGone()) {
                 throw new SqlException(SqlState.CANCELLED, "canceling statement because its client has gone");
             }
+            probedNanos = now;
         }
-        long left = timing && timeoutNanos > 0 ? startNanos + timeoutNanos - now : Long.MAX_VALUE;
-        return Duration.ofNanos(Math.clamp(left, 0, CHECK_MILLIS * 1_000_000L));
     }
 
     private synchronized void setSleeper(Thread thread) {

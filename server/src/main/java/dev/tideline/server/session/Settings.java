@@ -14,6 +14,8 @@ public final class Settings {
     /** The "options" that a client may send on connecting: {@code -c name=value} or {@code --name=value}. */
     private static final Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([^=\\s]+)=((?:\\\\.|[^\\s\\\\])*+)");
 
+    private static final int LONGEST_VALUE = 4096;
+
     private final Map<Setting, String> initial = new EnumMap<>(Setting.class);
     private final Map<Setting, String> values = new EnumMap<>(Setting.class);
 
@@ -58,7 +60,7 @@ public final class Settings {
         return Setting.duration(values.get(Setting.PROGRESS));
     }
 
-    Duration statementTimeout() {
+    public Duration statementTimeout() {
         return Setting.duration(values.get(Setting.STATEMENT_TIMEOUT));
     }
 
@@ -76,6 +78,11 @@ public final class Settings {
 
     void set(String name, String value) {
         Setting setting = Setting.named(name);
+        if (value.length() > LONGEST_VALUE) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER,
+                    "The value of \"%s\" may have at most %d characters.".formatted(setting.label, LONGEST_VALUE));
+        }
         try {
             values.put(setting, setting.check.apply(value));
             loadId = setting == Setting.LOAD_ID ? new LoadId() : loadId;

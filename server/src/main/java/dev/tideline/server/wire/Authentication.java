@@ -10,12 +10,9 @@ import dev.tideline.server.access.Verifier;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.Optional;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The login, in the PostgreSQL protocol. */
 final class Authentication {
-    private static final Logger LOG = LoggerFactory.getLogger(Authentication.class);
     private static final int OK = 0;
     private static final int SASL = 10;
     private static final int SASL_CONTINUE = 11;
@@ -36,19 +33,21 @@ final class Authentication {
         Account account = Account.BUILT_IN;
         if (!logins.needsNoPassword(user, from)) {
             Logins.Challenge challenge = logins.challenge(user);
-            if (!provesPassword(challenge.verifier(), in, out)) {
-                // The name is left out, since people type passwords there.
-                LOG.info("Refused a login from {}", from.getHostAddress());
+            Optional<String> proof = exchangeProofs(challenge.verifier(), in, out);
+            // The client learns nothing until its turn has come.
+            if (!logins.attempt(user, from, "SQL", proof::isPresent)) {
                 throw new SqlException(
                         SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
             }
+            out.begin('R').int32(SASL_FINAL).bytes(proof.get().getBytes(UTF_8)).end();
             account = challenge.account();
         }
         out.begin('R').int32(OK).end();
         return account;
     }
 
-    private boolean provesPassword(Verifier verifier, MessageReader in, MessageWriter out) throws IOException {
+    /** Returns this node's proof, not yet sent, if the client's was right. */
+    private Optional<String> exchangeProofs(Verifier verifier, MessageReader in, MessageWriter out) throws IOException {
         out.begin('R').int32(SASL);
         Scram.mechanisms(certificateHash).forEach(out::string);
         out.int8(0).end().flush();
@@ -61,10 +60,7 @@ final class Authentication {
                 .bytes(scram.challenge().getBytes(UTF_8))
                 .end()
                 .flush();
-        Optional<String> proof = scram.verify(WireMessage.utf8(response(in).rest()));
-        proof.ifPresent(ours ->
-                out.begin('R').int32(SASL_FINAL).bytes(ours.getBytes(UTF_8)).end());
-        return proof.isPresent();
+        return scram.verify(WireMessage.utf8(response(in).rest()));
     }
 
     private static WireMessage response(MessageReader in) throws IOException {

@@ -27,11 +27,25 @@ final class ConnectionHandler implements AutoCloseable {
     private static final String UNNAMED = "";
     private static final int MAX_NAMED = 10_000;
 
+    /** A message, the text decoded from it, and the copy in between. */
+    private static final long COPIES_OF_A_MESSAGE = 4;
+
+    /** What {@link ConnectionMemory} is charged for. */
+    private enum Kind {
+        MESSAGE,
+        SYNTAX_TREE,
+        STATEMENT,
+        PORTAL,
+        CURSOR
+    }
+
+    private record Held(Kind kind, String name) {}
+
     private final MessageReader in;
     private final MessageWriter out;
     private final Replies replies;
     private final Session session;
-    private final TextAllowance allowance;
+    private final ConnectionMemory memory;
     private final Map<String, Prepared> statements = new HashMap<>();
     private final Map<String, Portal> portals = new HashMap<>();
     private final Map<String, String> reportedSettings = new HashMap<>();
@@ -47,8 +61,8 @@ final class ConnectionHandler implements AutoCloseable {
             Database database,
             Account account,
             Map<String, String> startup,
-            TextAllowance allowance) {
-        this.allowance = allowance;
+            ConnectionMemory memory) {
+        this.memory = memory;
         this.in = in;
         this.out = out;
         this.replies = new Replies(in, out);
@@ -69,7 +83,7 @@ final class ConnectionHandler implements AutoCloseable {
 
     private void answerAll(BusyClients turnstile) throws IOException {
         sendReady();
-        for (WireMessage message = in.next(); message.type() != 'X'; message = in.next()) {
+        for (WireMessage message = nextMessage(); message.type() != 'X'; message = nextMessage()) {
             if (idle) {
                 turnstile.enter(this);
                 // A cancel that came while nothing ran was meant for something that is over.
@@ -93,17 +107,24 @@ final class ConnectionHandler implements AutoCloseable {
         }
     }
 
+    private WireMessage nextMessage() throws IOException {
+        Held message = new Held(Kind.MESSAGE, UNNAMED);
+        memory.release(message);
+        memory.release(new Held(Kind.SYNTAX_TREE, UNNAMED));
+        return in.next(length -> memory.tryCharge(message, COPIES_OF_A_MESSAGE * length));
+    }
+
     @Override
     public void close() {
         closePortals();
         session.close();
-        allowance.release();
+        memory.releaseIf(_ -> true);
     }
 
     private boolean attempt(WireMessage message) throws IOException {
         SqlException error;
         try {
-            handle(message);
+            session.interruption().run(() -> handle(message));
             return true;
         } catch (SqlException e) {
             error = e;
@@ -130,7 +151,7 @@ final class ConnectionHandler implements AutoCloseable {
 
     private void handle(WireMessage message) throws IOException {
         switch (message.type()) {
-            case 'Q' -> simpleQuery(allowance.take(message.string()));
+            case 'Q' -> simpleQuery(message.string());
             case 'P' -> parse(message);
             case 'B' -> bind(message);
             case 'D' -> describe(message.character(), message.string());
@@ -164,13 +185,19 @@ final class ConnectionHandler implements AutoCloseable {
     }
 
     private List<Excerpt> split(String text) {
+        beforeParsing(text);
         current = new Excerpt(text, 0);
         return Excerpt.split(text);
     }
 
+    private void beforeParsing(String text) {
+        session.interruption().startClock(session.settings().statementTimeout());
+        memory.charge(new Held(Kind.SYNTAX_TREE, UNNAMED), ConnectionMemory.parsedBytes(text));
+    }
+
     private void parse(WireMessage message) {
         String name = message.string();
-        List<Excerpt> parts = split(allowance.take(message.string()));
+        List<Excerpt> parts = split(message.string());
         if (parts.size() > 1) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
@@ -180,13 +207,21 @@ final class ConnectionHandler implements AutoCloseable {
         }
         checkRoom(statements);
         current = parts.isEmpty() ? Excerpt.NONE : parts.getFirst();
-        statements.put(name, new Prepared(current, types));
+        Prepared prepared = new Prepared(current, types);
+        memory.charge(new Held(Kind.STATEMENT, name), 2L * message.length() + 256);
+        statements.put(name, prepared);
         out.begin('1').end();
     }
 
     private void bind(WireMessage message) {
         String name = message.string();
         Prepared prepared = prepared(message.string());
+        // Decoded, the shortest value takes far more than its four bytes.
+        memory.charge(
+                new Held(Kind.PORTAL, name),
+                ConnectionMemory.parsedBytes(prepared.source().text())
+                        + 2L * message.length()
+                        + 16L * Math.min(message.length(), 1 << 18));
         FormatCodes formats = FormatCodes.read(message);
         boolean[] binary = formats.forEach(message.int16());
         List<Parameter> parameters = new ArrayList<>();
@@ -201,6 +236,7 @@ final class ConnectionHandler implements AutoCloseable {
     private void describe(char kind, String name) {
         if (kind == 'S') {
             Prepared prepared = prepared(name);
+            beforeParsing(prepared.source().text());
             Prepared.Description description = prepared.describe(session);
             out.begin('t').int16(description.parameters().size());
             description.parameters().forEach(type -> out.int32(type.oid));
@@ -231,6 +267,9 @@ final class ConnectionHandler implements AutoCloseable {
             out.begin('I').end();
         } else {
             portal.runOnce();
+            if (statement instanceof Statement.Declare declare && !session.hasCursor(declare.cursor())) {
+                memory.charge(new Held(Kind.CURSOR, declare.cursor()), ConnectionMemory.parsedBytes(current.text()));
+            }
             replies.complete(session.execute(portal.request()));
             followUp(statement);
         }
@@ -283,9 +322,18 @@ final class ConnectionHandler implements AutoCloseable {
         }
         out.begin('Z').int8(status).end();
         replies.flush();
-        allowance.release();
+        memory.releaseIf(holder -> !isKept((Held) holder));
         current = Excerpt.NONE;
         idle = true;
+    }
+
+    private boolean isKept(Held held) {
+        return switch (held.kind()) {
+            case MESSAGE, SYNTAX_TREE -> false;
+            case STATEMENT -> statements.containsKey(held.name());
+            case PORTAL -> portals.containsKey(held.name());
+            case CURSOR -> session.hasCursor(held.name());
+        };
     }
 
     private Prepared prepared(String name) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.util.function.IntPredicate;
 
 /** Cuts a socket's bytes into messages. */
 public final class MessageReader {
@@ -23,7 +24,12 @@ public final class MessageReader {
     }
 
     public WireMessage next() throws IOException {
-        return read((char) in.readUnsignedByte(), MAX_MESSAGE_BYTES);
+        return next(_ -> true);
+    }
+
+    /** If there is no room for a body of that length, it is skipped, and reading from the message fails with 53200. */
+    WireMessage next(IntPredicate hasRoom) throws IOException {
+        return read((char) in.readUnsignedByte(), MAX_MESSAGE_BYTES, hasRoom);
     }
 
     public boolean hasBytesReady() throws IOException {
@@ -32,7 +38,7 @@ public final class MessageReader {
 
     /** A stranger may send only small messages. The very first has no type. */
     WireMessage nextInHandshake(boolean typed) throws IOException {
-        return read(typed ? (char) in.readUnsignedByte() : 0, MAX_HANDSHAKE_BYTES);
+        return read(typed ? (char) in.readUnsignedByte() : 0, MAX_HANDSHAKE_BYTES, _ -> true);
     }
 
     /** Waits for the start of a message, and says whether it came in time. */
@@ -64,10 +70,14 @@ public final class MessageReader {
         }
     }
 
-    private WireMessage read(char type, int limit) throws IOException {
+    private WireMessage read(char type, int limit, IntPredicate hasRoom) throws IOException {
         int length = in.readInt() - Integer.BYTES;
         if (length < 0 || length > limit) {
             throw new ProtocolException("a message must have between 0 and " + limit + " bytes");
+        }
+        if (!hasRoom.test(length)) {
+            in.skipNBytes(length);
+            return WireMessage.skipped(type);
         }
         // This allocates as the bytes arrive, so a false length costs nothing.
         byte[] body = in.readNBytes(length);

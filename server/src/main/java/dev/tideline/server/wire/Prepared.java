@@ -10,6 +10,7 @@ import dev.tideline.server.session.Signature;
 import dev.tideline.sql.Planner.Parameter;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,14 +20,17 @@ final class Prepared {
     record Description(List<WireType> parameters, Optional<List<Column>> columns) {}
 
     private final Excerpt source;
-    private final Statement statement;
     private final List<WireType> declaredTypes;
+
+    /** A tree is a hundred times its text, and drivers keep hundreds of statements. So it is parsed again when need be. */
+    private WeakReference<Statement> parsed;
+
     private List<WireType> inferredTypes;
     private List<WireType> resultTypes;
 
     Prepared(Excerpt source, List<WireType> declaredTypes) {
         this.source = source;
-        this.statement = Statements.parse(source.text());
+        this.parsed = new WeakReference<>(Statements.parse(source.text()));
         this.declaredTypes = declaredTypes;
     }
 
@@ -35,6 +39,11 @@ final class Prepared {
     }
 
     Request with(List<Parameter> parameters) {
+        Statement statement = parsed.get();
+        if (statement == null) {
+            statement = Statements.parse(source.text());
+            parsed = new WeakReference<>(statement);
+        }
         return new Request(source.text(), statement, parameters);
     }
 

@@ -3,6 +3,8 @@ package dev.tideline.server.wire;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.access.AnonymousConnections;
+import dev.tideline.server.access.FairShares;
 import dev.tideline.server.access.Logins;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Session;
@@ -22,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -35,9 +36,6 @@ import org.slf4j.LoggerFactory;
 public final class SqlListener implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SqlListener.class);
     private static final int MAX_SESSIONS = 1000;
-    /** Room beyond the sessions, so that a full node can still say so, and still hears cancel requests. */
-    private static final int MAX_SOCKETS = MAX_SESSIONS + 100;
-
     private static final int HANDSHAKE_MILLIS = 30_000;
     private static final int STARTING_MILLIS = 1000;
     private static final long STACK_BYTES = 8 << 20;
@@ -45,8 +43,9 @@ public final class SqlListener implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket();
     private final Optional<ClientTls> tls;
     private final Authentication authentication;
-    private final Semaphore textMemory;
-    private final Semaphore sockets = new Semaphore(MAX_SOCKETS);
+    private final FairShares clientMemory;
+    private final FairShares sessions = new FairShares(MAX_SESSIONS, 0.9);
+    private final AnonymousConnections anonymous = new AnonymousConnections(MAX_SESSIONS);
     private final ScheduledThreadPoolExecutor evictions = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("sql-evictions").daemon().factory());
     private final BusyClients turnstile = new BusyClients();
@@ -57,7 +56,7 @@ public final class SqlListener implements AutoCloseable {
     /** Until {@link #serve}, clients are told that the node is starting. */
     public SqlListener(InetSocketAddress address, Logins logins, Optional<Identity> identity, long heapBytes)
             throws IOException {
-        this.textMemory = TextAllowance.forHeap(heapBytes);
+        this.clientMemory = new FairShares(heapBytes / 2, 0.5);
         this.tls = identity.map(ClientTls::new);
         this.authentication = new Authentication(logins, tls.flatMap(ClientTls::certificateHash));
         evictions.setRemoveOnCancelPolicy(true);
@@ -91,16 +90,15 @@ public final class SqlListener implements AutoCloseable {
         Thread.Builder threads =
                 Thread.ofPlatform().name("client-", 1).stackSize(STACK_BYTES).daemon();
         while (!listener.isClosed()) {
-            sockets.acquireUninterruptibly();
             try {
                 Socket socket = listener.accept();
+                anonymous.add(socket, socket.getInetAddress());
                 threads.start(() -> {
                     // Rows that are ready should not wait for a scan.
                     ShortTurns.forThisThread();
                     attend(socket);
                 });
             } catch (IOException e) {
-                sockets.release();
                 if (!listener.isClosed()) {
                     LOG.warn("Could not accept a client: {}", e.toString());
                     LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
@@ -126,6 +124,7 @@ public final class SqlListener implements AutoCloseable {
                         Account account = authentication.admit(
                                 startup.remove("user"), socket.getInetAddress(), startUp.in(), startUp.out());
                         eviction.cancel(false);
+                        anonymous.remove(socket);
                         converse(database, account, startup, startUp.in(), startUp.out());
                     }
                 }
@@ -140,7 +139,7 @@ public final class SqlListener implements AutoCloseable {
             LOG.debug("A client has gone: {}", e.toString());
         } finally {
             eviction.cancel(false);
-            sockets.release();
+            anonymous.remove(socket);
         }
     }
 
@@ -169,18 +168,19 @@ public final class SqlListener implements AutoCloseable {
     private void converse(
             Database database, Account account, Map<String, String> startup, MessageReader in, MessageWriter out)
             throws IOException {
-        if (sessionsByKey.size() >= MAX_SESSIONS) {
-            throw new SqlException(SqlState.RESOURCE_LIMIT, "This node has too many clients. Try another.");
+        if (!sessions.tryTake(account.id(), 1)) {
+            throw new SqlException(SqlState.RESOURCE_LIMIT, "You have too many connections to this node. Try another.");
         }
         startup.remove("database");
         long key = random.nextLong() >>> 1;
-        try (ConnectionHandler connectionHandler =
-                new ConnectionHandler(in, out, database, account, startup, new TextAllowance(textMemory))) {
+        try (ConnectionHandler connectionHandler = new ConnectionHandler(
+                in, out, database, account, startup, new ConnectionMemory(clientMemory, account.id()))) {
             sessionsByKey.put(key, connectionHandler.session());
             out.begin('K').int64(key).end();
             connectionHandler.run(turnstile);
         } finally {
             sessionsByKey.remove(key);
+            sessions.giveBack(account.id(), 1);
         }
     }
 }

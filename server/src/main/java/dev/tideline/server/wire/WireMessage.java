@@ -8,12 +8,22 @@ import java.nio.charset.StandardCharsets;
 
 /** One message of the PostgreSQL protocol, read from front to back. */
 public final class WireMessage {
+    private static final byte[] SKIPPED = {};
+
     private final char type;
     private final ByteBuffer body;
 
     WireMessage(char type, byte[] body) {
         this.type = type;
         this.body = ByteBuffer.wrap(body);
+    }
+
+    static WireMessage skipped(char type) {
+        return new WireMessage(type, SKIPPED);
+    }
+
+    int length() {
+        return body.limit();
     }
 
     public char type() {
@@ -77,6 +87,9 @@ public final class WireMessage {
     }
 
     private ByteBuffer having(int length) {
+        if (body.array() == SKIPPED) {
+            throw ConnectionMemory.exhausted();
+        }
         if (length < 0 || length > body.remaining()) {
             throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a message is shorter than its content claims");
         }

@@ -65,6 +65,7 @@ class ModuleOrderTest {
         confine("org.apache.calcite..", "sql");
         confine("org.apache.ratis..", "catalog");
         confine("io.netty..", "transport");
+        confine("org.eclipse.jetty..", "server");
         confine("com.microsoft.z3..", "solver");
         confine("org.duckdb..", "bench");
     }

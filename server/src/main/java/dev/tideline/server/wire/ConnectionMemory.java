@@ -1,0 +1,87 @@
+package dev.tideline.server.wire;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.server.access.FairShares;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * What one client makes its gateway hold, besides running queries: the message that is arriving, syntax trees, prepared
+ * statements, portals and cursors. A little is free, so that ordinary statements get in whatever other connections
+ * hold. The rest comes out of its user's share.
+ */
+final class ConnectionMemory {
+    private static final long FREE_BYTES = 256 << 10;
+
+    /** A syntax tree is far larger than its text. These hold for long lists of VALUES, with some room. */
+    private static final int BYTES_PER_TOKEN = 200;
+
+    private static final int BYTES_PER_CHARACTER = 6;
+
+    private final FairShares shares;
+    private final long user;
+    private final Map<Object, Long> charges = new HashMap<>();
+    private long heldBytes;
+
+    ConnectionMemory(FairShares shares, long user) {
+        this.shares = shares;
+        this.user = user;
+    }
+
+    static SqlException exhausted() {
+        return new SqlException(
+                SqlState.RESOURCE_LIMIT,
+                "Your statements need more memory than this node can give one user. "
+                        + "Close some statements or cursors, split this one, or use COPY.");
+    }
+
+    /** Sets what something costs, in place of what it cost before. */
+    void charge(Object holder, long bytes) {
+        if (!tryCharge(holder, bytes)) {
+            throw exhausted();
+        }
+    }
+
+    boolean tryCharge(Object holder, long bytes) {
+        if (!tryHold(heldBytes + bytes - charges.getOrDefault(holder, 0L))) {
+            return false;
+        }
+        charges.put(holder, bytes);
+        return true;
+    }
+
+    void release(Object holder) {
+        if (charges.remove(holder) instanceof Long bytes) {
+            tryHold(heldBytes - bytes);
+        }
+    }
+
+    void releaseIf(Predicate<Object> isOver) {
+        charges.keySet().stream().filter(isOver).toList().forEach(this::release);
+    }
+
+    /** What parsing the text will take. It errs high: every word and every sign counts as a token, even inside a string. */
+    static long parsedBytes(String text) {
+        long tokens = 0;
+        boolean inWord = false;
+        for (int i = 0; i < text.length(); i++) {
+            boolean wordy = Character.isLetterOrDigit(text.charAt(i));
+            tokens += (wordy ? inWord : Character.isWhitespace(text.charAt(i))) ? 0 : 1;
+            inWord = wordy;
+        }
+        return tokens * BYTES_PER_TOKEN + (long) text.length() * BYTES_PER_CHARACTER;
+    }
+
+    private boolean tryHold(long bytes) {
+        long more = Math.max(bytes, FREE_BYTES) - Math.max(heldBytes, FREE_BYTES);
+        if (more < 0) {
+            shares.giveBack(user, -more);
+        } else if (more > 0 && !shares.tryTake(user, more)) {
+            return false;
+        }
+        heldBytes = bytes;
+        return true;
+    }
+}
