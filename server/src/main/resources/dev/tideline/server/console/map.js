@@ -29,35 +29,35 @@ const byPartition = delays => new Map(delays.flatMap(delay => delay.partitions.m
 function paint(cells, read, isCrowded) {
   const owed = byPartition(read.delays);
   const hedged = byPartition([...read.hedged, ...read.delays.filter(delay => delay.alsoAsked.length > 0)]);
-  while (cells.childElementCount > read.units.length) cells.lastChild.remove();
-  cells.append(...read.units.slice(cells.childElementCount).map(() => html('i')));
-  const columns = Math.max(read.units.length <= 200 ? 25 : isCrowded ? 50 : 40, Math.ceil(Math.sqrt(2 * read.units.length)));
+  while (cells.childElementCount > read.splits.length) cells.lastChild.remove();
+  cells.append(...read.splits.slice(cells.childElementCount).map(() => html('i')));
+  const columns = Math.max(read.splits.length <= 200 ? 25 : isCrowded ? 50 : 40, Math.ceil(Math.sqrt(2 * read.splits.length)));
   cells.style.setProperty('--columns', columns);
   cells.classList.toggle('dense', columns > 40);
-  read.units.forEach((units, partition) => {
+  read.splits.forEach((splits, partition) => {
     const cell = cells.children[partition];
     const delay = owed.get(partition);
-    const state = units === 0 ? 'skipped' : read.counted[partition] === units ? 'counted' : !delay ? '' : delay.down ? 'down' : 'late';
+    const state = splits === 0 ? 'skipped' : read.counted[partition] === splits ? 'counted' : !delay ? '' : delay.down ? 'down' : 'late';
     cell.className = `cell ${state}${hedged.has(partition) ? ' hedged' : ''}`;
-    cell.style.setProperty('--share', `${(100 * read.counted[partition]) / (units || 1)}%`);
-    cell.title = `Partition ${partition}: ${read.counted[partition]} of ${count(units, 'unit')}${delay ? `, owed by node ${delay.node}` : ''}`;
+    cell.style.setProperty('--share', `${(100 * read.counted[partition]) / (splits || 1)}%`);
+    cell.title = `Partition ${partition}: ${read.counted[partition]} of ${count(splits, 'unit')}${delay ? `, owed by node ${delay.node}` : ''}`;
   });
 }
 
 /** Delays are looked for only now and then, so some of what they name may have come since. */
 function stillOwed(read) {
   const delays = read.delays
-    .map(delay => ({ ...delay, partitions: delay.partitions.filter(partition => read.counted[partition] < read.units[partition]) }))
+    .map(delay => ({ ...delay, partitions: delay.partitions.filter(partition => read.counted[partition] < read.splits[partition]) }))
     .filter(delay => delay.partitions.length > 0 || !read.table);
   return { ...read, delays };
 }
 
 function drawRead(panel, read, isCrowded) {
   const [heading, cells, list] = panel.children;
-  const whole = read.units.filter((units, partition) => read.counted[partition] === units).length;
+  const whole = read.splits.filter((splits, partition) => read.counted[partition] === splits).length;
   heading.replaceChildren(
     html('b', {}, read.table || 'Shuffle'),
-    html('span', {}, read.table && `${number(whole)} of ${count(read.units.length, 'partition')}`));
+    html('span', {}, read.table && `${number(whole)} of ${count(read.splits.length, 'partition')}`));
   paint(cells, read, isCrowded);
   list.replaceChildren(...lines(read));
 }
