@@ -16,7 +16,7 @@ public record Type(Kind kind, int precision, int scale) {
         INTERVAL
     }
 
-    /** How values are held in a {@link Vector}, and boxed outside one. */
+    /** How values are held in a {@link Vector}, and boxed outside one. Segments store the position: add at the end. */
     public enum Layout {
         /** {@link Long}: booleans as 0 and 1, dates as days and timestamps as microseconds since 1970, decimals unscaled. */
         LONG,

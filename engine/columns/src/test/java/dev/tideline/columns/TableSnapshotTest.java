@@ -1,5 +1,8 @@
 package dev.tideline.columns;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Arrays;
+import dev.tideline.columns.wire.UnknownTagException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.table.ColumnStatistics;
@@ -77,6 +80,14 @@ class TableSnapshotTest {
         assertThat(after.pages(1))
                 .containsAll(before.pages(1).subList(0, before.pages(1).size() - 1));
         assertThat(after.pages().map(SegmentPage::digest)).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aPageWithASectionThatThisBuildDoesNotKnowIsRefused() {
+        var segment = new Segment(1, 1, 0, 9, 9, List.of(ColumnStatistics.EMPTY), List.of(0));
+        byte[] page = new TableSnapshot(TABLE, List.of(segment)).pages(0).getFirst().encoded();
+        assertThatThrownBy(() -> SegmentPage.decode(Arrays.copyOf(page, page.length + 1)))
+                .isInstanceOf(UnknownTagException.class);
     }
 
     private Segment segment(int partition) {

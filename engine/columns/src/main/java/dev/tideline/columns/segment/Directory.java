@@ -19,6 +19,9 @@ import java.util.zip.CRC32C;
  * directory = "TIDESEG", version byte, directory's length, rows, column layouts, each chunk's length and checksum
  * </pre>
  *
+ * <p>Columns are in the order of their {@linkplain dev.tideline.columns.table.Table ids}. A later format keeps the first
+ * sixteen bytes and the checksum's meaning, so that this build can tell its files from damaged ones.
+ *
  * @param offsets where each chunk starts, and then where the file ends
  */
 record Directory(int rows, List<Type.Layout> layouts, long[] offsets, long[] checksums) {
@@ -48,12 +51,12 @@ record Directory(int rows, List<Type.Layout> layouts, long[] offsets, long[] che
         if (mark << 8 != MAGIC << 8) {
             throw new IOException("it is not a segment");
         }
+        byte[] bytes = content.read(0, LittleEndian.getLong(prefix, Long.BYTES));
         if (mark >>> 56 != VERSION) {
-            throw new IOException(
-                    "it is in segment format " + (mark >>> 56) + ", and this build reads only " + VERSION);
+            String problem = "it is in segment format " + (mark >>> 56) + ", and this build reads only " + VERSION;
+            throw checksum(bytes) == checksum ? new NotReadException(problem) : new IOException(problem);
         }
-        long length = LittleEndian.getLong(prefix, Long.BYTES);
-        WireReader in = new WireReader(verified(content.read(0, length), checksum));
+        WireReader in = new WireReader(verified(bytes, checksum));
         in.readBytes(PREFIX_BYTES);
         int rows = in.readBelow(Integer.MAX_VALUE);
         Type.Layout[] layouts = new Type.Layout[in.readBelow(in.remaining() + 1)];
@@ -66,10 +69,13 @@ record Directory(int rows, List<Type.Layout> layouts, long[] offsets, long[] che
         }
         long[] checksums = new long[(int) chunks];
         long[] offsets = new long[checksums.length + 1];
-        offsets[0] = length;
+        offsets[0] = bytes.length;
         for (int chunk = 0; chunk < checksums.length; chunk++) {
             offsets[chunk + 1] = offsets[chunk] + in.readUnsigned();
             checksums[chunk] = in.readFixed();
+        }
+        if (in.remaining() > 0) {
+            throw new NotReadException("its directory has more in it than this build knows");
         }
         if (offsets[checksums.length] != content.length()) {
             throw new IOException("it has the wrong length");

@@ -9,11 +9,15 @@ import java.nio.file.attribute.BasicFileAttributes;
 
 /**
  * A read failed for a reason that says nothing about the file: the process had no descriptor, memory or permission
- * for it. Such a failure meets every file at once, so taking it for damage would strike off a whole node's copies.
+ * for it, or a later build wrote it. Such a failure meets every file at once, so taking it for damage would strike off a whole node's copies.
  */
 public final class NotReadException extends IOException {
     private NotReadException(IOException cause) {
         super(cause.getMessage(), cause);
+    }
+
+    NotReadException(String problem) {
+        super(problem);
     }
 
     /** The failure itself if the file is to blame. Java gives no error numbers, and their texts depend on the locale. */

@@ -1,5 +1,8 @@
 package dev.tideline.columns.segment;
 
+import java.util.Objects;
+import java.util.Collections;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.Vector;
@@ -78,9 +81,18 @@ public final class SegmentReader {
         return shelf.directory.rows();
     }
 
+    /** As {@link #chunk(int, int)}, but all NULL if the column was added to the table after this was written. */
+    public Chunk chunk(int stripe, int column, Type type) {
+        if (column < columns()) {
+            return chunk(stripe, column);
+        }
+        int rows = shelf.directory.stripeRows(stripe);
+        return Chunk.decode(Chunk.encode(Vector.of(type, Collections.nCopies(rows, null))), type.layout(), rows);
+    }
+
     /** One column of a stripe, the rows from {@code stripe * Chunk.MAX_ROWS}. */
     public Chunk chunk(int stripe, int column) {
-        int index = stripe * shelf.directory.layouts().size() + column;
+        int index = stripe * columns() + Objects.checkIndex(column, columns());
         Chunk chunk = shelf.slots[index].get();
         chunk = chunk != null ? chunk : held.get(index);
         if (chunk == null) {
@@ -96,7 +108,9 @@ public final class SegmentReader {
         Map<Integer, Chunk> fetched = new HashMap<>();
         for (int stripe = fromRow / Chunk.MAX_ROWS; stripe < Math.ceilDiv(toRow, Chunk.MAX_ROWS); stripe++) {
             for (int column : columns) {
-                fetched.put(stripe * shelf.directory.layouts().size() + column, chunk(stripe, column));
+                if (column < columns()) {
+                    fetched.put(stripe * columns() + column, chunk(stripe, column));
+                }
             }
         }
         held = fetched;
@@ -114,7 +128,7 @@ public final class SegmentReader {
 
     /** Reads all of it into the cache. */
     public void preload() {
-        int columns = shelf.directory.layouts().size();
+        int columns = columns();
         for (int index = 0; index < shelf.slots.length; index++) {
             chunk(index / columns, index % columns);
         }
@@ -122,7 +136,7 @@ public final class SegmentReader {
 
     /** Every row, in order. This is for rewriting a segment, so it leaves the cache alone. */
     public List<Batch> readAll() {
-        Chunk[] chunks = new Chunk[shelf.directory.layouts().size()];
+        Chunk[] chunks = new Chunk[columns()];
         Selection selection = new Selection();
         Slice slice = new Slice(selection);
         List<Batch> batches = new ArrayList<>();
@@ -140,6 +154,10 @@ public final class SegmentReader {
             }
         }
         return batches;
+    }
+
+    private int columns() {
+        return shelf.directory.layouts().size();
     }
 
     private static Exception findFlaw(Content content, long checksum) {

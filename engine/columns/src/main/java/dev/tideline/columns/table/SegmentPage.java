@@ -1,5 +1,6 @@
 package dev.tideline.columns.table;
 
+import dev.tideline.columns.wire.UnknownTagException;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.columns.wire.WireReader;
@@ -15,7 +16,8 @@ import java.util.stream.IntStream;
 
 /**
  * The records of some neighbouring segments of one partition, packed column by column into one array. Immutable, so
- * snapshots share it, and the same bytes serve in memory, on disk and on the wire.
+ * snapshots share it, and the same bytes serve in memory, on disk and on the wire. It can grow by sections at its end,
+ * which a build that does not know them refuses.
  */
 public final class SegmentPage {
     public static final int MOST_SEGMENTS = 128;
@@ -54,6 +56,13 @@ public final class SegmentPage {
         columns = in.readCount();
         if (size == 0) {
             throw new MalformedException("A page has no segments");
+        }
+        in.readInts(size);
+        for (int section = 0; section <= columns; section++) {
+            in.skip(in.readCount());
+        }
+        if (in.remaining() > 0) {
+            throw new UnknownTagException("the last section of a page of segments");
         }
         long allRows = 0;
         long allBytes = 0;

@@ -7,6 +7,10 @@ import java.util.List;
 /**
  * A table's definition.
  *
+ * <p>A column's id is its ordinal here, and never changes, as with PostgreSQL's {@code attnum}. Segments and their
+ * statistics know columns by nothing else. So a new column goes at the end, and reads as NULL in the segments written
+ * before it; a dropped one must keep its place; and a name can change freely.
+ *
  * @param id never reused, so a table dropped and created again is another table
  * @param partitionKey the columns whose hash picks a row's partition; empty if rows go anywhere
  */

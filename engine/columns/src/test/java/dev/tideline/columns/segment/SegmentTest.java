@@ -1,5 +1,6 @@
 package dev.tideline.columns.segment;
 
+import dev.tideline.columns.LittleEndian;
 import static dev.tideline.columns.RandomRows.TYPES;
 import static dev.tideline.columns.RandomRows.rows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -120,6 +121,26 @@ class SegmentTest {
         assertThatThrownBy(() -> SegmentReader.of(segment.bytes(), segment.checksum()))
                 .isInstanceOf(SegmentUnavailableException.class)
                 .hasMessageContaining("segment format 99");
+    }
+
+    @Test
+    void anIntactFileOfALaterBuildIsRefusedButIsNotDamage(@TempDir Path folder) throws IOException {
+        byte[] own = numbers(1, 2, 3).bytes();
+        int length = (int) LittleEndian.getLong(own, Long.BYTES);
+        byte[] laterVersion = own.clone();
+        laterVersion[7]++;
+        byte[] longerDirectory = Arrays.copyOf(own, own.length + 1);
+        System.arraycopy(own, length, longerDirectory, length + 1, own.length - length);
+        LittleEndian.putLong(longerDirectory, Long.BYTES, length + 1);
+        for (byte[] later : List.of(laterVersion, longerDirectory)) {
+            long checksum = Directory.checksum(Arrays.copyOf(later, (int) LittleEndian.getLong(later, Long.BYTES)));
+            Path file = Files.write(folder.resolve("segment"), later);
+            AtomicInteger reports = new AtomicInteger();
+            assertThatThrownBy(() -> SegmentReader.open(file, checksum, new ChunkCache(0), reports::incrementAndGet))
+                    .isInstanceOf(SegmentUnavailableException.class);
+            assertThat(reports).hasValue(0);
+            assertThatThrownBy(() -> SegmentReader.verify(file, checksum)).isInstanceOf(NotReadException.class);
+        }
     }
 
     /** Files of this version are on disks. A change to their bytes needs a new version, and a reader for both. */

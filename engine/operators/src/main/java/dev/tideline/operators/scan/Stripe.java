@@ -1,5 +1,6 @@
 package dev.tideline.operators.scan;
 
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.LongVector;
@@ -23,6 +24,7 @@ final class Stripe {
     /** Room for a bit for each of the slice's rows that passes a filter. */
     final long[] passed = new long[Slice.PASSED_WORDS];
 
+    private final Table table;
     private final List<Integer> ordinals;
     private final Chunk[] chunks;
     private final BitSet fetched = new BitSet();
@@ -33,6 +35,7 @@ final class Stripe {
     private Slice trial;
 
     Stripe(Plan.Scan scan) {
+        table = scan.table();
         ordinals = scan.ordinals();
         placeColumn = ordinals.indexOf(scan.table().placeOrdinal());
         chunks = new Chunk[ordinals.size()];
@@ -63,7 +66,8 @@ final class Stripe {
         if (chunks[column] == null) {
             Cancellation.check();
             fetched.set(column);
-            chunks[column] = segment.chunk(number, ordinals.get(column));
+            int ordinal = ordinals.get(column);
+chunks[column] = segment.chunk(number, ordinal, table.column(ordinal).type());
         }
         return chunks[column];
     }

@@ -1,5 +1,8 @@
 package dev.tideline.operators.scan;
 
+import dev.tideline.columns.Column;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.chunk.Chunk;
 import static dev.tideline.plan.Expressions.test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -268,6 +271,22 @@ class ScannerTest {
             case GREATER_OR_EQUAL -> truth(!anyNull, !anyNull && order >= 0);
             default -> throw new AssertionError(call);
         };
+    }
+
+    @Test
+    void columnsAddedSinceASegmentWasWrittenAreNull() {
+        long[] values = new long[Chunk.MAX_ROWS + 5];
+        Batch written = new Batch(values.length, List.of(new LongVector(values, null, values.length)));
+        EncodedSegment encoded = SegmentWriter.encode(List.of(Type.BIGINT), List.of(written));
+        SegmentReader segment = SegmentReader.of(encoded.bytes(), encoded.checksum());
+        for (Type type : List.of(Type.BIGINT, Type.DOUBLE, Type.TEXT, Type.decimal(30, 0))) {
+            List<Column> columns = List.of(new Column("old", Type.BIGINT, true), new Column("added", type, true));
+            var wider = new Plan.Scan(new Table(1, "t", columns, List.of(), 1), List.of(0, 1));
+            var isNull = new Expression.Call(Function.IS_NULL, List.of(new Expression.Reference(1, type)), Type.BOOLEAN);
+            List<Batch> read = scan(new Scanner(wider, isNull, List.of(1), List.of()), segment, 0, values.length);
+            assertThat(read.stream().mapToInt(Batch::size).sum()).isEqualTo(values.length);
+            assertThat(read).allMatch(batch -> batch.column(0).layout() == type.layout());
+        }
     }
 
     private static Long truth(boolean known, boolean value) {
