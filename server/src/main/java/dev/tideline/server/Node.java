@@ -124,6 +124,7 @@ public final class Node {
         Thread.ofPlatform().name("scan-warm-up").daemon().start(Chunk::warmUp);
         LOG.info("Node {} is catching up with its cluster", catalog.self());
         catalog.awaitReady(provenance::check);
+        catalog.recordRevision();
         catalog.nameRack(options.rack());
         try {
             storage.reconcile();

@@ -18,6 +18,8 @@ import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Revisions;
+import dev.tideline.columns.wire.Versions;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Transport;
 import dev.tideline.transport.tls.Credentials;
@@ -142,6 +144,14 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         }
     }
 
+    /** Records this build's revision, if that is news. Blocks, however long it takes. */
+    public void recordRevision() throws InterruptedException {
+        while (local().members().get(self()).revision() != Versions.REVISION) {
+            submit(new Command.SetRevision(self(), Versions.REVISION));
+            checkOpen();
+        }
+    }
+
     /** Before a planned stop: spares the cluster an election, if this node leads. Blocks. */
     public void handOverLead() throws IOException {
         succession.handOverLead();
@@ -186,6 +196,9 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         try {
             if (!(fresh.tryReadUnhurried() instanceof CatalogState before)) {
                 return new Outcome.NotSaved(fresh.unreachable());
+            }
+            if (Revisions.refusal(before, command).orElse(null) instanceof Outcome refusal) {
+                return refusal;
             }
             List<Entry> entries = Entry.of(command, before.version());
             for (Entry entry : entries) {

@@ -1,17 +1,17 @@
 package dev.tideline.columns;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Arrays;
-import dev.tideline.columns.wire.UnknownTagException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.wire.UnknownTagException;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +85,8 @@ class TableSnapshotTest {
     @Test
     void aPageWithASectionThatThisBuildDoesNotKnowIsRefused() {
         var segment = new Segment(1, 1, 0, 9, 9, List.of(ColumnStatistics.EMPTY), List.of(0));
-        byte[] page = new TableSnapshot(TABLE, List.of(segment)).pages(0).getFirst().encoded();
+        byte[] page =
+                new TableSnapshot(TABLE, List.of(segment)).pages(0).getFirst().encoded();
         assertThatThrownBy(() -> SegmentPage.decode(Arrays.copyOf(page, page.length + 1)))
                 .isInstanceOf(UnknownTagException.class);
     }

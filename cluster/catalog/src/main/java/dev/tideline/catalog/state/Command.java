@@ -60,6 +60,9 @@ public sealed interface Command {
 
     record NameRack(int node, String rack) implements Repost {}
 
+    /** The node has started with a build of another revision. */
+    record SetRevision(int node, int revision) implements Repost {}
+
     /** Refused if too few nodes would be left. */
     record Drain(int node) implements Repost {}
 

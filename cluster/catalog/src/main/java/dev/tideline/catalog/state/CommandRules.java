@@ -264,7 +264,9 @@ final class CommandRules {
         }
         List<Member> grown = new ArrayList<>(members);
         var posting = new Member.Posting(version, Member.NO_RACK, Member.Duty.ACTIVE);
-        grown.add(new Member(members.size(), host, port, false, List.of(posting)));
+        // Until it says otherwise, so that a newcomer holds nobody back.
+        int revision = Member.commonRevision(members);
+        grown.add(new Member(members.size(), host, port, false, List.of(posting), revision));
         members = List.copyOf(grown);
         return saved(members.size() - 1);
     }

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.wire.Versions;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -7,8 +8,9 @@ import java.util.stream.Stream;
  * A node of the cluster, with its transport's address. Numbers run from 0 and are never reused.
  *
  * @param postings oldest first. Placement replays them, which is why a change moves little.
+ * @param revision the {@link Versions#REVISION} of its build, when it last started
  */
-public record Member(int number, String host, int port, boolean voter, List<Posting> postings) {
+public record Member(int number, String host, int port, boolean voter, List<Posting> postings, int revision) {
     public static final String NO_RACK = "";
 
     public enum Duty {
@@ -28,6 +30,19 @@ public record Member(int number, String host, int port, boolean voter, List<Post
         this(number, host, port, voter, List.of(new Posting(0, NO_RACK, Duty.ACTIVE)));
     }
 
+    public Member(int number, String host, int port, boolean voter, List<Posting> postings) {
+        this(number, host, port, voter, postings, Versions.REVISION);
+    }
+
+    /** The latest revision that all of them can read. A drained node may have gone for good, and does not count. */
+    static int commonRevision(List<Member> members) {
+        return members.stream()
+                .filter(member -> member.duty() != Duty.DRAINED)
+                .mapToInt(Member::revision)
+                .min()
+                .orElse(0);
+    }
+
     public String rack() {
         return postings.getLast().rack();
     }
@@ -45,7 +60,11 @@ public record Member(int number, String host, int port, boolean voter, List<Post
     }
 
     Member withVote(boolean votes) {
-        return new Member(number, host, port, votes, postings);
+        return new Member(number, host, port, votes, postings, revision);
+    }
+
+    Member withRevision(int changed) {
+        return new Member(number, host, port, voter, postings, changed);
     }
 
     Member posted(long version, String rack, Duty duty) {
@@ -53,6 +72,6 @@ public record Member(int number, String host, int port, boolean voter, List<Post
             return this;
         }
         Stream<Posting> all = Stream.concat(postings.stream(), Stream.of(new Posting(version, rack, duty)));
-        return new Member(number, host, port, voter, all.toList());
+        return new Member(number, host, port, voter, all.toList(), revision);
     }
 }

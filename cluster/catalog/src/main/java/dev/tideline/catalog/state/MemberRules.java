@@ -6,7 +6,7 @@ import dev.tideline.columns.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The rules for racks and drains. Each gives the members after a command, or refuses by throwing. */
+/** The rules for racks, revisions and drains. Each gives the members after a command, or refuses by throwing. */
 record MemberRules(List<Member> members, long version) {
     /** Enough for five voters, and for three copies while two nodes are down. */
     private static final int FEWEST_ACTIVE = 5;
@@ -18,6 +18,7 @@ record MemberRules(List<Member> members, long version) {
         Member old = members.get(command.node());
         Member changed = switch (command) {
             case Command.NameRack(int _, String rack) -> old.posted(version, rack, old.duty());
+            case Command.SetRevision(int _, int revision) -> old.withRevision(revision);
             case Command.Drain _ -> old.isActive() ? drain(old) : old;
             case Command.Resume _ -> old.posted(version, old.rack(), Duty.ACTIVE);
             case Command.FinishDrain(int _, long began) ->

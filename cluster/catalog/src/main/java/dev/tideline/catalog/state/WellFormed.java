@@ -3,6 +3,7 @@ package dev.tideline.catalog.state;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.wire.Since;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +21,9 @@ final class WellFormed {
             case Optional<?> optional -> optional.ifPresent(WellFormed::check);
             case Record record -> {
                 for (RecordComponent component : record.getClass().getRecordComponents()) {
-                    if (!component.getName().equals("loadId")) {
+                    // A command that was logged before a component was added has none, and must be applied as it was
+                    // then.
+                    if (!component.getName().equals("loadId") && !component.isAnnotationPresent(Since.class)) {
                         check(read(component, record));
                     }
                 }

@@ -8,6 +8,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.wire.Versions;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +34,25 @@ class MemberRulesTest {
         assertRefused(new Command.Drain(4));
         apply(new Command.Resume(5));
         apply(new Command.Drain(4)).orThrow();
+    }
+
+    @Test
+    void whatARevisionAddedWaitsForEveryNodeThatIsNotDrained() {
+        int next = Versions.REVISION + 1;
+        IntStream.range(0, 5).forEach(node -> apply(new Command.SetRevision(node, next)));
+        assertThat(Revisions.refusal(state, Versions.REVISION)).isEmpty();
+        assertThat(Revisions.refusal(state, next).orElseThrow().toString()).contains("[5]");
+
+        long began = apply(new Command.Drain(5)).orThrow().version();
+        assertThat(Revisions.refusal(state, next)).isPresent();
+        apply(new Command.FinishDrain(5, began));
+        apply(new Command.Join("later", 6));
+        apply(new Command.NameRack(0, "a"));
+        apply(new Command.ChangeVoter(List.of(0, 1, 2, 3, 4), 1, false));
+        assertThat(Revisions.refusal(state, next)).isEmpty();
+
+        apply(new Command.SetRevision(2, Versions.REVISION));
+        assertThat(Revisions.refusal(state, next).orElseThrow().toString()).contains("[2]");
     }
 
     @Test

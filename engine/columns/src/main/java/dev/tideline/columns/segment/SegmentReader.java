@@ -1,10 +1,8 @@
 package dev.tideline.columns.segment;
 
-import java.util.Objects;
-import java.util.Collections;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.DiskWatch;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.Selection;
@@ -13,9 +11,11 @@ import dev.tideline.columns.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Reads one segment, verifying all that it reads, and throws {@link SegmentUnavailableException} if it is

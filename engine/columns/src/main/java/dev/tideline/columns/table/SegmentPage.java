@@ -1,8 +1,8 @@
 package dev.tideline.columns.table;
 
-import dev.tideline.columns.wire.UnknownTagException;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.wire.MalformedException;
+import dev.tideline.columns.wire.UnknownTagException;
 import dev.tideline.columns.wire.WireReader;
 import dev.tideline.columns.wire.WireWriter;
 import java.lang.ref.SoftReference;

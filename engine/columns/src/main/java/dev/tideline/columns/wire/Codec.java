@@ -27,7 +27,7 @@ public final class Codec<T> {
         this.type = type;
         this.format = Formats.of(type);
         this.stored = stored;
-        this.rootSignature = stored ? Tags.of(Tags.name(type)) : 0;
+        this.rootSignature = stored ? Tags.of(Label.of(type).name()) : 0;
     }
 
     public static <T> Codec<T> of(Class<T> type) {
@@ -38,7 +38,7 @@ public final class Codec<T> {
     public static <T> Codec<T> stored(Class<T> type) {
         var codec = new Codec<>(type, true);
         for (Shape shape : Shapes.of(List.of(type))) {
-            if (shape.members().stream().anyMatch(member -> member.startsWith(Shapes.IGNORABLE))) {
+            if (shape.members().stream().anyMatch(member -> member.startsWith(Shape.IGNORABLE))) {
                 throw new IllegalArgumentException("Nothing that is stored may be ignorable: " + shape);
             }
         }
@@ -50,12 +50,12 @@ public final class Codec<T> {
     }
 
     public byte[] encode(T value) {
-        WireWriter out = new WireWriter();
-        if (stored) {
-            out.writeUnsigned(Versions.DISK);
-        }
-        format.writeWhole(out, rootSignature, value);
-        return out.toBytes();
+        return write(value).toBytes();
+    }
+
+    /** The latest {@link Since} of all that the value uses. It costs as much as encoding it. */
+    public int revisionNeeded(T value) {
+        return write(value).revisionNeeded();
     }
 
     /** Throws {@link MalformedException} unless the bytes hold exactly one value. */
@@ -73,6 +73,15 @@ public final class Codec<T> {
             throw new MalformedException(in.remaining() + " bytes are left over");
         }
         return value;
+    }
+
+    private WireWriter write(T value) {
+        WireWriter out = new WireWriter();
+        if (stored) {
+            out.writeUnsigned(Versions.DISK);
+        }
+        format.writeWhole(out, rootSignature, value);
+        return out;
     }
 
     private Object read(WireReader in) {

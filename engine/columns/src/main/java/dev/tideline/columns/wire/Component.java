@@ -22,6 +22,7 @@ import java.util.Set;
  */
 final class Component {
     final String name;
+    final int since;
     final Type type;
     final boolean ignorable;
     final Format format;
@@ -35,7 +36,8 @@ final class Component {
     private final boolean container;
 
     Component(RecordComponent declared) {
-        name = Tags.name(declared);
+        name = Label.of(declared).name();
+        since = Label.of(declared).since();
         type = declared.getGenericType();
         ignorable = declared.isAnnotationPresent(Ignorable.class);
         signature = Tags.of(name + " " + kind(type));

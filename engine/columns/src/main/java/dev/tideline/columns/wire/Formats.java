@@ -127,7 +127,7 @@ final class Formats {
         Object[] constants = type.getEnumConstants();
         var tags = new Tags(
                 type,
-                Arrays.stream(constants).map(each -> Tags.name((Enum<?>) each)).toList());
+                Arrays.stream(constants).map(each -> Label.of((Enum<?>) each)).toList());
         return Format.of(
                 Object.class,
                 (out, value) -> tags.write(out, ((Enum<?>) value).ordinal()),
@@ -136,7 +136,7 @@ final class Formats {
 
     private static Format subtypes(Class<?> type) {
         List<Class<?>> leaves = leaves(type);
-        var tags = new Tags(type, leaves.stream().map(Tags::name).toList());
+        var tags = new Tags(type, leaves.stream().map(Label::of).toList());
         return choice(leaves, tags::write, tags::read);
     }
 

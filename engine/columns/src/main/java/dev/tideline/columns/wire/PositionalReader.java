@@ -80,7 +80,7 @@ final class PositionalReader {
 
     private static Format constant(String name, Class<?> now) {
         Object constant = Arrays.stream(now.getEnumConstants())
-                .filter(each -> Tags.name((Enum<?>) each).equals(name))
+                .filter(each -> Label.of((Enum<?>) each).name().equals(name))
                 .findAny()
                 .orElseThrow(() -> gone(name, now));
         return Format.reading(_ -> constant);
@@ -90,7 +90,7 @@ final class PositionalReader {
         return present(
                 leaf,
                 Formats.leaves(now).stream()
-                        .filter(each -> Tags.name(each).equals(leaf.simpleName()))
+                        .filter(each -> Label.of(each).name().equals(leaf.simpleName()))
                         .findAny()
                         .orElseThrow(() -> gone(leaf.name(), now)));
     }

@@ -65,6 +65,7 @@ final class RecordFormat implements Format {
         for (; present != 0; present &= present - 1) {
             int tag = Long.numberOfTrailingZeros(present);
             out.sign(components[tag].signature);
+            out.needs(components[tag].since);
             components[tag].format.write(out, values[tag]);
         }
         if (ignorables != 0) {

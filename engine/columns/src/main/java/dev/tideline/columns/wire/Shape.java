@@ -10,6 +10,8 @@ import java.util.List;
  * @param members a record's components, each with its type; or an enum's constants; or a sealed type's cases
  */
 public record Shape(String module, String name, boolean isRecord, List<String> members) {
+    static final String IGNORABLE = "ignorable ";
+    static final String SINCE = " @";
     private static final String ONE_OF = " is one of ";
 
     public static Shape parse(String line) {
@@ -41,6 +43,12 @@ public record Shape(String module, String name, boolean isRecord, List<String> m
             items.add(list.substring(start).strip());
         }
         return items;
+    }
+
+    /** A member's {@link Since}, or zero. */
+    public static int since(String member) {
+        int at = member.indexOf(SINCE);
+        return at < 0 ? 0 : Integer.parseInt(member.substring(at + SINCE.length()));
     }
 
     public String key() {

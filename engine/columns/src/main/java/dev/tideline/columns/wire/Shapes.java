@@ -16,8 +16,6 @@ import java.util.Set;
 
 /** Finds the {@link Shape} of every type that some types lead to. */
 public final class Shapes {
-    static final String IGNORABLE = "ignorable ";
-
     private final Set<Class<?>> seen = new HashSet<>();
     private final List<Shape> found = new ArrayList<>();
 
@@ -31,7 +29,8 @@ public final class Shapes {
 
     /** With the types that enclose it, and without its package. */
     static String name(Class<?> type) {
-        return (type.getEnclosingClass() == null ? "" : name(type.getEnclosingClass()) + ".") + Tags.name(type);
+        return (type.getEnclosingClass() == null ? "" : name(type.getEnclosingClass()) + ".")
+                + Label.of(type).name();
     }
 
     /** Returns the type's name. */
@@ -61,15 +60,24 @@ public final class Shapes {
         }
         if (type.isEnum()) {
             return Arrays.stream(type.getEnumConstants())
-                    .map(constant -> Tags.name((Enum<?>) constant))
+                    .map(constant -> Label.of((Enum<?>) constant))
+                    .map(label -> dated(label.name(), label))
                     .sorted()
                     .toList();
         }
-        return Formats.leaves(type).stream().map(this::visit).sorted().toList();
+        return Formats.leaves(type).stream()
+                .map(leaf -> dated(visit(leaf), Label.of(leaf)))
+                .sorted()
+                .toList();
     }
 
     private String member(RecordComponent component) {
-        return (component.isAnnotationPresent(Ignorable.class) ? IGNORABLE : "") + visit(component.getGenericType())
-                + " " + Tags.name(component);
+        Label label = Label.of(component);
+        String ignorable = component.isAnnotationPresent(Ignorable.class) ? Shape.IGNORABLE : "";
+        return dated(ignorable + visit(component.getGenericType()) + " " + label.name(), label);
+    }
+
+    private static String dated(String member, Label label) {
+        return label.since() == 0 ? member : member + Shape.SINCE + label.since();
     }
 }

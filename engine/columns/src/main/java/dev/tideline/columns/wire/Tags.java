@@ -1,7 +1,5 @@
 package dev.tideline.columns.wire;
 
-import java.lang.reflect.AnnotatedElement;
-import java.lang.reflect.RecordComponent;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -12,13 +10,15 @@ final class Tags {
     private static final int MASK = 0xFF_FFFF;
 
     private final String owner;
+    private final List<Label> labels;
     private final int[] tags;
     private final int[] sorted;
     private final int[] indexOfSorted;
 
-    Tags(Class<?> owner, List<String> names) {
+    Tags(Class<?> owner, List<Label> labels) {
+        this.labels = labels;
         this.owner = owner.getSimpleName();
-        tags = names.stream().mapToInt(Tags::of).toArray();
+        tags = labels.stream().map(Label::name).mapToInt(Tags::of).toArray();
         sorted = Arrays.stream(tags).sorted().toArray();
         indexOfSorted = new int[tags.length];
         Arrays.fill(indexOfSorted, -1);
@@ -26,7 +26,10 @@ final class Tags {
             int at = Arrays.binarySearch(sorted, tags[index]);
             if (indexOfSorted[at] >= 0) {
                 throw new IllegalArgumentException("In %s, %s and %s have the same tag. Give the newer a @WireName."
-                        .formatted(owner, names.get(indexOfSorted[at]), names.get(index)));
+                        .formatted(
+                                owner,
+                                labels.get(indexOfSorted[at]).name(),
+                                labels.get(index).name()));
             }
             indexOfSorted[at] = index;
         }
@@ -43,32 +46,13 @@ final class Tags {
         return earlier * 0x9E_3779 + last & MASK;
     }
 
-    static String name(Class<?> type) {
-        return name(type, type.getSimpleName());
-    }
-
-    static String name(RecordComponent component) {
-        return name(component, component.getName());
-    }
-
-    static String name(Enum<?> constant) {
-        try {
-            return name(constant.getDeclaringClass().getField(constant.name()), constant.name());
-        } catch (NoSuchFieldException impossible) {
-            throw new IllegalStateException(impossible);
-        }
-    }
-
-    private static String name(AnnotatedElement element, String declared) {
-        return element.getAnnotation(WireName.class) instanceof WireName former ? former.value() : declared;
-    }
-
-    /** Takes an index into the names. */
+    /** Takes an index into the labels. */
     void write(WireWriter out, int index) {
         out.writeTag(tags[index]);
+        out.needs(labels.get(index).since());
     }
 
-    /** Gives an index into the names. */
+    /** Gives an index into the labels. */
     int read(WireReader in) {
         int tag = in.readTag();
         int at = Arrays.binarySearch(sorted, tag);

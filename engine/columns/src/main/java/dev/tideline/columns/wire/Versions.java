@@ -14,5 +14,8 @@ public final class Versions {
     /** Folders from this version on open in place. It never rises. */
     public static final int OLDEST_DISK = 2;
 
+    /** Rises when something is added to what is stored. See {@link Since}. */
+    public static final int REVISION = 0;
+
     private Versions() {}
 }

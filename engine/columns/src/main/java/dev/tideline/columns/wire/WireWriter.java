@@ -12,6 +12,7 @@ public final class WireWriter {
     private byte[] bytes = new byte[256];
     private int size;
     private int signature;
+    private int revisionNeeded;
 
     public int size() {
         return size;
@@ -153,6 +154,14 @@ public final class WireWriter {
 
     int signature() {
         return signature;
+    }
+
+    void needs(int revision) {
+        revisionNeeded = Math.max(revisionNeeded, revision);
+    }
+
+    int revisionNeeded() {
+        return revisionNeeded;
     }
 
     private void makeRoom(long more) {

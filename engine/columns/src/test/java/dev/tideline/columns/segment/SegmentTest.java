@@ -1,6 +1,5 @@
 package dev.tideline.columns.segment;
 
-import dev.tideline.columns.LittleEndian;
 import static dev.tideline.columns.RandomRows.TYPES;
 import static dev.tideline.columns.RandomRows.rows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.LittleEndian;
 import dev.tideline.columns.RandomRows;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Two builds, each reading what the other wrote. */
@@ -27,6 +28,7 @@ class GrowthTest {
 
     private interface Later {
         enum Function {
+            @Since(2)
             SQRT,
             ROUND,
             @WireName("ABS")
@@ -35,6 +37,7 @@ class GrowthTest {
 
         sealed interface Step {}
 
+        @Since(3)
         record Sample(double share) implements Step {}
 
         @WireName("Apply")
@@ -43,7 +46,7 @@ class GrowthTest {
         record Scan(
                 String table,
                 int partition,
-                String filter,
+                @Since(1) String filter,
                 List<Long> deleted,
                 @Ignorable Function hint) implements Step {}
     }
@@ -73,6 +76,17 @@ class GrowthTest {
             assertThat(LATER.decode(bytes)).isEqualTo(step);
             assertThatThrownBy(() -> EARLIER.decode(bytes)).isInstanceOf(UnknownTagException.class);
         }
+    }
+
+    @Test
+    void aValueNeedsTheRevisionOfWhatItUses() {
+        assertThat(Stream.of(
+                                call(Later.Function.ROUND, null, null),
+                                call(Later.Function.ROUND, "x > 1", null),
+                                call(Later.Function.SQRT, "x > 1", null),
+                                new Later.Sample(0))
+                        .map(LATER::revisionNeeded))
+                .containsExactly(0, 1, 2, 3);
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.tideline.dataflow.protocol;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.wire.UnknownTagException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -20,6 +21,12 @@ public final class Errors {
         }
         if (failure instanceof OutOfMemoryError outOfMemory) {
             return Heap.survive(outOfMemory);
+        }
+        if (failure instanceof UnknownTagException unknown) {
+            return new SqlException(
+                    SqlState.NOT_SUPPORTED,
+                    "A node has too old a build for this query. Try again once all are upgraded. "
+                            + unknown.getMessage() + ".");
         }
         LOG.error("{} failed unexpectedly", query, failure);
         return new SqlException(SqlState.INTERNAL, "Internal error: " + failure, failure);

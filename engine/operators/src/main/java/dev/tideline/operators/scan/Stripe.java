@@ -1,6 +1,5 @@
 package dev.tideline.operators.scan;
 
-import dev.tideline.columns.table.Table;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.LongVector;
@@ -10,6 +9,7 @@ import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.Selection;
 import dev.tideline.columns.chunk.Slice;
 import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,7 +67,8 @@ final class Stripe {
             Cancellation.check();
             fetched.set(column);
             int ordinal = ordinals.get(column);
-chunks[column] = segment.chunk(number, ordinal, table.column(ordinal).type());
+            chunks[column] =
+                    segment.chunk(number, ordinal, table.column(ordinal).type());
         }
         return chunks[column];
     }

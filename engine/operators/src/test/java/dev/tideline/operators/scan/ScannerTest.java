@@ -1,14 +1,12 @@
 package dev.tideline.operators.scan;
 
-import dev.tideline.columns.Column;
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.chunk.Chunk;
 import static dev.tideline.plan.Expressions.test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -16,9 +14,11 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;
+import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.Table;
 import dev.tideline.operators.group.Grouping;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
@@ -282,7 +282,8 @@ class ScannerTest {
         for (Type type : List.of(Type.BIGINT, Type.DOUBLE, Type.TEXT, Type.decimal(30, 0))) {
             List<Column> columns = List.of(new Column("old", Type.BIGINT, true), new Column("added", type, true));
             var wider = new Plan.Scan(new Table(1, "t", columns, List.of(), 1), List.of(0, 1));
-            var isNull = new Expression.Call(Function.IS_NULL, List.of(new Expression.Reference(1, type)), Type.BOOLEAN);
+            var isNull =
+                    new Expression.Call(Function.IS_NULL, List.of(new Expression.Reference(1, type)), Type.BOOLEAN);
             List<Batch> read = scan(new Scanner(wider, isNull, List.of(1), List.of()), segment, 0, values.length);
             assertThat(read.stream().mapToInt(Batch::size).sum()).isEqualTo(values.length);
             assertThat(read).allMatch(batch -> batch.column(0).layout() == type.layout());

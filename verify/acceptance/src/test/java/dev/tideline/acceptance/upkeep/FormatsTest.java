@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.upkeep;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,7 @@ import dev.tideline.columns.wire.Shape;
 import dev.tideline.columns.wire.Shapes;
 import dev.tideline.columns.wire.Versions;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -18,15 +20,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Records that nodes exchange or store only ever grow: no tag is dropped, moved, reused or given another type. */
 class FormatsTest {
     private static final Path RECORDED = Path.of("src/test/resources/formats");
 
+    /** Format 2 listed it, where today's shapes list its cases. */
+    private static final String NESTED_INTERFACE = "Command.Repost";
+
     private static final String BROKEN = """
             Other builds could not read these any more. Add components at the end of a record, remove nothing, and give
             what you rename a @WireName. If no build with these shapes has been released, delete %s and record again.
+            """;
+
+    private static final String UNDATED = """
+            An earlier build would stop at a command that used these. Raise Versions.REVISION, and give each a @Since of it.
             """;
 
     private static final String GROWN = """
@@ -43,36 +55,79 @@ class FormatsTest {
 
     @Test
     void messagesOnlyGrow() throws IOException {
-        check(
-                "wire-" + Versions.WIRE,
-                CODECS.stream().filter(field -> !isStored(field)).toList());
+        Path file = RECORDED.resolve("wire-" + Versions.WIRE + ".txt");
+        Map<String, Shape> shapes = shapes(codec -> !isStored(codec));
+        assertGrew(file, shapes);
+        assertRecorded(file, shapes);
     }
 
     @Test
-    void storedRecordsOnlyGrow() throws IOException {
-        check(
-                "disk-" + Versions.DISK,
-                CODECS.stream().filter(FormatsTest::isStored).toList());
+    void storedRecordsOnlyGrowAndSayWhen() throws IOException {
+        Path file = RECORDED.resolve("disk-" + Versions.DISK + ".txt");
+        Map<String, Shape> shapes = shapes(FormatsTest::isStored);
+        assertGrew(file, shapes);
+        List<Shape> recorded = read(file);
+        int lastRevision = recorded.stream()
+                .flatMap(shape -> shape.members().stream())
+                .mapToInt(Shape::since)
+                .max()
+                .orElse(0);
+        assertThat(recorded.stream().flatMap(old -> added(old, shapes.get(old.key()))))
+                .as(UNDATED)
+                .allMatch(member -> Shape.since(member) == Versions.REVISION && Versions.REVISION > lastRevision);
+        assertRecorded(file, shapes);
     }
 
-    private static void check(String version, List<Field> codecs) throws IOException {
-        Path file = RECORDED.resolve(version + ".txt");
-        List<Shape> recorded = Files.exists(file)
-                ? Files.readAllLines(file).stream().map(Shape::parse).toList()
-                : List.of();
-        List<Shape> shapes =
-                Shapes.of(codecs.stream().map(FormatsTest::encodedType).toList());
-        Map<String, Shape> byKey = shapes.stream().collect(toMap(Shape::key, shape -> shape));
-        assertThat(recorded.stream().filter(old -> !(byKey.get(old.key()) instanceof Shape now && now.grewFrom(old))))
+    /** OldFolderTest reads real files of that format, but they cannot hold every command and constant. */
+    @Test
+    void allThatFormat2StoredIsStillThere() throws IOException {
+        Map<String, Shape> shapes = shapes(FormatsTest::isStored);
+        for (String root : List.of("Entry", "Command", "Image", "SnapshotFiles.Content", "SavedAggregate")) {
+            try (InputStream text = Codec.class.getResourceAsStream("/format-2/" + root + ".txt")) {
+                new String(text.readAllBytes(), UTF_8)
+                        .replace(" " + NESTED_INTERFACE + ",", "")
+                        .lines()
+                        .map(Shape::parse)
+                        .filter(old -> !old.name().equals(NESTED_INTERFACE))
+                        .forEach(old -> assertThat(shapes)
+                                .hasEntrySatisfying(
+                                        old.key(),
+                                        now -> assertThat(now.members()).containsAll(old.members())));
+            }
+        }
+    }
+
+    private static void assertGrew(Path file, Map<String, Shape> shapes) throws IOException {
+        assertThat(read(file).stream()
+                        .filter(old -> !(shapes.get(old.key()) instanceof Shape now && now.grewFrom(old))))
                 .as(BROKEN, file)
                 .isEmpty();
+    }
+
+    private static void assertRecorded(Path file, Map<String, Shape> shapes) throws IOException {
         if (Boolean.getBoolean("tideline.record")) {
-            Files.write(file, shapes.stream().map(Shape::toString).toList());
-        } else {
-            assertThat(shapes.stream().filter(shape -> !recorded.contains(shape)))
-                    .as(GROWN)
-                    .isEmpty();
+            Files.write(file, shapes.values().stream().map(Shape::toString).toList());
         }
+        List<Shape> recorded = read(file);
+        assertThat(shapes.values().stream().filter(shape -> !recorded.contains(shape)))
+                .as(GROWN)
+                .isEmpty();
+    }
+
+    private static Stream<String> added(Shape old, Shape now) {
+        return now.members().stream().filter(member -> !old.members().contains(member));
+    }
+
+    private static List<Shape> read(Path file) throws IOException {
+        return Files.exists(file)
+                ? Files.readAllLines(file).stream().map(Shape::parse).toList()
+                : List.of();
+    }
+
+    private static Map<String, Shape> shapes(Predicate<Field> codecs) {
+        List<Type> roots =
+                CODECS.stream().filter(codecs).map(FormatsTest::encodedType).toList();
+        return new TreeMap<>(Shapes.of(roots).stream().collect(toMap(Shape::key, shape -> shape)));
     }
 
     /** Making the codec also shows that no two names share a tag. */
