@@ -17,7 +17,6 @@ import dev.tideline.server.access.Logins;
 import dev.tideline.server.access.Protection;
 import dev.tideline.server.console.ClusterOverview;
 import dev.tideline.server.console.Console;
-import dev.tideline.server.gateway.AccessControl;
 import dev.tideline.server.gateway.Gateway;
 import dev.tideline.server.gateway.WarmUp;
 import dev.tideline.server.http.HttpPort;
@@ -132,9 +131,8 @@ public final class Node {
             LOG.warn("The catalog will hear later what this disk holds: {}", e.getMessage());
         }
         logins.findUsersIn(catalog);
-        Gateway gateway =
+        Database database =
                 new Gateway(catalog, storage, engine, new SystemTables(catalog, storage, log, activity), log, queue);
-        Database database = new AccessControl(gateway, catalog, log);
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
         readiness.watch(catalog);
         listener.serve(database);

@@ -1,9 +1,7 @@
 package dev.tideline.storage;
 
 import dev.tideline.catalog.state.CatalogState;
-import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.table.Snapshot;
-import java.util.Map;
 
 /** A snapshot whose files no node deletes until it is closed. It may be closed twice, on any thread. */
 public final class PinnedSnapshot implements AutoCloseable {
@@ -19,9 +17,9 @@ public final class PinnedSnapshot implements AutoCloseable {
         return state.snapshot();
     }
 
-    /** As of the same commit as the tables. */
-    public Map<String, StoredView> views() {
-        return state.views();
+    /** The whole catalog, as of the same commit as the tables. */
+    public CatalogState state() {
+        return state;
     }
 
     @Override

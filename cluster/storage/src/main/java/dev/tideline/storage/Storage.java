@@ -2,12 +2,10 @@ package dev.tideline.storage;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
-import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSource;
-import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
@@ -33,11 +31,10 @@ import dev.tideline.transport.Transport;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * One node's part in keeping the cluster's rows. Queries {@link #pinSnapshot pin a snapshot} and
- * {@link #open open} its segments; a {@link Write} adds rows. In the background, the {@link Scrubber}
+ * {@link #open open} its segments; a {@link WriteSet} adds rows. In the background, the {@link Scrubber}
  * finds damage, the {@link Reconciler} reports it, the {@link Maintenance} repairs and compacts, and the
  * {@link Sweeper} deletes what nothing can need again.
  */
@@ -121,17 +118,10 @@ public final class Storage implements SegmentSource, AutoCloseable {
         }
     }
 
-    /** Begins adding rows to a table. At most one write ever commits under a load id. */
-    public Write beginWrite(Table table, Optional<String> loadId) {
-        return begin(
-                table, (upload, segments) -> new Command.CommitLoad(upload, table.id(), segments, loadId.orElse(null)));
-    }
-
-    /** Begins a write whose commit also creates its table. */
-    public Write beginCreate(Command.CreateTable create, Optional<String> loadId) {
-        return begin(
-                new Table(0, create.name(), create.columns(), create.partitionKey(), create.partitions()),
-                (upload, segments) -> new Command.CreateAndLoad(upload, create, segments, loadId.orElse(null)));
+    /** Begins a transaction's changes. That costs nothing until it makes one. */
+    public WriteSet begin() {
+        Staging staging = new Staging(catalog, uploads, replicator, replicas, memory);
+        return new WriteSet(catalog, staging, memory, scratch);
     }
 
     /** What is left to do for each table, by name. Blocks to read the catalog. */
@@ -149,11 +139,6 @@ public final class Storage implements SegmentSource, AutoCloseable {
     @Override
     public void close() {
         background.close();
-    }
-
-    private Write begin(Table table, Write.Commit commit) {
-        Staging staging = new Staging(table, catalog, uploads, replicator, replicas, memory);
-        return new Write(table, catalog, commit, staging, memory, scratch);
     }
 
     private TableHealth health(TableSnapshot table, List<Member> members) {

@@ -1,8 +1,5 @@
 package dev.tideline.storage;
 
-import dev.tideline.catalog.Catalog;
-import dev.tideline.catalog.state.Command;
-import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.table.Segment;
@@ -12,82 +9,68 @@ import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.ingest.SegmentCutter;
 import dev.tideline.storage.ingest.Staging;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One statement's rows on their way to being saved, all or none: checked, cut into segments, synced
- * on three nodes, and committed. Its methods block, and are for one thread at a time.
+ * Rows for one table on their way to being segments: checked, cut, and synced on three nodes. It commits nothing. Its
+ * methods block, and are for one thread at a time.
  */
-public final class Write implements AutoCloseable {
-    interface Commit {
-        Command of(long upload, List<Segment> segments);
-    }
-
+public final class Write {
     private final Table table;
-    private final long tableRows;
-    private final Catalog catalog;
-    private final Commit commit;
     private final Staging staging;
     private final SegmentCutter cutter;
+    private final List<Long> cutSegments = new ArrayList<>();
+    private final long tableRows;
     private long rows;
-    private boolean usable = true;
 
-    Write(Table table, Catalog catalog, Commit commit, Staging staging, LoadMemory memory, Path scratch) {
-        this.table = table;
-        this.tableRows = table.partitionKey().isEmpty() ? committedRows(table, catalog) : 0;
-        this.catalog = catalog;
-        this.commit = commit;
+    Write(TableSnapshot content, Staging staging, LoadMemory memory, Path scratch) {
+        this.table = content.table();
+        this.tableRows = table.partitionKey().isEmpty() ? content.rows() : 0;
         this.staging = staging;
         this.cutter = new SegmentCutter(table, tableRows, memory, scratch, this::stage);
     }
 
-    /** Throws {@link BadRowException} for a value that its column does not allow. After any failure, close. */
+    /**
+     * Throws {@link BadRowException} for a value that its column does not allow. After any failure, the transaction must
+     * be rolled back, at least to a savepoint.
+     */
     public void add(Batch batch) {
-        requireUsable();
-        usable = false;
         RowChecks.check(table, batch);
         rows += batch.size();
         cutter.add(TextLimits.fit(table, batch));
-        usable = true;
     }
 
-    /**
-     * Returns once the rows are saved. Fails with 40003 if they may be, and otherwise only if they are not.
-     *
-     * @return how many rows were added: none if the load id had been committed before
-     */
-    public long commit() {
-        requireUsable();
-        try {
-            cutter.flush();
-            List<Segment> segments = staging.finish();
-            Outcome.Saved saved =
-                    catalog.submit(commit.of(staging.upload(), segments)).orThrow();
-            return saved.repeat() ? 0 : rows;
-        } finally {
-            close();
-        }
+    /** How many have been added. */
+    public long rows() {
+        return rows;
     }
 
-    /** Aborts the write unless it has been committed. */
-    @Override
-    public void close() {
-        usable = false;
+    Table table() {
+        return table;
+    }
+
+    void spill() {
+        cutter.spill();
+    }
+
+    /** Puts the rows so far into segments, however small. More may be added afterwards. */
+    void cut() {
+        cutter.flush();
+    }
+
+    /** The segments that were cut since the last call, in order. The staging must have shipped them. */
+    List<Segment> takeSegments() {
+        List<Segment> segments = cutSegments.stream().map(staging::take).toList();
+        cutSegments.clear();
+        return segments;
+    }
+
+    void close() {
         cutter.close();
-        staging.close();
     }
 
     private void stage(int partition, long rowsBefore, EncodedSegment segment) {
-        staging.add(partition, rowsBefore, tableRows + rows, segment);
-    }
-
-    private void requireUsable() {
-        if (!usable) {
-            throw new IllegalStateException("The write has ended or failed");
-        }
-    }
-
-    private static long committedRows(Table table, Catalog catalog) {
-        return catalog.local().table(table.id()).map(TableSnapshot::rows).orElse(0L);
+        cutSegments.add(staging.add(table, partition, rowsBefore, tableRows + rows, segment));
     }
 }

@@ -104,7 +104,7 @@ class CompactionAndDeletionTest {
         letBeatsPass(5);
         cluster.catalog.lagging.addAll(List.of(3, 4));
         cluster.catalog.interceptor = (_, command) -> {
-            if (command instanceof Command.CommitLoad) {
+            if (command instanceof Command.CommitTransaction) {
                 letBeatsPass(30);
             }
             return null;
@@ -121,7 +121,7 @@ class CompactionAndDeletionTest {
         Table table = cluster.create("t", 4);
         AtomicReference<Command> delayed = new AtomicReference<>();
         cluster.catalog.interceptor = (_, command) -> {
-            if (command instanceof Command.CommitLoad) {
+            if (command instanceof Command.CommitTransaction) {
                 delayed.set(command);
             }
             return command instanceof Command.BeginUpload ? null : new Outcome.Unknown("the gateway is dying");

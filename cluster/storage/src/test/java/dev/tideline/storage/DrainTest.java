@@ -66,7 +66,7 @@ class DrainTest {
         CompletableFuture<Void> staged = new CompletableFuture<>();
         CompletableFuture<Void> released = new CompletableFuture<>();
         cluster.catalog.interceptor = (_, command) -> {
-            if (command instanceof Command.CommitLoad) {
+            if (command instanceof Command.CommitTransaction) {
                 staged.complete(null);
                 released.join();
             }

@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -149,9 +148,9 @@ final class StorageCluster implements AutoCloseable {
     }
 
     void insert(int gateway, Table table, long fromId, long toId) {
-        try (Write write = node(gateway).beginWrite(table, Optional.empty())) {
-            write.add(rows(fromId, toId));
-            assertThat(write.commit()).isEqualTo(toId - fromId);
+        try (WriteSet changes = node(gateway).begin()) {
+            changes.write(content(table.name())).add(rows(fromId, toId));
+            assertThat(changes.commit().orThrow().repeat()).isFalse();
         }
     }
 

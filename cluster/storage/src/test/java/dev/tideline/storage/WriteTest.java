@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -92,7 +91,7 @@ class WriteTest {
         cluster = new StorageCluster(directory, 5);
         Table table = cluster.create("t", 4);
         cluster.catalog.interceptor = (node, command) -> {
-            if (node == 0 && command instanceof Command.CommitLoad) {
+            if (node == 0 && command instanceof Command.CommitTransaction) {
                 cluster.catalog.apply(command);
                 return new Outcome.Unknown("the reply was lost");
             }
@@ -108,9 +107,9 @@ class WriteTest {
     @Test
     void copiesLostDuringALongLoadAreMadeAgainBeforeItCommits() {
         cluster = new StorageCluster(directory, 5);
-        try (Write write = beginLongLoad()) {
+        try (WriteSet write = beginLongLoad()) {
             holders().subList(0, 2).forEach(cluster::wipe);
-            write.commit();
+            write.commit().orThrow();
         }
         for (Segment segment : cluster.content("wide").segments()) {
             assertThat(segment.replicas())
@@ -125,9 +124,9 @@ class WriteTest {
     @Test
     void aLoadWhoseEarlyCopiesAreAllLostIsRefused() {
         cluster = new StorageCluster(directory, 5);
-        try (Write write = beginLongLoad()) {
+        try (WriteSet write = beginLongLoad()) {
             holders().forEach(cluster::wipe);
-            assertFails(SqlState.UNREACHABLE, write::commit);
+            assertFails(SqlState.UNREACHABLE, () -> write.commit().orThrow());
         }
         assertThat(cluster.content("wide").segments()).isEmpty();
     }
@@ -136,10 +135,12 @@ class WriteTest {
     void aTableCreatedByAWriteAppearsOnlyWithItsRows() {
         cluster = new StorageCluster(directory, 5);
         var create = new Command.CreateTable("t", StorageCluster.COLUMNS, List.of(), 8);
-        try (Write write = cluster.node(0).beginCreate(create, Optional.empty())) {
-            write.add(rows(0, 1000));
+        try (WriteSet write = cluster.node(0).begin()) {
+            write.define(create, cluster.catalog.state());
+            write.write(write.over(cluster.catalog.state()).table("t").orElseThrow())
+                    .add(rows(0, 1000));
             assertThat(cluster.catalog.state().table("t")).isEmpty();
-            write.commit();
+            write.commit().orThrow();
         }
         assertThat(cluster.read("t")).isEqualTo(ids(0, 1000));
         assertThat(cluster.content("t").segments())
@@ -148,9 +149,10 @@ class WriteTest {
     }
 
     /** Adds rows that do not compress until the first of them have left the gateway. */
-    private Write beginLongLoad() {
+    private WriteSet beginLongLoad() {
         cluster.catalog.apply(new Command.CreateTable("wide", StorageCluster.COLUMNS, List.of(0), 1));
-        Write write = cluster.node(0).beginWrite(cluster.content("wide").table(), Optional.empty());
+        WriteSet changes = cluster.node(0).begin();
+        Write write = changes.write(cluster.content("wide"));
         Random random = new Random(1);
         while (cluster.fileCount() == 0) {
             String noise = random.ints(1 << 20, '0', 'z')
@@ -158,7 +160,7 @@ class WriteTest {
                     .toString();
             write.add(Batch.ofRows(List.of(Type.BIGINT, Type.TEXT), List.of(List.of(1L, noise))));
         }
-        return write;
+        return changes;
     }
 
     private List<Integer> holders() {
@@ -168,9 +170,10 @@ class WriteTest {
     }
 
     private long load(int gateway, Table table, String loadId) {
-        try (Write write = cluster.node(gateway).beginWrite(table, Optional.of(loadId))) {
-            write.add(rows(0, 100));
-            return write.commit();
+        try (WriteSet changes = cluster.node(gateway).begin()) {
+            changes.setLoadId(loadId);
+            changes.write(cluster.content(table.name())).add(rows(0, 100));
+            return changes.commit().orThrow().repeat() ? 0 : 100;
         }
     }
 

@@ -59,7 +59,11 @@ public enum SqlState {
     SHUTTING_DOWN("57P01"),
     STARTING_UP("57P03"),
     UNREACHABLE("58000"),
-    INTERNAL("XX000");
+    INTERNAL("XX000"),
+    ACTIVE_TRANSACTION("25001"),
+    READ_ONLY_TRANSACTION("25006"),
+    NO_ACTIVE_TRANSACTION("25P01"),
+    UNKNOWN_SAVEPOINT("3B001");
 
     private final String code;
 

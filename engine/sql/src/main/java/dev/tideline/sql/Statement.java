@@ -65,20 +65,41 @@ public sealed interface Statement {
     /** The options of COPY, with the defaults of its format filled in. */
     record CopyFormat(boolean csv, boolean header, char delimiter, String nullText, char quote, char escape) {}
 
-    /** SET. Several values are joined by commas. */
-    record SetSetting(String name, String value) implements Statement {}
+    /** SET. Several values are joined by commas. A local one lasts until its transaction ends. */
+    record SetSetting(String name, String value, boolean local) implements Statement {
+        public SetSetting(String name, String value) {
+            this(name, value, false);
+        }
+    }
 
     /** RESET, or SET to DEFAULT. The name may be "all". */
-    record ResetSetting(String name) implements Statement {}
+    record ResetSetting(String name, boolean local) implements Statement {
+        public ResetSetting(String name) {
+            this(name, false);
+        }
+    }
 
     /** SHOW. The name may be "all". */
     record ShowSetting(String name) implements Statement {}
 
-    record Begin() implements Statement {}
+    /** SET TRANSACTION or SET SESSION CHARACTERISTICS, as the settings that they stand for. */
+    record SetModes(List<SetSetting> modes) implements Statement {}
 
-    record Commit() implements Statement {}
+    /** A statement that begins or ends a transaction block, or a part of one. */
+    sealed interface TransactionControl extends Statement {}
 
-    record Rollback() implements Statement {}
+    record Begin(String tag, List<SetSetting> modes) implements TransactionControl {}
+
+    /** @param chain another block begins at once, with the same modes */
+    record Commit(boolean chain) implements TransactionControl {}
+
+    record Rollback(boolean chain) implements TransactionControl {}
+
+    record Savepoint(String name) implements TransactionControl {}
+
+    record Release(String savepoint) implements TransactionControl {}
+
+    record RollbackTo(String savepoint) implements TransactionControl {}
 
     record Declare(String cursor, Query query) implements Statement {}
 

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 public final class Statements {
     private static final Set<String> OTHER_COMMANDS = Set.of("""
             alter analyze call checkpoint cluster comment create delete do drop execute listen lock merge move \
-            notify prepare refresh reindex release savepoint truncate unlisten update vacuum""".split(" "));
+            notify prepare refresh reindex truncate unlisten update vacuum""".split(" "));
 
     private final Tokens tokens;
 
@@ -85,6 +85,9 @@ public final class Statements {
         if (UserStatements.read(tokens).orElse(null) instanceof AboutUsers statement) {
             return statement;
         }
+        if (TransactionStatements.read(tokens).orElse(null) instanceof Statement statement) {
+            return statement;
+        }
         if (tokens.accept("create", "table")) {
             return TableStatements.create(tokens);
         }
@@ -115,9 +118,6 @@ public final class Statements {
             case "set" -> set();
             case "reset" -> new Statement.ResetSetting(settingName());
             case "show" -> new Statement.ShowSetting(settingName());
-            case "begin", "start" -> begin();
-            case "commit", "end" -> endOfTransaction(new Statement.Commit());
-            case "rollback", "abort" -> endOfTransaction(new Statement.Rollback());
             case "declare" -> declare();
             case "fetch" -> fetch();
             case "close" -> new Statement.Close(nameOrAll());
@@ -174,25 +174,19 @@ public final class Statements {
     }
 
     private Statement set() {
-        if (tokens.accept("transaction") || tokens.accept("session", "characteristics", "as", "transaction")) {
-            return new Statement.SetSetting("transaction_isolation", transactionModes());
-        }
-        if (tokens.sees("local")) {
-            throw SqlException.notSupported("SET LOCAL");
-        }
-        tokens.accept("session");
+        boolean local = !tokens.accept("session") && tokens.accept("local");
         String name = settingName();
         if (!tokens.accept("=") && !tokens.accept("to") && !name.equals("timezone")) {
             throw tokens.peek().syntaxError();
         }
         if (tokens.accept("default")) {
-            return new Statement.ResetSetting(name);
+            return new Statement.ResetSetting(name, local);
         }
         List<String> values = new ArrayList<>();
         do {
             values.add(Option.value(tokens));
         } while (tokens.accept(","));
-        return new Statement.SetSetting(name, String.join(", ", values));
+        return new Statement.SetSetting(name, String.join(", ", values), local);
     }
 
     private String settingName() {
@@ -203,39 +197,6 @@ public final class Statements {
             return "transaction_isolation";
         }
         return String.join(".", tokens.dottedName()).toLowerCase(Locale.ROOT);
-    }
-
-    private Statement begin() {
-        skipNoiseWords();
-        transactionModes();
-        return new Statement.Begin();
-    }
-
-    /** Each statement takes its own snapshot, so no stricter level can be promised. */
-    private String transactionModes() {
-        while (!tokens.atEnd()) {
-            if (!tokens.accept(",")
-                    && !tokens.accept("read", "only")
-                    && !tokens.accept("read", "write")
-                    && !tokens.accept("isolation", "level", "read", "committed")
-                    && !tokens.accept("isolation", "level", "read", "uncommitted")) {
-                throw SqlException.notSupported("A transaction mode other than READ COMMITTED");
-            }
-        }
-        return "read committed";
-    }
-
-    private void skipNoiseWords() {
-        tokens.accept("work");
-        tokens.accept("transaction");
-    }
-
-    private Statement endOfTransaction(Statement statement) {
-        skipNoiseWords();
-        if (tokens.sees("to")) {
-            throw SqlException.notSupported("A savepoint");
-        }
-        return statement;
     }
 
     private Statement declare() {

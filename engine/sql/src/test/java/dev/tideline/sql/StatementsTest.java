@@ -56,7 +56,9 @@ class StatementsTest {
                 .isEqualTo(new Statement.SetSetting("datestyle", "iso, MDY"));
         assertThat(Statements.parse("SET TIME ZONE DEFAULT")).isEqualTo(new Statement.ResetSetting("timezone"));
         assertThat(Statements.parse("FETCH FORWARD 10 FROM c")).isEqualTo(new Statement.Fetch("c", 10));
-        assertThat(Statements.parse("START TRANSACTION READ ONLY")).isEqualTo(new Statement.Begin());
+        assertThat(Statements.parse("START TRANSACTION READ ONLY"))
+                .isEqualTo(new Statement.Begin(
+                        "START TRANSACTION", List.of(new Statement.SetSetting("transaction_read_only", "on"))));
     }
 
     @ParameterizedTest
@@ -68,7 +70,7 @@ class StatementsTest {
             0A000; CREATE TABLE t (a NUMERIC)
             0A000; CREATE TABLE t (a TIMESTAMP WITH TIME ZONE)
             0A000; COPY t FROM '/etc/passwd'
-            0A000; BEGIN ISOLATION LEVEL SERIALIZABLE
+            0A000; COMMIT PREPARED 'x'
             0A000; SELECT a FROM t FOR UPDATE
             0A000; SELECT ARRAY[1]
             0A000; SELECT -2 ^ 3

@@ -1,6 +1,5 @@
 package dev.tideline.server.access;
 
-import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Limit;
 import dev.tideline.catalog.state.User.Role;
@@ -12,16 +11,17 @@ import dev.tideline.sql.Statement.AboutUsers.Password;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Runs the statements about users. A password goes no further than here: the catalog gets a {@link Verifier}. */
 public final class UserChanges {
     private static final int LONGEST_NAME = 63;
 
-    private final Catalog catalog;
+    private final Consumer<Command> transaction;
 
-    public UserChanges(Catalog catalog) {
-        this.catalog = catalog;
+    public UserChanges(Consumer<Command> transaction) {
+        this.transaction = transaction;
     }
 
     public void create(AboutUsers.Create create, Account by) {
@@ -67,7 +67,7 @@ public final class UserChanges {
     }
 
     private void submit(Users.Change change) {
-        catalog.submit(new Command.ChangeUsers(change)).orThrow();
+        transaction.accept(new Command.ChangeUsers(change));
     }
 
     private static String changeable(String name) {

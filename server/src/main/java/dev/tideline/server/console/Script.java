@@ -68,11 +68,20 @@ final class Script {
         String tag = "";
         for (int index = 0; index < parts.size(); index++) {
             offset = parts.get(index).offset();
-            tag = run(requests.get(index), session);
+            tag = run(requests.get(index), index == parts.size() - 1, session);
             session.interruption().stopClock();
         }
+        commit(session);
         browser.report();
         browser.send("final", tag);
+    }
+
+    private static void commit(Session session) {
+        session.endImplicitBlock();
+        if (session.hasUnsavedChanges()) {
+            throw new SqlException(
+                    SqlState.ACTIVE_TRANSACTION, "The last transaction has no COMMIT, so its changes were not saved.");
+        }
     }
 
     private Request parse(Statements.Part part) {
@@ -91,13 +100,13 @@ final class Script {
     }
 
     /** Returns the command tag, which is empty for a statement that has rows. */
-    private String run(Request request, Session session) throws IOException {
+    private String run(Request request, boolean isLast, Session session) throws IOException {
         browser.follow(() -> new Progress(List.of()));
         browser.send("start", true);
         stopIfGone();
         Optional<Rows> opened = session.open(request);
         if (opened.isEmpty()) {
-            return session.execute(request);
+            return session.execute(request, () -> isLast);
         }
         try (Rows rows = opened.get()) {
             if (mode == Mode.RUN) {

@@ -1,45 +1,35 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.User.Role;
-import dev.tideline.server.access.Account;
 import dev.tideline.server.access.UserChanges;
-import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Signature;
-import dev.tideline.server.system.QueryLog;
+import dev.tideline.server.session.Transaction;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statement.AboutUsers;
 import java.io.IOException;
-import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
-/** Stands before the {@link Gateway}, and lets through only what the caller's roles allow. */
-public final class AccessControl implements Database {
-    private final Database gateway;
-    private final UserChanges users;
-    private final QueryLog log;
-
-    public AccessControl(Database gateway, Catalog catalog, QueryLog log) {
-        this.gateway = gateway;
-        this.users = new UserChanges(catalog);
-        this.log = log;
-    }
-
+/** Stands before a transaction, and lets through only what the caller's roles allow. */
+record AccessControl(Transaction transaction) implements Transaction {
     @Override
     public Signature describe(Request request, Caller caller) {
         checkReader(caller);
-        Signature shape = gateway.describe(request, caller);
+        Signature shape = transaction.describe(request, caller);
         checkReader(caller);
         return shape;
     }
 
-    /** Planning takes a snapshot, which brings any REVOKE with it. So checking again costs no round trip. */
+    /**
+     * Planning takes a snapshot, which brings any REVOKE with it. So checking again costs no round trip. Under
+     * REPEATABLE READ, a REVOKE is heeded as soon as this node has heard of it.
+     */
     @Override
     public Rows read(Request request, Caller caller) {
         checkReader(caller);
-        Rows rows = gateway.read(request, caller);
+        Rows rows = transaction.read(request, caller);
         try {
             checkReader(caller);
             return rows;
@@ -49,13 +39,38 @@ public final class AccessControl implements Database {
         }
     }
 
+    /** Who may change a user depends on whom it is, so {@link UserChanges} decides that. */
     @Override
-    public String write(Request request, Optional<String> loadId, Caller caller) throws IOException {
-        if (request.statement() instanceof AboutUsers statement) {
-            return run(statement, caller.account());
+    public String write(Request request, BooleanSupplier alone, Caller caller) throws IOException {
+        if (!(request.statement() instanceof AboutUsers)) {
+            require(needed(request.statement()), caller);
         }
-        require(needed(request.statement()), caller);
-        return gateway.write(request, loadId, caller);
+        return transaction.write(request, alone, caller);
+    }
+
+    @Override
+    public void setLoadId(String loadId) {
+        transaction.setLoadId(loadId);
+    }
+
+    @Override
+    public boolean hasUnsavedChanges() {
+        return transaction.hasUnsavedChanges();
+    }
+
+    @Override
+    public Runnable savepoint() {
+        return transaction.savepoint();
+    }
+
+    @Override
+    public void commit(Caller caller) {
+        transaction.commit(caller);
+    }
+
+    @Override
+    public void close() {
+        transaction.close();
     }
 
     /** A statement that is not listed is for admins, so forgetting one here opens nothing. */
@@ -72,36 +87,6 @@ public final class AccessControl implements Database {
                     Statement.CreateAggregate _,
                     Statement.DropAggregate _ -> Role.WRITER;
             default -> Role.ADMIN;
-        };
-    }
-
-    private String run(AboutUsers statement, Account by) {
-        return switch (statement) {
-            case AboutUsers.Create create -> {
-                users.create(create, by);
-                yield "CREATE ROLE";
-            }
-            case AboutUsers.SetPassword change -> {
-                users.setPassword(change, by);
-                yield "ALTER ROLE";
-            }
-            case AboutUsers.Drop drop -> {
-                users.drop(drop, by);
-                yield "DROP ROLE";
-            }
-            case AboutUsers.Grant grant -> {
-                users.grant(grant, by);
-                yield grant.granted() ? "GRANT ROLE" : "REVOKE ROLE";
-            }
-            case AboutUsers.SetLimit change -> {
-                users.setLimit(change, by);
-                yield change.limit().equals("seats") ? "ALTER SYSTEM" : "ALTER ROLE";
-            }
-            case AboutUsers.CancelQuery(int query, int node) -> {
-                by.require(Role.READER);
-                log.cancel(node, query, by);
-                yield "CANCEL QUERY";
-            }
         };
     }
 

@@ -1,7 +1,9 @@
 package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.operators.expression.Evaluator;
@@ -14,15 +16,18 @@ import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Signature;
+import dev.tideline.server.session.Transaction;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.QuerySummary;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.storage.Storage;
+import dev.tideline.storage.WriteSet;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -41,42 +46,88 @@ public final class Gateway implements Database {
         this.catalog = catalog;
         this.storage = storage;
         this.queries = new Queries(engine, system, log, queue);
-        this.writes = new Writes(catalog, storage, planner, queries);
+        this.writes = new Writes(catalog, planner, queries, log);
     }
 
     @Override
-    public Signature describe(Request request, Caller caller) {
-        if (request.statement() instanceof Statement.Explain explain) {
-            return new Signature(
-                    describe(request.part(explain.query()), caller).parameterTypes(), Optional.of(PLAN_COLUMNS));
-        }
-        try (StatementSnapshot view = new StatementSnapshot(catalog, storage, caller)) {
-            if (request.statement() instanceof Statement.Insert insert) {
+    public Transaction begin() {
+        return new AccessControl(new OpenTransaction());
+    }
+
+    private final class OpenTransaction implements Transaction {
+        private final WriteSet changes = storage.begin();
+        private final Snapshots snapshots = new Snapshots(catalog, storage, changes);
+
+        @Override
+        public Signature describe(Request request, Caller caller) {
+            if (request.statement() instanceof Statement.Explain explain) {
                 return new Signature(
-                        planner.describe(insert, view.context(request)).parameterTypes(), Optional.empty());
+                        describe(request.part(explain.query()), caller).parameterTypes(), Optional.of(PLAN_COLUMNS));
             }
-            Planner.Description query = planner.describe((Statement.Query) request.statement(), view.context(request));
-            return new Signature(query.parameterTypes(), Optional.of(query.columns()));
-        }
-    }
-
-    @Override
-    public Rows read(Request request, Caller caller) {
-        StatementSnapshot view = new StatementSnapshot(catalog, storage, caller);
-        if (request.statement() instanceof Statement.Explain explain) {
-            try (view) {
-                return explain(explain, request, view, caller);
+            try (StatementSnapshot view = snapshots.next(caller)) {
+                if (request.statement() instanceof Statement.Insert insert) {
+                    return new Signature(
+                            planner.describe(insert, view.context(request)).parameterTypes(), Optional.empty());
+                }
+                Planner.Description query =
+                        planner.describe((Statement.Query) request.statement(), view.context(request));
+                return new Signature(query.parameterTypes(), Optional.of(query.columns()));
             }
         }
-        Statement.Query query = (Statement.Query) request.statement();
-        return queries.start(request.text(), () -> planner.plan(query, view.context(request)), view, caller)
-                .rows();
-    }
 
-    @Override
-    public String write(Request request, Optional<String> loadId, Caller caller) throws IOException {
-        try (StatementSnapshot view = new StatementSnapshot(catalog, storage, caller)) {
-            return writes.run(request, view, loadId, caller);
+        @Override
+        public Rows read(Request request, Caller caller) {
+            StatementSnapshot view = snapshots.next(caller);
+            if (request.statement() instanceof Statement.Explain explain) {
+                try (view) {
+                    return explain(explain, request, view, caller);
+                }
+            }
+            Statement.Query query = (Statement.Query) request.statement();
+            return queries.start(request.text(), () -> planner.plan(query, view.context(request)), view, caller)
+                    .rows();
+        }
+
+        @Override
+        public String write(Request request, BooleanSupplier alone, Caller caller) throws IOException {
+            return writes.run(request, snapshots, alone, caller);
+        }
+
+        @Override
+        public void setLoadId(String loadId) {
+            changes.setLoadId(loadId);
+        }
+
+        @Override
+        public boolean hasUnsavedChanges() {
+            return !changes.isEmpty();
+        }
+
+        @Override
+        public Runnable savepoint() {
+            WriteSet.Mark mark = changes.mark();
+            return () -> changes.rollBackTo(mark);
+        }
+
+        @Override
+        public void commit(Caller caller) {
+            if (changes.isEmpty()) {
+                return;
+            }
+            // The last chance to cancel. From here on, the client must hear the true outcome.
+            caller.interruption().check();
+            Outcome outcome = changes.commit();
+            // Each step was allowed when it was taken, so what a rule now objects to is another transaction's doing.
+            if (outcome instanceof Outcome.Refused(SqlState state, String why) && !SqlState.isTrouble(state.code())) {
+                throw WriteSet.conflict(why);
+            }
+            outcome.orThrow();
+        }
+
+        @Override
+        public void close() {
+            snapshots.close();
+            changes.close();
         }
     }
 

@@ -31,7 +31,8 @@ final class Queries {
 
     /** With the rows of any system tables in it. */
     Plan filledIn(Plan plan, StatementSnapshot view, Caller caller) {
-        return system.fillIn(plan, view::take, caller.account());
+        view.stageRowsFor(plan);
+        return system.fillIn(plan, view::state, caller.account());
     }
 
     Certificate certify(Plan plan, StatementSnapshot view, Caller caller) {

@@ -8,6 +8,8 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Request;
@@ -17,14 +19,17 @@ import dev.tideline.server.system.SystemTables;
 import dev.tideline.sql.Planner;
 import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
+import dev.tideline.storage.WriteSet;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * The one snapshot that a statement sees. It is taken when the first table is named, so a statement
- * that names none, or only asks which nodes are up, works even while the catalog cannot be reached.
+ * The one snapshot that a statement sees, with its transaction's changes on top. It is taken when the first table is
+ * named, so a statement that names none, or only asks which nodes are up, works even while the catalog cannot be reached.
  */
 final class StatementSnapshot implements AutoCloseable {
     private static final Snapshot NO_TABLES = new Snapshot(0, Map.of());
@@ -33,10 +38,14 @@ final class StatementSnapshot implements AutoCloseable {
     private final Storage storage;
     private final Interruption interruption;
     private final String user;
+    private final WriteSet changes;
     private PinnedSnapshot pinned;
-    private Map<String, byte[]> aggregates;
+    private CatalogState committed;
 
-    StatementSnapshot(Catalog catalog, Storage storage, Caller caller) {
+    /** @param committed the transaction's snapshot, which it keeps pinned; null to take a new one */
+    StatementSnapshot(Catalog catalog, Storage storage, WriteSet changes, CatalogState committed, Caller caller) {
+        this.changes = changes;
+        this.committed = committed;
         this.catalog = catalog;
         this.storage = storage;
         this.interruption = caller.interruption();
@@ -57,16 +66,11 @@ final class StatementSnapshot implements AutoCloseable {
     }
 
     Optional<Table> table(String name) {
-        return Optional.ofNullable(take().tables().get(name)).map(TableSnapshot::table);
+        return state().table(name).map(TableSnapshot::table);
     }
 
-    Optional<StoredView> storedView(String name) {
-        return Optional.ofNullable(views().get(name));
-    }
-
-    Map<String, StoredView> views() {
-        take();
-        return pinned.views();
+    private Optional<StoredView> storedView(String name) {
+        return Optional.ofNullable(state().views().get(name));
     }
 
     private static Planner.View forPlanner(StoredView view) {
@@ -74,30 +78,55 @@ final class StatementSnapshot implements AutoCloseable {
                 view.query(), view.columns().stream().map(Column::name).toList());
     }
 
-    /** For a load, which reads no rows and which every node may be starting at once. It takes no snapshot. */
-    CatalogState unhurried() {
-        return interruption.whileWatching(catalog::readUnhurried);
+    /** For a load, which reads no rows and which every node may be starting at once. It keeps no files from deletion. */
+    void takeUnhurried() {
+        if (committed == null) {
+            committed = interruption.whileWatching(catalog::readUnhurried);
+        }
     }
 
     private Optional<Defined> aggregate(String name) {
-        if (aggregates == null) {
-            aggregates = interruption.whileWatching(catalog::read).aggregates();
-        }
-        return Optional.ofNullable(aggregates.get(name))
+        return Optional.ofNullable(state().aggregates().get(name))
                 .map(SavedAggregate::decode)
                 .map(SavedAggregate::function);
     }
 
-    Snapshot take() {
-        if (pinned == null) {
+    WriteSet changes() {
+        return changes;
+    }
+
+    /** Without the transaction's own changes. */
+    CatalogState committed() {
+        if (committed == null) {
             pinned = interruption.whileWatching(storage::pinSnapshot);
+            committed = pinned.state();
         }
-        return pinned.snapshot();
+        return committed;
+    }
+
+    CatalogState state() {
+        return changes.over(committed());
+    }
+
+    /** Workers read only files. So the transaction's rows for the tables that a plan reads can wait no longer. */
+    void stageRowsFor(Plan plan) {
+        if (!changes.isEmpty()) {
+            Set<String> scanned = new HashSet<>();
+            Plans.transformUp(plan, step -> {
+                if (step instanceof Plan.Scan scan) {
+                    scanned.add(scan.table().name());
+                }
+                return step;
+            });
+            boolean readsSystemTable =
+                    scanned.stream().anyMatch(name -> SystemTables.find(name).isPresent());
+            changes.stage(table -> readsSystemTable || scanned.contains(table.name()));
+        }
     }
 
     /** The snapshot if it has been taken, and otherwise an empty one. */
     Snapshot taken() {
-        return pinned == null ? NO_TABLES : pinned.snapshot();
+        return committed == null ? NO_TABLES : state().snapshot();
     }
 
     @Override

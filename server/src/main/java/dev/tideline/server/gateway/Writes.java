@@ -6,8 +6,8 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
-import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.StoredView;
+import dev.tideline.catalog.state.User.Role;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -15,6 +15,8 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.Plan;
+import dev.tideline.server.access.Account;
+import dev.tideline.server.access.UserChanges;
 import dev.tideline.server.copy.BatchFrames;
 import dev.tideline.server.copy.ColumnMapping;
 import dev.tideline.server.copy.RecordBatches;
@@ -23,141 +25,163 @@ import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.system.PostgresCatalog;
+import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.SavedAggregate;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.solver.ProverProcess;
 import dev.tideline.sql.ColumnLists;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
-import dev.tideline.storage.Storage;
-import dev.tideline.storage.Write;
+import dev.tideline.sql.Statement.AboutUsers;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
 
-/** The statements that change something. Each is one commit in the catalog, or none. */
+/** The statements that change something. Each adds to its transaction. */
 final class Writes {
     private static final int KEYLESS_PARTITIONS_PER_NODE = 4;
     private static final Duration PROOF_LIMIT = Duration.ofSeconds(30);
 
-    private interface Source {
-        void writeTo(Consumer<Batch> out) throws IOException;
-    }
-
     private final Catalog catalog;
-    private final Storage storage;
     private final Planner planner;
     private final Queries queries;
+    private final QueryLog log;
 
-    Writes(Catalog catalog, Storage storage, Planner planner, Queries queries) {
+    Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log) {
         this.catalog = catalog;
-        this.storage = storage;
         this.planner = planner;
         this.queries = queries;
+        this.log = log;
     }
 
     /** Returns the command tag. */
-    String run(Request request, StatementSnapshot view, Optional<String> loadId, Caller caller) throws IOException {
-        return switch (request.statement()) {
-            case Statement.CreateTable create -> createTable(create);
-            case Statement.CreateTableAs create -> createTableAs(create, request, view, loadId, caller);
-            case Statement.DropTable(List<String> names, boolean ifExists, boolean cascade) -> {
-                catalog.submit(new Command.DropTable(names, ifExists, cascade)).orThrow();
-                yield "DROP TABLE";
-            }
-            case Statement.CreateView create -> createView(create, request, caller);
-            case Statement.DropView(List<String> names, boolean ifExists, boolean cascade) -> {
-                catalog.submit(new Command.DropView(names, ifExists, cascade)).orThrow();
-                yield "DROP VIEW";
-            }
-            case Statement.CreateAggregate create -> createAggregate(create.definition(), request.text(), caller);
-            case Statement.DropAggregate(String name, boolean ifExists) -> {
-                catalog.submit(new Command.DropAggregate(name, ifExists)).orThrow();
-                yield "DROP AGGREGATE";
-            }
-            case Statement.AlterNode alter -> new NodeChanges(catalog).run(alter);
-            case Statement.Insert insert -> {
-                Table table = target(insert.table(), view);
-                Source rows = result(request, planner.plan(insert, view.context(request)), view, caller);
-                yield "INSERT 0 " + save(storage.beginWrite(table, loadId), rows, caller);
-            }
-            case Statement.CopyFrom copy -> {
-                Table table = target(copy.table(), view.unhurried());
-                ColumnMapping mapping = ColumnMapping.of(table.name(), table.columns(), copy.columns());
-                yield copy(table, loadId, caller, out -> {
-                    InputStream data = caller.client().copyIn(mapping.given().size(), false, caller.interruption());
-                    new RecordBatches(new RecordReader(data, copy.format()), mapping, "COPY " + table.name())
-                            .readAll(copy.format().header(), out);
-                });
-            }
-            case Statement.CopyBatches(String name) -> {
-                Table table = target(name, view.unhurried());
-                yield copy(table, loadId, caller, out -> {
-                    InputStream data = caller.client().copyIn(table.columns().size(), true, caller.interruption());
-                    BatchFrames.read(data, table.columns(), out);
-                });
-            }
-            default -> throw SqlException.notSupported("This statement");
-        };
-    }
-
-    private String createAggregate(Definition definition, String text, Caller caller) {
-        Defined function = ProverProcess.prove(definition, PROOF_LIMIT, caller.interruption()::beforeWaiting);
-        SavedAggregate saved = new SavedAggregate(text, function);
-        caller.interruption().check();
-        catalog.submit(new Command.CreateAggregate(definition.name(), saved.encode()))
-                .orThrow();
-        caller.client().notice(saved.verdict());
-        return "CREATE AGGREGATE";
-    }
-
-    /** If something was dropped between the check and the commit, the view is checked again. */
-    private String createView(Statement.CreateView create, Request request, Caller caller) {
-        checkUnreserved(create.name());
+    String run(Request request, Snapshots snapshots, BooleanSupplier alone, Caller caller) throws IOException {
         while (true) {
-            try (StatementSnapshot view = new StatementSnapshot(catalog, storage, caller)) {
-                long version = view.take().version();
-                Planner.ViewDescription checked = planner.describe(create, view.context(request));
-                StoredView stored = new StoredView(
-                        create.name(),
-                        create.queryText(),
-                        checked.columns(),
-                        checked.relations(),
-                        checked.aggregates());
-                caller.interruption().check();
-                Outcome outcome = catalog.submit(new Command.CreateView(stored, create.replace(), version));
-                if (!(outcome instanceof Outcome.Refused refused && refused.state() == SqlState.CONCURRENT_CHANGE)) {
-                    outcome.orThrow();
-                    return "CREATE VIEW";
+            try (StatementSnapshot view = snapshots.next(caller)) {
+                return run(request, new WriteStatement(catalog, view, alone, caller));
+            } catch (SqlException e) {
+                // If something was dropped between a lone view's check and its commit, the view is checked again.
+                boolean again = request.statement() instanceof Statement.CreateView
+                        && e.state() == SqlState.CONCURRENT_CHANGE
+                        && !caller.settings().repeatableRead()
+                        && alone.getAsBoolean();
+                if (!again) {
+                    throw e;
                 }
             }
         }
     }
 
-    private String createTable(Statement.CreateTable create) {
-        Outcome outcome =
-                catalog.submit(definition(create.name(), create.columns(), create.partitionKey(), create.partitions()));
-        boolean existed = outcome instanceof Outcome.Refused refused && refused.state() == SqlState.DUPLICATE_TABLE;
-        if (!(existed && create.ifNotExists())) {
-            outcome.orThrow();
+    private String run(Request request, WriteStatement write) throws IOException {
+        return switch (request.statement()) {
+            case Statement.CreateTable create -> createTable(create, write);
+            case Statement.CreateTableAs create -> createTableAs(create, request, write);
+            case Statement.DropTable(List<String> names, boolean ifExists, boolean cascade) -> {
+                write.define(new Command.DropTable(names, ifExists, cascade));
+                yield "DROP TABLE";
+            }
+            case Statement.CreateView create -> createView(create, request, write);
+            case Statement.DropView(List<String> names, boolean ifExists, boolean cascade) -> {
+                write.define(new Command.DropView(names, ifExists, cascade));
+                yield "DROP VIEW";
+            }
+            case Statement.CreateAggregate create -> createAggregate(create.definition(), request.text(), write);
+            case Statement.DropAggregate(String name, boolean ifExists) -> {
+                write.define(new Command.DropAggregate(name, ifExists));
+                yield "DROP AGGREGATE";
+            }
+            case AboutUsers statement ->
+                run(statement, new UserChanges(write::define), write.caller().account());
+            case Statement.AlterNode alter -> {
+                if (!write.alone().getAsBoolean()) {
+                    throw new SqlException(
+                            SqlState.ACTIVE_TRANSACTION,
+                            "ALTER NODE cannot run inside a transaction block. Send it by itself.");
+                }
+                yield new NodeChanges(catalog).run(alter);
+            }
+            case Statement.Insert insert -> "INSERT 0 " + (write.isRepeat() ? 0 : insert(insert, request, write));
+            case Statement.CopyFrom copy -> "COPY " + copyText(copy, write);
+            case Statement.CopyBatches(String name) -> "COPY " + copyBatches(name, write);
+            default -> throw SqlException.notSupported("This statement");
+        };
+    }
+
+    private String run(AboutUsers statement, UserChanges users, Account by) {
+        return switch (statement) {
+            case AboutUsers.Create create -> {
+                users.create(create, by);
+                yield "CREATE ROLE";
+            }
+            case AboutUsers.SetPassword change -> {
+                users.setPassword(change, by);
+                yield "ALTER ROLE";
+            }
+            case AboutUsers.Drop drop -> {
+                users.drop(drop, by);
+                yield "DROP ROLE";
+            }
+            case AboutUsers.Grant grant -> {
+                users.grant(grant, by);
+                yield grant.granted() ? "GRANT ROLE" : "REVOKE ROLE";
+            }
+            case AboutUsers.SetLimit change -> {
+                users.setLimit(change, by);
+                yield change.limit().equals("seats") ? "ALTER SYSTEM" : "ALTER ROLE";
+            }
+            case AboutUsers.CancelQuery(int query, int node) -> {
+                by.require(Role.READER);
+                log.cancel(node, query, by);
+                yield "CANCEL QUERY";
+            }
+        };
+    }
+
+    private static String createAggregate(Definition definition, String text, WriteStatement write) {
+        Caller caller = write.caller();
+        Defined function = ProverProcess.prove(definition, PROOF_LIMIT, caller.interruption()::beforeWaiting);
+        SavedAggregate saved = new SavedAggregate(text, function);
+        write.define(new Command.CreateAggregate(definition.name(), saved.encode()));
+        caller.client().notice(saved.verdict());
+        return "CREATE AGGREGATE";
+    }
+
+    private String createView(Statement.CreateView create, Request request, WriteStatement write) {
+        checkUnreserved(create.name());
+        if (!write.isRepeat()) {
+            long version = write.view().committed().version();
+            Planner.ViewDescription checked =
+                    planner.describe(create, write.view().context(request));
+            StoredView stored = new StoredView(
+                    create.name(), create.queryText(), checked.columns(), checked.relations(), checked.aggregates());
+            write.define(new Command.CreateView(stored, create.replace(), version));
+        }
+        return "CREATE VIEW";
+    }
+
+    private String createTable(Statement.CreateTable create, WriteStatement write) {
+        try {
+            write.define(definition(create.name(), create.columns(), create.partitionKey(), create.partitions()));
+        } catch (SqlException e) {
+            if (e.state() != SqlState.DUPLICATE_TABLE || !create.ifNotExists()) {
+                throw e;
+            }
         }
         return "CREATE TABLE";
     }
 
-    private String createTableAs(
-            Statement.CreateTableAs create,
-            Request request,
-            StatementSnapshot view,
-            Optional<String> loadId,
-            Caller caller)
+    private String createTableAs(Statement.CreateTableAs create, Request request, WriteStatement write)
             throws IOException {
+        if (write.isRepeat()) {
+            return "SELECT 0";
+        }
+        StatementSnapshot view = write.view();
         try {
-            // Under a load id, the table may be this very statement's work. The commit can tell.
-            if (view.table(create.name()).isPresent() && loadId.isEmpty()) {
+            if (view.table(create.name()).isPresent()) {
                 throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
             }
             Plan plan = planner.plan(create.query(), view.context(request));
@@ -166,8 +190,9 @@ final class Writes {
                 throw new SqlException(SqlState.DUPLICATE_COLUMN, "the query has two columns of the same name");
             }
             List<Integer> key = ColumnLists.positions(create.partitionKey(), columns, create.name());
-            Command.CreateTable table = definition(create.name(), columns, key, create.partitions());
-            return "SELECT " + save(storage.beginCreate(table, loadId), result(request, plan, view, caller), caller);
+            view.changes().define(definition(create.name(), columns, key, create.partitions()), view.committed());
+            return "SELECT "
+                    + write.addRows(view.state().table(create.name()).orElseThrow(), result(request, plan, write));
         } catch (SqlException e) {
             if (e.state() == SqlState.DUPLICATE_TABLE && create.ifNotExists()) {
                 return "CREATE TABLE AS";
@@ -194,15 +219,53 @@ final class Writes {
         return new Command.CreateTable(name, columns, key, key.isEmpty() ? spread : partitions);
     }
 
-    private String copy(Table table, Optional<String> loadId, Caller caller, Source rows) throws IOException {
-
-        return "COPY " + save(storage.beginWrite(table, loadId), rows, caller);
+    private long insert(Statement.Insert insert, Request request, WriteStatement write) throws IOException {
+        TableSnapshot target = target(insert.table(), write.view().state());
+        return write.addRows(
+                target, result(request, planner.plan(insert, write.view().context(request)), write));
     }
 
-    private Source result(Request request, Plan plan, StatementSnapshot view, Caller caller) {
+    private static long copyText(Statement.CopyFrom copy, WriteStatement write) throws IOException {
+        write.view().takeUnhurried();
+        if (write.isRepeat()) {
+            return skipData(copy.table(), false, write);
+        }
+        TableSnapshot target = target(copy.table(), write.view().state());
+        Table table = target.table();
+        ColumnMapping mapping = ColumnMapping.of(table.name(), table.columns(), copy.columns());
+        return write.addRows(target, out -> {
+            InputStream data = data(mapping.given().size(), false, write);
+            new RecordBatches(new RecordReader(data, copy.format()), mapping, "COPY " + table.name())
+                    .readAll(copy.format().header(), out);
+        });
+    }
+
+    private static long copyBatches(String name, WriteStatement write) throws IOException {
+        write.view().takeUnhurried();
+        if (write.isRepeat()) {
+            return skipData(name, true, write);
+        }
+        TableSnapshot target = target(name, write.view().state());
+        List<Column> columns = target.table().columns();
+        return write.addRows(target, out -> BatchFrames.read(data(columns.size(), true, write), columns, out));
+    }
+
+    /** The table may be gone, if the transaction that is being repeated went on to drop it. */
+    private static long skipData(String table, boolean binary, WriteStatement write) throws IOException {
+        int columns =
+                write.view().table(table).map(found -> found.columns().size()).orElse(1);
+        data(columns, binary, write).transferTo(OutputStream.nullOutputStream());
+        return 0;
+    }
+
+    private static InputStream data(int columns, boolean binary, WriteStatement write) {
+        return write.caller().client().copyIn(columns, binary, write.caller().interruption());
+    }
+
+    private WriteStatement.Source result(Request request, Plan plan, WriteStatement write) {
         return out -> {
-            try (Rows rows =
-                    queries.start(request.text(), () -> plan, view, caller).rows()) {
+            try (Rows rows = queries.start(request.text(), () -> plan, write.view(), write.caller())
+                    .rows()) {
                 for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
                     out.accept(batch);
                 }
@@ -210,28 +273,14 @@ final class Writes {
         };
     }
 
-    private static long save(Write write, Source rows, Caller caller) throws IOException {
-        try (write) {
-            rows.writeTo(write::add);
-            // The last chance to cancel. From here on, the client must hear the true outcome.
-            caller.interruption().check();
-            return write.commit();
-        }
-    }
-
-    private static Table target(String name, StatementSnapshot view) {
-        return target(name, view.storedView(name).isPresent(), view.table(name));
-    }
-
-    private static Table target(String name, CatalogState state) {
-        return target(name, state.views().containsKey(name), state.table(name).map(TableSnapshot::table));
-    }
-
-    private static Table target(String name, boolean isView, Optional<Table> table) {
-        if (SystemTables.find(name).isPresent() || PostgresCatalog.view(name).isPresent() || isView) {
+    private static TableSnapshot target(String name, CatalogState state) {
+        if (SystemTables.find(name).isPresent()
+                || PostgresCatalog.view(name).isPresent()
+                || state.views().containsKey(name)) {
             throw SqlException.notSupported("Writing to a system table or a view");
         }
-        return table.orElseThrow(
-                () -> new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+        return state.table(name)
+                .orElseThrow(
+                        () -> new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
     }
 }

@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import dev.tideline.columns.SqlState;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.io.InputStream;
 
@@ -13,6 +14,11 @@ public interface Client {
 
     /** Tells the client something that is not an error. */
     void notice(String message);
+
+    /** Tells it of a statement that had no effect, such as a COMMIT outside a block. */
+    default void warn(SqlState state, String message) {
+        notice(message);
+    }
 
     /** Tells it at once how far its query has got. A client with a view of its own may ignore that. */
     default void progress(String sentence) {}

@@ -6,9 +6,9 @@ import java.util.EnumSet;
 import java.util.Set;
 
 /**
- * Which write a session's load id belongs to. Any other write under it would be dropped as a repeat, or make the first
- * look like one. So after a failure that may pass, the id waits for that write alone. After a mistake in the statement
- * or its data, it goes to the next write, which is the correction.
+ * Which transaction a session's load id belongs to. Any other under it would be dropped as a repeat, or make the first
+ * look like one. So after a failure that may pass, the id waits for those writes alone. After a mistake in a statement
+ * or its data, it goes to the next transaction, which is the correction.
  */
 final class LoadId {
     private static final Set<SqlState> PASSING = EnumSet.of(
@@ -16,40 +16,57 @@ final class LoadId {
             SqlState.UNREACHABLE,
             SqlState.CANCELLED,
             SqlState.RESOURCE_LIMIT,
+            SqlState.CONCURRENT_CHANGE,
             SqlState.INTERNAL);
 
-    /** Null until a write has failed in such a way. */
-    private Object owner;
+    private final String text;
 
-    /** Of all that the owner's COPY was sent; null if it never got to the end. */
-    private Long ownersChecksum;
+    /** Null until a transaction has failed in such a way. */
+    private WriteDigest owner;
 
-    private Long latestChecksum;
+    /** Whether the owner got as far as its commit, so that a repeat has no more writes than it had. */
+    private boolean ownerIsWhole;
 
-    boolean serves(Object write) {
-        latestChecksum = null;
-        return owner == null || owner.equals(write);
+    LoadId(String text) {
+        this.text = text;
+    }
+
+    String text() {
+        return text;
+    }
+
+    boolean serves(WriteDigest writes) {
+        return !text.isEmpty() && (owner == null || owner.first() == writes.first());
     }
 
     /**
-     * Other data may be the same rows in another order, or new ones, and so may any data after a COPY that was cut
-     * short. Only the client knows.
+     * Refuses writes that began like the owner's and then went another way. They may be the same rows in another order,
+     * or new ones, and so may any data after a COPY that was cut short. Only the client knows.
      */
-    void dataEnded(long checksum) {
-        if (owner != null && (ownersChecksum == null || ownersChecksum != checksum)) {
+    void requireRepeat(WriteDigest writes, boolean whole) {
+        if (owner == null || writes.awaitsData()) {
+            return;
+        }
+        boolean differs = writes.statements() == owner.statements()
+                ? !writes.equals(owner)
+                : writes.statements() < owner.statements() ? whole : ownerIsWhole;
+        if (differs) {
             throw new SqlException(
                     SqlState.WRONG_STATE,
-                    "Nothing was saved: tideline.load_id is kept for a COPY that failed, and that had other data"
-                            + " or was cut short. SET"
-                            + " it again, to the same id if these are the same rows.");
+                    "Nothing was saved: tideline.load_id is kept for a write that failed, and that had other data"
+                            + " or was cut short. SET it again, to the same id if these are the same rows.");
         }
-        latestChecksum = checksum;
     }
 
-    void failed(Object write, SqlState why) {
-        if (PASSING.contains(why)) {
-            owner = write;
-            ownersChecksum = ownersChecksum == null ? latestChecksum : ownersChecksum;
+    /** Returns whether the id now waits for these writes. */
+    boolean failed(WriteDigest writes, boolean whole, SqlState why) {
+        if (!PASSING.contains(why)) {
+            return false;
         }
+        if (owner == null || writes.statements() > owner.statements()) {
+            owner = writes;
+        }
+        ownerIsWhole |= whole;
+        return true;
     }
 }

@@ -10,4 +10,12 @@ public record Request(String text, Statement statement, List<Parameter> paramete
     public Request part(Statement inner) {
         return new Request(text, inner, parameters);
     }
+
+    boolean copiesIn() {
+        return statement instanceof Statement.CopyFrom || statement instanceof Statement.CopyBatches;
+    }
+
+    boolean addsRows() {
+        return copiesIn() || statement instanceof Statement.Insert || statement instanceof Statement.CreateTableAs;
+    }
 }

@@ -12,27 +12,29 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
-/**
- * One client's settings, cursors and transaction block.
- *
- * <p>Every statement is a transaction of its own. BEGIN and COMMIT exist because drivers need them to
- * fetch rows a few at a time. A block that has written cannot be rolled back, and says so.
- */
+/** One client's settings, cursors and transactions. Every statement runs in a {@link TransactionBlock}. */
 public final class Session implements AutoCloseable {
-    public enum Block {
-        NONE,
-        OPEN,
+    /** Whether a BEGIN is in force. */
+    public enum Status {
+        IDLE,
+        IN_BLOCK,
         FAILED
     }
+
+    private record Cursor(Rows rows, Scope scope) {}
 
     private static final int MAX_CURSORS = 100;
 
     private final Database database;
     private final Database.Caller caller;
-    private final Map<String, Rows> cursors = new HashMap<>();
-    private Block block = Block.NONE;
-    private boolean blockHasWritten;
+    private final Map<String, Cursor> cursors = new HashMap<>();
+
+    /** Null between transactions. */
+    private TransactionBlock block;
 
     public Session(Database database, Account account, Client client, Map<String, String> startup) {
         this.database = database;
@@ -47,8 +49,17 @@ public final class Session implements AutoCloseable {
         return caller.interruption();
     }
 
-    public Block block() {
-        return block;
+    public Status status() {
+        return block == null || !block.isExplicit() ? Status.IDLE : block.hasFailed() ? Status.FAILED : Status.IN_BLOCK;
+    }
+
+    public boolean hasUnsavedChanges() {
+        return block != null && block.hasUnsavedChanges();
+    }
+
+    /** For a portal that begins now. */
+    public Scope scope() {
+        return block().scope();
     }
 
     public boolean hasCursor(String name) {
@@ -58,7 +69,7 @@ public final class Session implements AutoCloseable {
     public Signature describe(Request request) {
         beginStatement(request.statement());
         return switch (request.statement()) {
-            case Statement.Query _, Statement.Explain _, Statement.Insert _ -> database.describe(request, caller);
+            case Statement.Query _, Statement.Explain _, Statement.Insert _ -> block.describe(request);
             case Statement.Declare declare ->
                 describe(request.part(declare.query())).returning(Optional.empty());
             case Statement.CreateTableAs create ->
@@ -71,7 +82,7 @@ public final class Session implements AutoCloseable {
     public Optional<Rows> open(Request request) {
         beginStatement(request.statement());
         return switch (request.statement()) {
-            case Statement.Query _, Statement.Explain _ -> Optional.of(database.read(request, caller));
+            case Statement.Query _, Statement.Explain _ -> Optional.of(block.read(request));
             case Statement.Fetch(String cursor, long count) ->
                 Optional.of(cursor(cursor).take(count));
             case Statement.ShowSetting(String name) -> Optional.of(show(name));
@@ -79,69 +90,60 @@ public final class Session implements AutoCloseable {
         };
     }
 
-    /** Runs a statement that returns no rows, and gives its command tag. */
-    public String execute(Request request) throws IOException {
+    /**
+     * Runs a statement that returns no rows, and gives its command tag.
+     *
+     * @param isLast whether it is the last of those that the client sent together. Finding out may wait for the client.
+     */
+    public String execute(Request request, BooleanSupplier isLast) throws IOException {
         beginStatement(request.statement());
-        switch (request.statement()) {
-            case Statement.SetSetting(String name, String value) -> {
-                settings().set(name, value);
-                return "SET";
+        return switch (request.statement()) {
+            case Statement.TransactionControl control -> control(control);
+            case Statement.SetSetting(String name, String value, boolean local) -> {
+                set(Setting.named(name), value, local, isLast);
+                yield "SET";
             }
-            case Statement.ResetSetting(String name) -> {
-                settings().reset(name);
-                return "RESET";
+            case Statement.SetModes(List<Statement.SetSetting> modes) -> {
+                modes.forEach(mode -> set(Setting.named(mode.name()), mode.value(), false, isLast));
+                yield "SET";
             }
-            case Statement.Begin _ -> {
-                block = Block.OPEN;
-                return "BEGIN";
+            case Statement.ResetSetting(String name, boolean _)
+            when name.equals("all") -> {
+                settings().resetAll();
+                yield "RESET";
             }
-            case Statement.Commit _ -> {
-                return endBlock(block == Block.FAILED);
-            }
-            case Statement.Rollback _ -> {
-                return endBlock(true);
+            case Statement.ResetSetting(String name, boolean local) -> {
+                set(Setting.named(name), settings().initial(Setting.named(name)), local, isLast);
+                yield "RESET";
             }
             case Statement.Declare(String name, Statement.Query query) -> {
+                if (!block.isExplicit() && isLast.getAsBoolean()) {
+                    throw onlyInBlocks("DECLARE CURSOR");
+                }
                 declare(name, request.part(query));
-                return "DECLARE CURSOR";
+                yield "DECLARE CURSOR";
             }
             case Statement.Close(Optional<String> name) -> {
-                name.ifPresentOrElse(this::closeCursor, this::close);
-                return "CLOSE CURSOR";
+                name.ifPresentOrElse(this::closeCursor, () -> closeCursors(_ -> true));
+                yield "CLOSE CURSOR";
             }
-            case Statement.Deallocate(Optional<String> name) -> {
-                return name.isPresent() ? "DEALLOCATE" : "DEALLOCATE ALL";
-            }
-            case Statement.DiscardAll _ -> {
-                close();
-                settings().reset("all");
-                return "DISCARD ALL";
-            }
+            case Statement.Deallocate(Optional<String> name) -> name.isPresent() ? "DEALLOCATE" : "DEALLOCATE ALL";
+            case Statement.DiscardAll _ -> discardAll();
             case Statement.CopyTo(Statement.Query query, Statement.CopyFormat format) -> {
-                try (Rows rows = database.read(request.part(query), caller)) {
-                    return "COPY " + caller.client().copyOut(rows, format);
+                try (Rows rows = block.read(request.part(query))) {
+                    yield "COPY " + caller.client().copyOut(rows, format);
                 }
             }
-            case Statement.AboutUsers _,
-                    Statement.CreateTable _,
-                    Statement.DropTable _,
-                    Statement.CreateView _,
-                    Statement.DropView _,
-                    Statement.CreateAggregate _,
-                    Statement.DropAggregate _,
-                    Statement.AlterNode _ -> {
-                return write(request, Optional.empty(), caller);
-            }
-            default -> {
-                return writeOnce(request);
-            }
-        }
+            default -> block.write(request, isLast);
+        };
     }
 
-    /** Starts the statement's clock, unless it is running. A failed block takes nothing but its own end. */
+    /** Starts the statement's clock, unless it is running. A failed block takes nothing but a way out. */
     public void beginStatement(Statement statement) {
-        if (block == Block.FAILED
-                && !(statement instanceof Statement.Commit || statement instanceof Statement.Rollback)) {
+        boolean isWayOut = statement instanceof Statement.Commit
+                || statement instanceof Statement.Rollback
+                || statement instanceof Statement.RollbackTo;
+        if (block().hasFailed() && !isWayOut && !(statement instanceof Statement.Empty)) {
             throw new SqlException(
                     SqlState.IN_FAILED_TRANSACTION,
                     "current transaction is aborted, commands ignored until end of transaction block");
@@ -149,64 +151,124 @@ public final class Session implements AutoCloseable {
         interruption().startClock(settings().statementTimeout());
     }
 
-    public void statementFailed() {
-        if (block == Block.OPEN) {
-            block = Block.FAILED;
-            close();
+    /** The statements that the client sent together are over. Unless there was a BEGIN, their changes are committed. */
+    public void endImplicitBlock() {
+        if (block != null && !block.isExplicit()) {
+            end(TransactionBlock::commit);
         }
     }
 
-    /** Closes all cursors, which cancels their queries. */
+    public void statementFailed(SqlState why) {
+        if (block != null) {
+            block.fail(why);
+            closeCursors(cursor -> cursor.scope().hasEnded());
+            if (!block.isExplicit()) {
+                end(TransactionBlock::rollBack);
+            }
+        }
+    }
+
+    /** Rolls back, and cancels the queries of all cursors. */
     @Override
     public void close() {
-        cursors.values().forEach(Rows::close);
-        cursors.clear();
-    }
-
-    /** The load id lasts until a write under it succeeds, so a client may simply repeat one that failed. */
-    private String writeOnce(Request request) throws IOException {
-        List<Object> write = List.of(request.text(), request.parameters());
-        String id = settings().get(Setting.LOAD_ID);
-        LoadId loadId = settings().loadId();
-        if (id.isEmpty() || !loadId.serves(write)) {
-            return write(request, Optional.empty(), caller);
-        }
-        Client client = new ChecksummedClient(caller.client(), loadId::dataEnded);
-        try {
-            String tag = write(
-                    request,
-                    Optional.of(id),
-                    new Database.Caller(caller.account(), settings(), interruption(), client));
-            settings().reset(Setting.LOAD_ID.label);
-            return tag;
-        } catch (SqlException e) {
-            loadId.failed(write, e.state());
-            throw e;
+        if (block != null) {
+            end(TransactionBlock::rollBack);
         }
     }
 
-    private String write(Request request, Optional<String> loadId, Database.Caller writer) throws IOException {
-        try {
-            String tag = database.write(request, loadId, writer);
-            blockHasWritten |= block == Block.OPEN;
-            return tag;
-        } catch (SqlException e) {
-            blockHasWritten |= block == Block.OPEN && e.state() == SqlState.OUTCOME_UNKNOWN;
-            throw e;
+    private TransactionBlock block() {
+        if (block == null) {
+            block = new TransactionBlock(database.begin(), caller);
+        }
+        return block;
+    }
+
+    private String control(Statement.TransactionControl statement) {
+        return switch (statement) {
+            case Statement.Begin(String tag, List<Statement.SetSetting> modes) -> {
+                if (block.isExplicit()) {
+                    caller.client().warn(SqlState.ACTIVE_TRANSACTION, "there is already a transaction in progress");
+                }
+                modes.forEach(mode -> block.set(Setting.named(mode.name()), mode.value(), false));
+                block.makeExplicit();
+                yield tag;
+            }
+            case Statement.Commit(boolean chain) -> end(!block.hasFailed(), chain);
+            case Statement.Rollback(boolean chain) -> end(false, chain);
+            case Statement.Savepoint(String name) -> {
+                explicitBlock("SAVEPOINT").savepoint(name);
+                yield "SAVEPOINT";
+            }
+            case Statement.Release(String name) -> {
+                explicitBlock("RELEASE SAVEPOINT").release(name);
+                yield "RELEASE";
+            }
+            case Statement.RollbackTo(String name) -> {
+                explicitBlock("ROLLBACK TO SAVEPOINT").rollBackTo(name);
+                closeCursors(cursor -> cursor.scope().hasEnded());
+                yield "ROLLBACK";
+            }
+        };
+    }
+
+    private String end(boolean commit, boolean chain) {
+        if (chain) {
+            explicitBlock("AND CHAIN");
+        } else if (!block.isExplicit()) {
+            caller.client().warn(SqlState.NO_ACTIVE_TRANSACTION, "there is no transaction in progress");
+        }
+        Settings.Saved ending = settings().save();
+        end(commit ? TransactionBlock::commit : TransactionBlock::rollBack);
+        if (chain) {
+            block().makeExplicit();
+            Setting.MODES
+                    .keySet()
+                    .forEach(mode -> block.set(mode, ending.values().get(mode), false));
+        }
+        return commit ? "COMMIT" : "ROLLBACK";
+    }
+
+    private void end(Consumer<TransactionBlock> how) {
+        TransactionBlock ending = block;
+        block = null;
+        closeCursors(_ -> true);
+        how.accept(ending);
+    }
+
+    private TransactionBlock explicitBlock(String statement) {
+        if (!block.isExplicit()) {
+            throw onlyInBlocks(statement);
+        }
+        return block;
+    }
+
+    private static SqlException onlyInBlocks(String statement) {
+        return new SqlException(SqlState.NO_ACTIVE_TRANSACTION, statement + " can only be used in transaction blocks");
+    }
+
+    private void set(Setting setting, String value, boolean local, BooleanSupplier isLast) {
+        block.set(setting, value, local);
+        if ((local || Setting.MODES.containsKey(setting)) && !block.isExplicit() && isLast.getAsBoolean()) {
+            caller.client()
+                    .warn(
+                            SqlState.NO_ACTIVE_TRANSACTION,
+                            "This sets " + setting.label + " for one transaction, and can only be used in a block.");
         }
     }
 
-    private String endBlock(boolean rollBack) {
-        boolean hasWritten = blockHasWritten;
-        block = Block.NONE;
-        blockHasWritten = false;
-        close();
-        if (rollBack && hasWritten) {
-            throw new SqlException(
-                    SqlState.NOT_SUPPORTED,
-                    "Writes cannot be rolled back: each was saved when it completed. The transaction block has ended.");
+    private String discardAll() {
+        if (block.isExplicit() || block.hasUnsavedChanges()) {
+            throw new SqlException(SqlState.ACTIVE_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
         }
-        return rollBack ? "ROLLBACK" : "COMMIT";
+        settings().resetAll();
+        endImplicitBlock();
+        return "DISCARD ALL";
+    }
+
+    private void closeCursors(Predicate<Cursor> which) {
+        List.copyOf(cursors.keySet()).stream()
+                .filter(name -> which.test(cursors.get(name)))
+                .forEach(this::closeCursor);
     }
 
     private void declare(String name, Request query) {
@@ -216,7 +278,7 @@ public final class Session implements AutoCloseable {
         if (cursors.size() == MAX_CURSORS) {
             throw new SqlException(SqlState.RESOURCE_LIMIT, "Too many cursors are open. Close some.");
         }
-        cursors.put(name, database.read(query, caller));
+        cursors.put(name, new Cursor(block.read(query), block.scope()));
     }
 
     private void closeCursor(String name) {
@@ -225,11 +287,11 @@ public final class Session implements AutoCloseable {
     }
 
     private Rows cursor(String name) {
-        Rows rows = cursors.get(name);
-        if (rows == null) {
+        Cursor cursor = cursors.get(name);
+        if (cursor == null) {
             throw new SqlException(SqlState.UNKNOWN_CURSOR, "cursor \"" + name + "\" does not exist");
         }
-        return rows;
+        return cursor.rows();
     }
 
     private Rows show(String name) {

@@ -22,14 +22,19 @@ enum Setting {
     PROGRESS("tideline.progress", "0", Setting::checkDuration),
     STATEMENT_TIMEOUT("statement_timeout", "0", Setting::checkDuration),
 
+    DEFAULT_ISOLATION("default_transaction_isolation", "read committed", Setting::checkIsolation),
+    DEFAULT_READ_ONLY("default_transaction_read_only", "off", Setting::checkSwitch),
+    DEFAULT_DEFERRABLE("default_transaction_deferrable", "off", Setting::checkSwitch),
+    TRANSACTION_ISOLATION("transaction_isolation", "read committed", Setting::checkIsolation),
+    TRANSACTION_READ_ONLY("transaction_read_only", "off", Setting::checkSwitch),
+    /** As in PostgreSQL, it matters only to SERIALIZABLE. */
+    TRANSACTION_DEFERRABLE("transaction_deferrable", "off", Setting::checkSwitch),
+
     // Drivers set or read these. Each either changes nothing here, or is held to the one value that is true.
     CLIENT_MIN_MESSAGES("client_min_messages", "notice", UnaryOperator.identity()),
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", oneOf("1", "2", "3")),
     SEARCH_PATH("search_path", "public", UnaryOperator.identity()),
     LOCK_TIMEOUT("lock_timeout", "0", Setting::checkDuration),
-    TRANSACTION_ISOLATION("transaction_isolation", "read committed", oneOf("read committed")),
-    DEFAULT_ISOLATION("default_transaction_isolation", "read committed", oneOf("read committed")),
-    TRANSACTION_READ_ONLY("transaction_read_only", "off", oneOf("off")),
     PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256", oneOf("scram-sha-256")),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", oneOf("63")),
     SERVER_VERSION_NUMBER("server_version_num", "150000", oneOf("150000")),
@@ -44,6 +49,12 @@ enum Setting {
     APPLICATION_NAME("application_name", "", UnaryOperator.identity());
 
     static final Set<Setting> REPORTED = EnumSet.range(SERVER_VERSION, APPLICATION_NAME);
+
+    /** A transaction's modes, each with the setting that gives its value at the transaction's start. */
+    static final Map<Setting, Setting> MODES = Map.of(
+            TRANSACTION_ISOLATION, DEFAULT_ISOLATION,
+            TRANSACTION_READ_ONLY, DEFAULT_READ_ONLY,
+            TRANSACTION_DEFERRABLE, DEFAULT_DEFERRABLE);
 
     private static final int MAX_LOAD_ID_LENGTH = 256;
     private static final Pattern DURATION = Pattern.compile("\\s*(\\d+(?:\\.\\d*)?|\\.\\d+)\\s*(us|ms|s|min|h|d|)\\s*");
@@ -83,6 +94,13 @@ enum Setting {
                 .filter(value::equalsIgnoreCase)
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("expected " + String.join(" or ", allowed)));
+    }
+
+    private static String checkIsolation(String value) {
+        if (value.equalsIgnoreCase("serializable")) {
+            throw SqlException.notSupported("SERIALIZABLE (the strictest level here is REPEATABLE READ)");
+        }
+        return oneOf("read committed", "read uncommitted", "repeatable read").apply(value);
     }
 
     private static String checkDuration(String value) {

@@ -9,17 +9,23 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** One session's settings. */
+/** One session's settings. As in PostgreSQL, changes belong to their transaction, and are undone with it. */
 public final class Settings {
     /** The "options" that a client may send on connecting: {@code -c name=value} or {@code --name=value}. */
     private static final Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([^=\\s]+)=((?:\\\\.|[^\\s\\\\])*+)");
 
     private static final int LONGEST_VALUE = 4096;
 
+    /** A moment to roll back to. */
+    record Saved(Map<Setting, String> values, Map<Setting, String> hidden, LoadId loadId) {}
+
     private final Map<Setting, String> initial = new EnumMap<>(Setting.class);
     private final Map<Setting, String> values = new EnumMap<>(Setting.class);
 
-    private LoadId loadId = new LoadId();
+    /** The session's own values of the settings that SET LOCAL has changed. */
+    private final Map<Setting, String> hidden = new EnumMap<>(Setting.class);
+
+    private LoadId loadId = new LoadId("");
 
     Settings(Map<String, String> startup) {
         for (Setting setting : Setting.values()) {
@@ -28,10 +34,10 @@ public final class Settings {
         startup.forEach((name, value) -> {
             if (name.equals("options")) {
                 for (Matcher option = OPTION.matcher(value); option.find(); ) {
-                    set(option.group(1).replace('-', '_'), option.group(2).replaceAll("\\\\(.)", "$1"));
+                    startWith(option.group(1).replace('-', '_'), option.group(2).replaceAll("\\\\(.)", "$1"));
                 }
             } else {
-                set(name, value);
+                startWith(name, value);
             }
         });
         initial.putAll(values);
@@ -64,6 +70,14 @@ public final class Settings {
         return Setting.duration(values.get(Setting.STATEMENT_TIMEOUT));
     }
 
+    public boolean repeatableRead() {
+        return values.get(Setting.TRANSACTION_ISOLATION).equals("repeatable read");
+    }
+
+    boolean readOnly() {
+        return values.get(Setting.TRANSACTION_READ_ONLY).equals("on");
+    }
+
     /** Each SET of the id starts a new one. */
     LoadId loadId() {
         return loadId;
@@ -77,15 +91,17 @@ public final class Settings {
     }
 
     void set(String name, String value) {
-        Setting setting = Setting.named(name);
+        set(Setting.named(name), value, false);
+    }
+
+    void set(Setting setting, String value, boolean local) {
         if (value.length() > LONGEST_VALUE) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER,
                     "The value of \"%s\" may have at most %d characters.".formatted(setting.label, LONGEST_VALUE));
         }
         try {
-            values.put(setting, setting.check.apply(value));
-            loadId = setting == Setting.LOAD_ID ? new LoadId() : loadId;
+            put(setting, setting.check.apply(value), local);
         } catch (IllegalArgumentException e) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER,
@@ -93,15 +109,62 @@ public final class Settings {
         }
     }
 
-    void reset(String name) {
-        if (name.equals("all")) {
-            values.putAll(initial);
-        } else {
-            values.put(Setting.named(name), initial.get(Setting.named(name)));
-        }
+    /** The value that RESET gives. */
+    String initial(Setting setting) {
+        return Setting.MODES.containsKey(setting) ? values.get(Setting.MODES.get(setting)) : initial.get(setting);
+    }
+
+    /** All but the modes of the transaction. */
+    void resetAll() {
+        initial.forEach((setting, value) -> {
+            if (!Setting.MODES.containsKey(setting)) {
+                put(setting, value, false);
+            }
+        });
     }
 
     String get(Setting setting) {
         return values.get(setting);
+    }
+
+    void beginTransaction() {
+        Setting.MODES.forEach((mode, byDefault) -> values.put(mode, values.get(byDefault)));
+    }
+
+    void commit() {
+        Map.copyOf(hidden).forEach((setting, value) -> put(setting, value, false));
+    }
+
+    Saved save() {
+        return new Saved(new EnumMap<>(values), new EnumMap<>(hidden), loadId);
+    }
+
+    void restore(Saved saved) {
+        values.putAll(saved.values());
+        hidden.clear();
+        hidden.putAll(saved.hidden());
+        loadId = saved.loadId();
+    }
+
+    /** Brings back an id that a rollback took away, with what it knows of the write that it waits for. */
+    void keep(LoadId kept) {
+        put(Setting.LOAD_ID, kept.text(), false);
+        loadId = kept;
+    }
+
+    /** There is no transaction yet, so a mode can only be meant for all of them. */
+    private void startWith(String name, String value) {
+        Setting setting = Setting.named(name);
+        set(Setting.MODES.getOrDefault(setting, setting), value, false);
+    }
+
+    private void put(Setting setting, String value, boolean local) {
+        if (local) {
+            hidden.putIfAbsent(setting, values.get(setting));
+        } else {
+            hidden.remove(setting);
+        }
+        values.put(setting, value);
+        loadId = setting == Setting.LOAD_ID ? new LoadId(value) : loadId;
     }
 }

@@ -45,15 +45,15 @@ public final class PostgresCatalog {
 
     static Stream<SystemTable<?>> tables() {
         return Stream.of(
-                new SystemTable<Relation>("system.relations", (system, snapshot) -> system.relations(snapshot.get()))
+                new SystemTable<Relation>("system.relations", (_, state) -> SystemTables.relations(state.get()))
                         .column("relation_id", BIGINT, Relation::oid)
                         .column("schema_name", TEXT, Relation::schema)
                         .column("relation_name", TEXT, Relation::name)
                         .column("is_view", BOOLEAN, Relation::isView),
                 new SystemTable<Attribute>(
                                 "system.attributes",
-                                (system, snapshot) ->
-                                        system.relations(snapshot.get()).flatMap(PostgresCatalog::attributes))
+                                (_, state) ->
+                                        SystemTables.relations(state.get()).flatMap(PostgresCatalog::attributes))
                         .column("relation_id", BIGINT, Attribute::relation)
                         .column("ordinal_position", INTEGER, Attribute::number)
                         .column("column_name", TEXT, entry -> entry.column().name())

@@ -1,8 +1,8 @@
 package dev.tideline.server.system;
 
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.server.access.Account;
 import java.util.ArrayList;
@@ -17,12 +17,12 @@ import java.util.stream.Stream;
 /** A table with one row for each of some things. */
 final class SystemTable<T> {
     private final String name;
-    private final BiFunction<SystemTables, Supplier<Snapshot>, Stream<T>> things;
+    private final BiFunction<SystemTables, Supplier<CatalogState>, Stream<T>> things;
     private final List<Column> columns = new ArrayList<>();
     private final List<Function<T, Object>> values = new ArrayList<>();
     private BiPredicate<Account, T> visible = (_, _) -> true;
 
-    SystemTable(String name, BiFunction<SystemTables, Supplier<Snapshot>, Stream<T>> things) {
+    SystemTable(String name, BiFunction<SystemTables, Supplier<CatalogState>, Stream<T>> things) {
         this.name = name;
         this.things = things;
     }
@@ -47,8 +47,8 @@ final class SystemTable<T> {
         return new Table(-1, name, columns, List.of(), 1);
     }
 
-    List<List<Object>> rows(SystemTables system, Supplier<Snapshot> snapshot, Account account) {
-        return things.apply(system, snapshot)
+    List<List<Object>> rows(SystemTables system, Supplier<CatalogState> state, Account account) {
+        return things.apply(system, state)
                 .filter(thing -> visible.test(account, thing))
                 .map(thing ->
                         values.stream().map(value -> boxed(value.apply(thing))).toList())

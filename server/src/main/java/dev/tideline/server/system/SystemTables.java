@@ -8,6 +8,7 @@ import static dev.tideline.columns.Type.TEXT;
 import static dev.tideline.columns.Type.TIMESTAMP;
 
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Limit;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.StoredView;
@@ -15,7 +16,6 @@ import dev.tideline.catalog.state.User;
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Segment;
-import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.Plan;
@@ -85,7 +85,7 @@ public final class SystemTables {
                             .column("queued_ms", DOUBLE, QuerySummary::queuedMillis)
                             .column("tactics", TEXT, QuerySummary::tactics)
                             .ownedBy(QuerySummary::userId),
-                    new SystemTable<User>("system.users", (system, _) -> system.users())
+                    new SystemTable<User>("system.users", (_, state) -> state.get().users().byName().values().stream())
                             .column("user_name", TEXT, User::name)
                             .column("roles", TEXT, SystemTables::roleText)
                             .column(
@@ -93,7 +93,9 @@ public final class SystemTables {
                                     BOOLEAN,
                                     user -> user.verifier().isPresent())
                             .ownedBy(User::id),
-                    new SystemTable<Allowance>("system.limits", (system, _) -> system.allowances())
+                    new SystemTable<Allowance>(
+                                    "system.limits",
+                                    (_, state) -> allowances(state.get().users()))
                             .column(
                                     "user_name",
                                     TEXT,
@@ -118,7 +120,7 @@ public final class SystemTables {
                             .column("collector_ms", BIGINT, Activity.Usage::collectorMillis)
                             .column("disk_read_bytes", BIGINT, Activity.Usage::diskReadBytes)
                             .column("query_bytes", BIGINT, Activity.Usage::queryBytes),
-                    new SystemTable<Replica>("system.replicas", (_, snapshot) -> replicas(snapshot.get()))
+                    new SystemTable<Replica>("system.replicas", (_, state) -> replicas(state.get()))
                             .column(
                                     "table_name",
                                     TEXT,
@@ -140,13 +142,14 @@ public final class SystemTables {
                                     "bytes",
                                     BIGINT,
                                     replica -> replica.segment().bytes()),
-                    new SystemTable<TableHealth>("system.storage", (system, _) -> system.storage.health().stream())
+                    new SystemTable<TableHealth>(
+                                    "system.storage", (system, state) -> system.storage.health(state.get()).stream())
                             .column("table_name", TEXT, TableHealth::table)
                             .column("segments", INTEGER, TableHealth::segments)
                             .column("to_compact", INTEGER, TableHealth::toCompact)
                             .column("to_move", INTEGER, TableHealth::toMove)
                             .column("under_replicated", INTEGER, TableHealth::underReplicated),
-                    new SystemTable<TableSnapshot>("system.tables", (_, snapshot) -> tables(snapshot.get()))
+                    new SystemTable<TableSnapshot>("system.tables", (_, state) -> tables(state.get()))
                             .column(
                                     "table_name",
                                     TEXT,
@@ -158,10 +161,10 @@ public final class SystemTables {
                                     content -> content.table().partitions())
                             .column("row_count", BIGINT, TableSnapshot::rows)
                             .column("bytes", BIGINT, TableSnapshot::bytes),
-                    new SystemTable<StoredView>("system.views", (system, _) -> system.views())
+                    new SystemTable<StoredView>("system.views", (_, state) -> views(state.get()))
                             .column("view_name", TEXT, StoredView::name)
                             .column("definition", TEXT, StoredView::query),
-                    new SystemTable<SavedAggregate>("system.aggregates", (system, _) -> system.aggregates())
+                    new SystemTable<SavedAggregate>("system.aggregates", (_, state) -> aggregates(state.get()))
                             .column(
                                     "name",
                                     TEXT,
@@ -169,7 +172,7 @@ public final class SystemTables {
                             .column("proved", BOOLEAN, SavedAggregate::isProved)
                             .column("verdict", TEXT, SavedAggregate::verdict)
                             .column("definition", TEXT, SavedAggregate::text),
-                    new SystemTable<TableColumn>("system.columns", (system, snapshot) -> system.columns(snapshot.get()))
+                    new SystemTable<TableColumn>("system.columns", (_, state) -> columns(state.get()))
                             .column("table_name", TEXT, entry -> entry.table().name())
                             .column("ordinal_position", INTEGER, entry -> entry.ordinal() + 1)
                             .column("column_name", TEXT, entry -> entry.column().name())
@@ -215,14 +218,14 @@ public final class SystemTables {
     }
 
     /** Replaces every scan of a system table with its rows. Two scans of one table see the same rows. */
-    public Plan fillIn(Plan plan, Supplier<Snapshot> snapshot, Account account) {
+    public Plan fillIn(Plan plan, Supplier<CatalogState> state, Account account) {
         Map<String, List<List<Object>>> contents = new HashMap<>();
         return Plans.transformUp(plan, step -> {
             if (!(step instanceof Plan.Scan scan && ALL.containsKey(scan.table().name()))) {
                 return step;
             }
             List<List<Object>> rows = contents.computeIfAbsent(
-                    scan.table().name(), name -> ALL.get(name).rows(this, snapshot, account));
+                    scan.table().name(), name -> ALL.get(name).rows(this, state, account));
             return new Plan.Rows(
                     scan.columns(),
                     IntStream.range(0, rows.size())
@@ -235,17 +238,20 @@ public final class SystemTables {
         });
     }
 
-    Stream<PostgresCatalog.Relation> relations(Snapshot snapshot) {
+    static Stream<PostgresCatalog.Relation> relations(CatalogState state) {
         return Stream.of(
-                        tables(snapshot)
+                        tables(state)
                                 .map(TableSnapshot::table)
                                 .map(table ->
                                         new PostgresCatalog.Relation("public", table.name(), false, table.columns())),
-                        views().map(view -> new PostgresCatalog.Relation(
-                                "public",
-                                view.name(),
-                                true,
-                                view.columns().stream().map(Column::orNull).toList())),
+                        views(state)
+                                .map(view -> new PostgresCatalog.Relation(
+                                        "public",
+                                        view.name(),
+                                        true,
+                                        view.columns().stream()
+                                                .map(Column::orNull)
+                                                .toList())),
                         ALL.values().stream()
                                 .map(SystemTable::definition)
                                 .map(table -> new PostgresCatalog.Relation(
@@ -253,12 +259,7 @@ public final class SystemTables {
                 .flatMap(Function.identity());
     }
 
-    private Stream<User> users() {
-        return catalog.read().users().byName().values().stream();
-    }
-
-    private Stream<Allowance> allowances() {
-        Users all = catalog.read().users();
+    private static Stream<Allowance> allowances(Users all) {
         User builtIn = new User(Account.BUILT_IN.id(), Account.BUILT_IN.name(), Optional.empty(), List.of());
         return Stream.concat(Stream.of(builtIn), all.byName().values().stream()).map(user -> new Allowance(user, all));
     }
@@ -269,8 +270,8 @@ public final class SystemTables {
                 .collect(Collectors.joining(", "));
     }
 
-    private Stream<SavedAggregate> aggregates() {
-        return catalog.read().aggregates().values().stream().map(SavedAggregate::decode);
+    private static Stream<SavedAggregate> aggregates(CatalogState state) {
+        return state.aggregates().values().stream().map(SavedAggregate::decode);
     }
 
     private Stream<Node> nodes() {
@@ -279,31 +280,34 @@ public final class SystemTables {
                 .map(member -> new Node(member, catalog.isUp(member.number()), member.number() == leader));
     }
 
-    private static Stream<TableSnapshot> tables(Snapshot snapshot) {
-        return snapshot.tables().values().stream()
+    private static Stream<TableSnapshot> tables(CatalogState state) {
+        return state.snapshot().tables().values().stream()
                 .sorted(Comparator.comparing(content -> content.table().name()));
     }
 
-    private static Stream<Replica> replicas(Snapshot snapshot) {
-        return tables(snapshot)
+    private static Stream<Replica> replicas(CatalogState state) {
+        return tables(state)
                 .flatMap(content -> content.segments().stream()
                         .flatMap(segment ->
                                 segment.replicas().stream().map(node -> new Replica(content.table(), segment, node))));
     }
 
-    private Stream<StoredView> views() {
-        return catalog.read().views().values().stream();
+    private static Stream<StoredView> views(CatalogState state) {
+        return state.views().values().stream();
     }
 
-    private Stream<TableColumn> columns(Snapshot snapshot) {
+    private static Stream<TableColumn> columns(CatalogState state) {
         return Stream.concat(
-                        tables(snapshot).map(TableSnapshot::table),
-                        views().map(view -> new Table(
-                                -1,
-                                view.name(),
-                                view.columns().stream().map(Column::orNull).toList(),
-                                List.of(),
-                                1)))
+                        tables(state).map(TableSnapshot::table),
+                        views(state)
+                                .map(view -> new Table(
+                                        -1,
+                                        view.name(),
+                                        view.columns().stream()
+                                                .map(Column::orNull)
+                                                .toList(),
+                                        List.of(),
+                                        1)))
                 .flatMap(table -> IntStream.range(0, table.columns().size())
                         .mapToObj(ordinal ->
                                 new TableColumn(table, ordinal, table.columns().get(ordinal))));

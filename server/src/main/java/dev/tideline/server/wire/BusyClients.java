@@ -7,13 +7,13 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** Knows which clients are being answered, so that a node can stop between their statements. */
+/** Knows which clients are being answered, or have writes to commit, so that a node can stop between their transactions. */
 public final class BusyClients {
     private final Set<ConnectionHandler> inside = new HashSet<>();
     private volatile boolean closed;
 
     synchronized void enter(ConnectionHandler connectionHandler) {
-        if (closed) {
+        if (closed && !inside.contains(connectionHandler)) {
             throw new SqlException(
                     SqlState.SHUTTING_DOWN, "This node is stopping, and did not run the statement. Try another.");
         }

@@ -18,6 +18,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -92,6 +94,7 @@ final class ConnectionHandler implements AutoCloseable {
             }
             if (message.type() == 'S') {
                 skippingToSync = false;
+                attempt(message);
                 sendReady();
             } else if (!skippingToSync) {
                 boolean succeeded = attempt(message);
@@ -101,7 +104,7 @@ final class ConnectionHandler implements AutoCloseable {
                     skippingToSync = !succeeded;
                 }
             }
-            if (idle) {
+            if (idle && !session.hasUnsavedChanges()) {
                 turnstile.leave(this);
             }
         }
@@ -116,7 +119,7 @@ final class ConnectionHandler implements AutoCloseable {
 
     @Override
     public void close() {
-        closePortals();
+        closePortals(_ -> true);
         session.close();
         memory.releaseIf(_ -> true);
     }
@@ -142,8 +145,8 @@ final class ConnectionHandler implements AutoCloseable {
         if (error.state() == SqlState.INTERNAL) {
             LOG.error("A statement failed", error);
         }
-        closePortals();
-        session.statementFailed();
+        session.statementFailed(error.state());
+        closePortals(Portal::hasExpired);
         // The rows before the error are still in the buffer, so they reach the client first.
         ErrorResponse.write(out, "ERROR", error, current.positionOf(error)).flush();
         return false;
@@ -155,8 +158,9 @@ final class ConnectionHandler implements AutoCloseable {
             case 'P' -> parse(message);
             case 'B' -> bind(message);
             case 'D' -> describe(message.character(), message.string());
-            case 'E' -> execute(portal(message.string()), message.int32());
+            case 'E' -> execute(portal(message.string()), message.int32(), this::syncIsNext, false);
             case 'C' -> forget(message.character(), message.string());
+            case 'S' -> endImplicitBlock();
             case 'H' -> replies.flush();
             case 'd', 'c', 'f' -> {
                 // The rest of a COPY that has already failed.
@@ -173,14 +177,16 @@ final class ConnectionHandler implements AutoCloseable {
             all.add(new Prepared(part, List.of()));
         }
         if (all.isEmpty()) {
+            endImplicitBlock();
             out.begin('I').end();
         }
         for (Prepared prepared : all) {
             current = prepared.source();
-            Portal portal = new Portal(prepared, List.of(), FormatCodes.TEXT);
+            Portal portal = new Portal(prepared, List.of(), FormatCodes.TEXT, session.scope());
             replace(UNNAMED, portal);
             portal.open(session).ifPresent(rows -> replies.describe(rows.columns(), FormatCodes.TEXT));
-            execute(portal, 0);
+            boolean isLast = prepared == all.getLast();
+            execute(portal, 0, () -> isLast, isLast);
         }
     }
 
@@ -229,7 +235,7 @@ final class ConnectionHandler implements AutoCloseable {
             parameters.add(ParameterDecoder.decode(prepared.typeOf(i, binary[i], session), binary[i], message.value()));
         }
         checkRoom(portals);
-        replace(name, new Portal(prepared, parameters, FormatCodes.read(message)));
+        replace(name, new Portal(prepared, parameters, FormatCodes.read(message), session.scope()));
         out.begin('2').end();
     }
 
@@ -251,7 +257,8 @@ final class ConnectionHandler implements AutoCloseable {
         }
     }
 
-    private void execute(Portal portal, int maxRows) throws IOException {
+    /** @param endsQuery it is the last of a simple query, whose CommandComplete says that all of that is saved */
+    private void execute(Portal portal, int maxRows, BooleanSupplier isLast, boolean endsQuery) throws IOException {
         Statement statement = portal.request().statement();
         Optional<Rows> rows = portal.open(session);
         if (rows.isPresent()) {
@@ -261,7 +268,7 @@ final class ConnectionHandler implements AutoCloseable {
             if (sent == limit) {
                 out.begin('s').end();
             } else {
-                replies.complete(rowsTag(statement, sent));
+                complete(rowsTag(statement, sent), endsQuery);
             }
         } else if (statement instanceof Statement.Empty) {
             out.begin('I').end();
@@ -270,10 +277,37 @@ final class ConnectionHandler implements AutoCloseable {
             if (statement instanceof Statement.Declare declare && !session.hasCursor(declare.cursor())) {
                 memory.charge(new Held(Kind.CURSOR, declare.cursor()), ConnectionMemory.parsedBytes(current.text()));
             }
-            replies.complete(session.execute(portal.request()));
+            String tag = session.execute(portal.request(), isLast);
             followUp(statement);
+            complete(tag, endsQuery || session.status() == Session.Status.IDLE && isLast.getAsBoolean());
         }
         session.interruption().stopClock();
+    }
+
+    private void complete(String tag, boolean endsImplicitBlock) {
+        if (endsImplicitBlock) {
+            endImplicitBlock();
+        }
+        replies.complete(tag);
+    }
+
+    private void endImplicitBlock() {
+        if (session.status() == Session.Status.IDLE) {
+            closePortals(_ -> true);
+            session.endImplicitBlock();
+        }
+    }
+
+    /**
+     * PostgreSQL commits at the Sync, after it has sent CommandComplete. Here that message means saved, so it waits to see
+     * whether a Sync follows. A client that wants an answer must send something more in any case.
+     */
+    private boolean syncIsNext() {
+        try {
+            return in.nextType() == 'S';
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static String rowsTag(Statement statement, long rows) {
@@ -288,7 +322,7 @@ final class ConnectionHandler implements AutoCloseable {
     /** What a command means for the statements and portals, which only the protocol knows about. */
     private void followUp(Statement statement) {
         switch (statement) {
-            case Statement.Commit _, Statement.Rollback _ -> closePortals();
+            case Statement.Commit _, Statement.Rollback _, Statement.RollbackTo _ -> closePortals(Portal::hasExpired);
             case Statement.Deallocate(Optional<String> name) ->
                 name.ifPresentOrElse(statements::remove, statements::clear);
             case Statement.DiscardAll _ -> statements.clear();
@@ -307,9 +341,9 @@ final class ConnectionHandler implements AutoCloseable {
 
     private void sendReady() {
         session.interruption().stopClock();
-        char status = switch (session.block()) {
-            case NONE -> 'I';
-            case OPEN -> 'T';
+        char status = switch (session.status()) {
+            case IDLE -> 'I';
+            case IN_BLOCK -> 'T';
             case FAILED -> 'E';
         };
         session.settings().reported().forEach((name, value) -> {
@@ -317,9 +351,6 @@ final class ConnectionHandler implements AutoCloseable {
                 out.begin('S').string(name).string(value).end();
             }
         });
-        if (status == 'I') {
-            closePortals();
-        }
         out.begin('Z').int8(status).end();
         replies.flush();
         memory.releaseIf(holder -> !isKept((Held) holder));
@@ -350,7 +381,8 @@ final class ConnectionHandler implements AutoCloseable {
         if (portal == null && session.hasCursor(name)) {
             // In PostgreSQL a cursor is a portal, and some drivers describe it as one.
             String fetch = "FETCH ALL FROM \"" + name.replace("\"", "\"\"") + "\"";
-            return new Portal(new Prepared(Excerpt.ours(fetch), List.of()), List.of(), FormatCodes.TEXT);
+            return new Portal(
+                    new Prepared(Excerpt.ours(fetch), List.of()), List.of(), FormatCodes.TEXT, session.scope());
         }
         if (portal == null) {
             throw new SqlException(SqlState.UNKNOWN_CURSOR, "portal \"" + name + "\" does not exist");
@@ -363,9 +395,9 @@ final class ConnectionHandler implements AutoCloseable {
         Optional.ofNullable(portals.put(name, portal)).ifPresent(Portal::close);
     }
 
-    private void closePortals() {
-        portals.values().forEach(Portal::close);
-        portals.clear();
+    private void closePortals(Predicate<Portal> which) {
+        portals.values().stream().filter(which).forEach(Portal::close);
+        portals.values().removeIf(which);
     }
 
     private static void checkRoom(Map<String, ?> named) {

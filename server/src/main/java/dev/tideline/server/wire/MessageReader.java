@@ -32,6 +32,14 @@ public final class MessageReader {
         return read((char) in.readUnsignedByte(), MAX_MESSAGE_BYTES, hasRoom);
     }
 
+    /** Waits for the next message, and gives its type. Consumes nothing. */
+    char nextType() throws IOException {
+        in.mark(1);
+        char type = (char) in.readUnsignedByte();
+        in.reset();
+        return type;
+    }
+
     public boolean hasBytesReady() throws IOException {
         return in.available() > 0;
     }

@@ -4,6 +4,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
+import dev.tideline.server.session.Scope;
 import dev.tideline.server.session.Session;
 import dev.tideline.sql.Planner.Parameter;
 import java.util.List;
@@ -14,10 +15,12 @@ final class Portal implements AutoCloseable {
     private final Prepared prepared;
     private final Request request;
     private final FormatCodes formats;
+    private final Scope scope;
     private Optional<Rows> rows = Optional.empty();
     private boolean hasRun;
 
-    Portal(Prepared prepared, List<Parameter> parameters, FormatCodes formats) {
+    Portal(Prepared prepared, List<Parameter> parameters, FormatCodes formats, Scope scope) {
+        this.scope = scope;
         this.prepared = prepared;
         this.request = prepared.with(parameters);
         this.formats = formats;
@@ -25,6 +28,11 @@ final class Portal implements AutoCloseable {
 
     Excerpt source() {
         return prepared.source();
+    }
+
+    /** Whether its transaction has ended, or been rolled back to before it. */
+    boolean hasExpired() {
+        return scope.hasEnded();
     }
 
     Request request() {

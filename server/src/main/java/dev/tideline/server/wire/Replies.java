@@ -2,6 +2,7 @@ package dev.tideline.server.wire;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.text.ValueText;
 import dev.tideline.server.copy.RecordWriter;
 import dev.tideline.server.session.Client;
@@ -62,17 +63,22 @@ final class Replies implements Client {
 
     @Override
     public void notice(String message) {
-        notice("00000", message);
+        notice("NOTICE", "00000", message);
+    }
+
+    @Override
+    public void warn(SqlState state, String message) {
+        notice("WARNING", state.code(), message);
     }
 
     @Override
     public void progress(String sentence) {
-        notice(PROGRESS, sentence);
+        notice("NOTICE", PROGRESS, sentence);
         flush();
     }
 
-    private void notice(String state, String message) {
-        out.begin('N').int8('S').string("NOTICE").int8('V').string("NOTICE");
+    private void notice(String severity, String state, String message) {
+        out.begin('N').int8('S').string(severity).int8('V').string(severity);
         out.int8('C').string(state).int8('M').string(message).int8(0).end();
     }
 

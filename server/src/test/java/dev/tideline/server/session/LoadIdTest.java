@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.session.Database.Caller;
 import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,13 +17,14 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** One session, before a database that can lose its reply. Whatever is acknowledged must be saved, and only once. */
-class LoadIdTest implements Database, Client {
-    private final Session session = new Session(this, Account.BUILT_IN, this, Map.of("tideline.load_id", "one"));
+class LoadIdTest implements Client {
+    private final Session session =
+            new Session(FlakyTransaction::new, Account.BUILT_IN, this, Map.of("tideline.load_id", "one"));
     private final Set<String> committedIds = new HashSet<>();
     private final List<String> saved = new ArrayList<>();
     private String data;
@@ -73,6 +76,70 @@ class LoadIdTest implements Database, Client {
         assertThat(committedIds).containsExactly("one");
     }
 
+    @Test
+    void aBlockInDoubtKeepsTheIdThatWasSetInsideIt() throws IOException {
+        run("RESET tideline.load_id", "BEGIN", "SET tideline.load_id = 'two'");
+        sendTwoAndFailToCommit(SqlState.OUTCOME_UNKNOWN);
+        run("BEGIN");
+        send("COPY first", "a");
+        send("COPY second", "b");
+        run("COMMIT");
+        send("COPY first", "c");
+        assertThat(saved).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void aLongerOrShorterBlockIsNotTakenForARepeat() throws IOException {
+        run("BEGIN");
+        sendTwoAndFailToCommit(SqlState.OUTCOME_UNKNOWN);
+        run("BEGIN");
+        send("COPY first", "a");
+        assertThatThrownBy(() -> run("COMMIT")).hasMessageContaining("other data");
+        run("BEGIN");
+        send("COPY first", "a");
+        send("COPY second", "b");
+        assertThatThrownBy(() -> send("COPY third", "c")).hasMessageContaining("other data");
+        assertThat(saved).containsExactly("a", "b");
+    }
+
+    @Test
+    void aBlockThatFailedHalfWayIsRepeatedWhole() throws IOException {
+        run("BEGIN");
+        fails(SqlState.UNREACHABLE, "COPY first", "a");
+        run("ROLLBACK", "BEGIN");
+        send("COPY first", "a");
+        send("COPY second", "b");
+        run("COMMIT");
+        assertThat(saved).containsExactly("a", "b");
+        assertThat(committedIds).containsExactly("one");
+    }
+
+    @Test
+    void anIdIsNotSpentOnABlockThatSavesNothing() throws IOException {
+        run("BEGIN", "COMMIT", "BEGIN", "SAVEPOINT s");
+        send("COPY first", "a");
+        run("ROLLBACK TO s", "COMMIT");
+        send("COPY second", "b");
+        assertThat(saved).containsExactly("b");
+        assertThat(committedIds).containsExactly("one");
+    }
+
+    @Test
+    void aBlockHasOneId() throws IOException {
+        run("BEGIN");
+        send("COPY first", "a");
+        run("SET tideline.load_id = 'two'");
+        assertThatThrownBy(() -> send("COPY second", "b")).hasMessageContaining("one tideline.load_id");
+    }
+
+    private void sendTwoAndFailToCommit(SqlState state) throws IOException {
+        send("COPY first", "a");
+        send("COPY second", "b");
+        failure = state;
+        assertThatThrownBy(() -> run("COMMIT")).isInstanceOf(SqlException.class);
+        failure = null;
+    }
+
     private void fails(SqlState state, String text, String rows) {
         failure = state;
         assertThatThrownBy(() -> send(text, rows)).isInstanceOf(SqlException.class);
@@ -81,38 +148,91 @@ class LoadIdTest implements Database, Client {
 
     private void send(String text, String rows) throws IOException {
         data = rows;
-        session.execute(new Request(text, new Statement.CopyBatches("any"), List.of()));
+        run(new Request(text, new Statement.CopyBatches("any"), List.of()));
     }
 
-    @Override
-    public String write(Request request, Optional<String> loadId, Caller caller) throws IOException {
-        if (cutShort) {
-            throw new SqlException(failure, "before the data ended");
+    private void run(String... statements) throws IOException {
+        for (String text : statements) {
+            run(new Request(text, Statements.parse(text), List.of()));
         }
-        String rows = new String(caller.client().copyIn(1, true, null).readAllBytes(), UTF_8);
-        if ((failure == null || failure == SqlState.OUTCOME_UNKNOWN)
-                && loadId.map(committedIds::add).orElse(true)) {
-            saved.add(rows);
+    }
+
+    private void run(Request request) throws IOException {
+        try {
+            session.execute(request, () -> true);
+            session.endImplicitBlock();
+        } catch (SqlException e) {
+            session.statementFailed(e.state());
+            throw e;
         }
-        if (failure != null) {
-            throw new SqlException(failure, "on purpose");
+    }
+
+    private final class FlakyTransaction implements Transaction {
+        private final List<String> written = new ArrayList<>();
+        private String loadId;
+
+        @Override
+        public String write(Request request, BooleanSupplier alone, Caller caller) throws IOException {
+            if (cutShort) {
+                throw new SqlException(failure, "before the data ended");
+            }
+            written.add(new String(caller.client().copyIn(1, true, null).readAllBytes(), UTF_8));
+            if (alone.getAsBoolean()) {
+                commit(caller);
+            } else if (failure != null) {
+                throw new SqlException(failure, "on purpose");
+            }
+            return "COPY 1";
         }
-        return "COPY 1";
+
+        @Override
+        public void commit(Caller caller) {
+            if (hasUnsavedChanges()
+                    && (failure == null || failure == SqlState.OUTCOME_UNKNOWN)
+                    && (loadId == null || committedIds.add(loadId))) {
+                saved.addAll(written);
+            }
+            close();
+            if (failure != null) {
+                throw new SqlException(failure, "on purpose");
+            }
+        }
+
+        @Override
+        public void setLoadId(String loadId) {
+            this.loadId = loadId;
+        }
+
+        @Override
+        public boolean hasUnsavedChanges() {
+            return !written.isEmpty();
+        }
+
+        @Override
+        public Runnable savepoint() {
+            int kept = written.size();
+            return () -> written.subList(kept, written.size()).clear();
+        }
+
+        @Override
+        public void close() {
+            written.clear();
+        }
+
+        @Override
+        public Signature describe(Request request, Caller caller) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Rows read(Request request, Caller caller) {
+            throw new UnsupportedOperationException();
+        }
     }
 
     @Override
     public InputStream copyIn(int columns, boolean binary, Interruption interruption) {
         return new ByteArrayInputStream(data.getBytes(UTF_8));
-    }
-
-    @Override
-    public Signature describe(Request request, Caller caller) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Rows read(Request request, Caller caller) {
-        throw new UnsupportedOperationException();
     }
 
     @Override

@@ -105,7 +105,7 @@ class JdbcTest extends SharedCluster {
     }
 
     @Test
-    void aRollbackAfterAWriteDoesNotPretend() throws SQLException {
+    void aRollbackSavesNothing() throws SQLException {
         CLUSTER.execute(0, "CREATE TABLE kept (x INTEGER)");
         try (Connection connection = CLUSTER.connect(4);
                 Statement statement = connection.createStatement()) {
@@ -114,8 +114,9 @@ class JdbcTest extends SharedCluster {
             assertFails("25P02", () -> statement.execute("INSERT INTO kept VALUES (1)"));
             connection.rollback();
             statement.execute("INSERT INTO kept VALUES (2)");
-            assertFails("0A000", connection::rollback);
             assertThat(query(connection, "SELECT x FROM kept")).containsExactly("2");
+            connection.rollback();
+            assertThat(query(connection, "SELECT x FROM kept")).isEmpty();
         }
     }
 

@@ -71,6 +71,14 @@ public final class CatalogState {
         return CommandRules.apply(this, command, clockMillis);
     }
 
+    /**
+     * This state as a transaction sees it that has taken these steps, under the same version. The rules are those of the
+     * commit, and throw what it would be refused with.
+     */
+    public CatalogState preview(List<TransactionStep> steps) {
+        return steps.isEmpty() ? this : CommandRules.preview(this, steps);
+    }
+
     /** Drawn at the founding. It tells this catalog from any other that was founded at the same addresses. */
     public long identity() {
         return identity;

@@ -86,4 +86,10 @@ public sealed interface Command {
     record DropView(List<String> names, boolean ifExists, boolean cascade) implements Command {}
 
     record ChangeUsers(Users.Change change) implements Command {}
+
+    /**
+     * Takes all the steps or none, and ends the upload, unless that is 0. The load id may be null; a known one is saved
+     * as a repeat and changes nothing.
+     */
+    record CommitTransaction(long upload, List<TransactionStep> steps, String loadId) implements Command {}
 }

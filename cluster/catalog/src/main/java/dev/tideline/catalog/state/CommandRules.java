@@ -15,6 +15,8 @@ import dev.tideline.catalog.state.Command.Join;
 import dev.tideline.catalog.state.Command.Merge;
 import dev.tideline.catalog.state.Command.MergeSegments;
 import dev.tideline.catalog.state.Command.Nothing;
+import dev.tideline.catalog.state.TransactionStep.Append;
+import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 
 /** What each command does. A rule refuses by throwing, which discards all that it had changed. */
@@ -44,7 +47,11 @@ final class CommandRules {
     private LoadIds loads;
 
     private CommandRules(CatalogState before, long clockMillis) {
-        this.version = before.version() + 1;
+        this(before, before.version() + 1, clockMillis);
+    }
+
+    private CommandRules(CatalogState before, long version, long clockMillis) {
+        this.version = version;
         this.clockMillis = Math.max(before.clockMillis(), clockMillis);
         this.identity = before.identity();
         this.members = before.members();
@@ -71,24 +78,33 @@ final class CommandRules {
         }
     }
 
+    static CatalogState preview(CatalogState before, List<TransactionStep> steps) {
+        CommandRules rules = new CommandRules(before, before.version(), before.clockMillis());
+        steps.forEach(rules::take);
+        return rules.state();
+    }
+
     private CatalogState.Step finish(Outcome outcome) {
-        return new CatalogState.Step(
-                new CatalogState(
-                        identity, version, clockMillis, members, tables, aggregates, uploads, loads, views, users),
-                outcome);
+        return new CatalogState.Step(state(), outcome);
+    }
+
+    private CatalogState state() {
+        return new CatalogState(
+                identity, version, clockMillis, members, tables, aggregates, uploads, loads, views, users);
     }
 
     private Outcome run(Command command) {
         return switch (command) {
             case Nothing _ -> saved(0);
-            case CreateTable create -> saved(create(create));
+            case CreateTable create -> saved(create(create, version));
             case DropTable(List<String> names, boolean ifExists, boolean cascade) -> drop(names, ifExists, cascade);
             case BeginUpload(int owner) -> begin(owner);
             case AbortUpload(long upload) -> abort(upload);
             case CommitLoad load when isKnown(load.loadId()) -> repeat(load.upload());
             case CommitLoad load -> load(load.upload(), load.table(), load.segments(), load.loadId());
             case CreateAndLoad load when isKnown(load.loadId()) -> repeat(load.upload());
-            case CreateAndLoad load -> load(load.upload(), create(load.table()), load.segments(), load.loadId());
+            case CreateAndLoad load ->
+                load(load.upload(), create(load.table(), version), load.segments(), load.loadId());
             case MergeSegments merge -> merge(merge);
             case ChangeReplicas change -> changeReplicas(change);
             case Join(String host, int port) -> join(host, port);
@@ -107,10 +123,58 @@ final class CommandRules {
             case DropAggregate(String name, boolean ifExists) -> dropAggregate(name, ifExists);
             case Command.CreateView create -> createView(create);
             case Command.DropView drop -> dropViews(drop);
+            case Command.CommitTransaction commit when isKnown(commit.loadId()) -> repeat(commit.upload());
+            case Command.CommitTransaction commit -> commit(commit);
         };
     }
 
-    private long create(CreateTable create) {
+    private Outcome commit(Command.CommitTransaction commit) {
+        if (commit.upload() != 0) {
+            end(commit.upload());
+        }
+        checkSegments(
+                commit.upload(),
+                commit.steps().stream()
+                        .flatMap(step -> step instanceof Append append ? append.segments().stream() : Stream.empty())
+                        .toList());
+        commit.steps().forEach(this::take);
+        remember(commit.loadId());
+        return saved(0);
+    }
+
+    private void take(TransactionStep step) {
+        switch (step) {
+            case Append(long table, List<Segment> segments) -> {
+                requireTable(table);
+                tables = tables.append(table, segments);
+            }
+            case Define(Command command, long id, List<Premise> premises) -> {
+                premises.forEach(this::requireStillTrue);
+                define(command, id);
+            }
+        }
+    }
+
+    private void requireStillTrue(Premise premise) {
+        if (!premise.holdsIn(state())) {
+            throw new SqlException(SqlState.CONCURRENT_CHANGE, "\"" + premise.name() + "\" has changed");
+        }
+    }
+
+    private void define(Command command, long id) {
+        switch (command) {
+            case CreateTable create -> {
+                require(!tables.byId().containsKey(id), "a table's id is not its own");
+                create(create, id);
+            }
+            case Command.ChangeUsers(Users.Change change) -> users = users.apply(change, id);
+            case DropTable _, Command.CreateView _, Command.DropView _, CreateAggregate _, DropAggregate _ ->
+                run(command);
+            default -> require(false, "a transaction cannot hold this command");
+        }
+    }
+
+    private long create(CreateTable create, long id) {
         if (tables.ids().containsKey(create.name()) || views.byName().containsKey(create.name())) {
             throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
         }
@@ -122,8 +186,8 @@ final class CommandRules {
                                         column >= 0 && column < create.columns().size()),
                 "a table's partitions are impossible");
         tables = tables.create(
-                new Table(version, create.name(), create.columns(), create.partitionKey(), create.partitions()));
-        return version;
+                new Table(id, create.name(), create.columns(), create.partitionKey(), create.partitions()));
+        return id;
     }
 
     private Outcome drop(List<String> names, boolean ifExists, boolean cascade) {
@@ -205,10 +269,14 @@ final class CommandRules {
     private Outcome load(long upload, long table, List<Segment> segments, String loadId) {
         end(upload, table, segments);
         tables = tables.append(table, segments);
+        remember(loadId);
+        return saved(table);
+    }
+
+    private void remember(String loadId) {
         if (loadId != null) {
             loads = loads.plus(loadId, clockMillis);
         }
-        return saved(table);
     }
 
     private Outcome merge(MergeSegments command) {
@@ -222,9 +290,17 @@ final class CommandRules {
 
     private void end(long upload, long table, List<Segment> segments) {
         end(upload);
+        requireTable(table);
+        checkSegments(upload, segments);
+    }
+
+    private void requireTable(long table) {
         if (!tables.byId().containsKey(table)) {
             throw new SqlException(SqlState.UNDEFINED_TABLE, "the table was dropped during the write");
         }
+    }
+
+    private void checkSegments(long upload, List<Segment> segments) {
         Set<Long> seen = new HashSet<>();
         for (Segment segment : segments) {
             require(Upload.of(segment.id()) == upload && seen.add(segment.id()), "a segment's id is not its own");

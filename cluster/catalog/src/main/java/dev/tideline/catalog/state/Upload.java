@@ -17,6 +17,14 @@ public record Upload(long id, int owner) {
         return upload << SEQUENCE_BITS | sequence;
     }
 
+    /**
+     * An id for a table or user that a transaction creates. Others take the version that creates them, but a transaction
+     * may create several, and names them before it has a version.
+     */
+    public static long objectId(long upload, int sequence) {
+        return 1L << 62 | segmentId(upload, sequence);
+    }
+
     /** The upload that made a segment. */
     public static long of(long segmentId) {
         return segmentId >>> SEQUENCE_BITS;

@@ -6,7 +6,7 @@ import java.util.Optional;
 /**
  * Someone who may log in.
  *
- * @param id the version that created the user, so a name that is used again is someone else's
+ * @param id never reused, so a name that is used again is someone else's
  * @param verifier what is kept of the password. The catalog does not read it. Without one, nobody can log in
  * @param roles in the order of {@link Role}
  */

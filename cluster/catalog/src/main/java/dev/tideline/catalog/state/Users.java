@@ -47,7 +47,7 @@ public record Users(Map<String, User> byName, List<Limit> limits) {
         return Optional.ofNullable(byName.get(name));
     }
 
-    Users apply(Change change, long version) {
+    Users apply(Change change, long newId) {
         Map<String, User> next = new TreeMap<>(byName);
         List<Limit> nextLimits = new ArrayList<>(limits);
         switch (change) {
@@ -57,7 +57,7 @@ public record Users(Map<String, User> byName, List<Limit> limits) {
                 value.ifPresent(most -> nextLimits.add(new Limit(kind, user, Math.max(most, 0))));
             }
             case Create(String name, Optional<String> verifier, List<Role> roles) -> {
-                if (next.put(name, new User(version, name, verifier, rolesWhere(roles::contains))) != null) {
+                if (next.put(name, new User(newId, name, verifier, rolesWhere(roles::contains))) != null) {
                     throw new SqlException(SqlState.DUPLICATE_OBJECT, "user \"" + name + "\" already exists");
                 }
             }

@@ -28,6 +28,10 @@ public final class Uploads {
             return Upload.segmentId(upload, segments++);
         }
 
+        public long nextObjectId() {
+            return Upload.objectId(upload, segments++);
+        }
+
         @Override
         public void close() {
             tickets.remove(this);

@@ -51,6 +51,11 @@ public final class LoadMemory {
         usedBytes.addAndGet(bytes);
     }
 
+    /** Whether rows that are only waiting for their transaction's next statement should leave memory. */
+    public boolean isFull() {
+        return usedBytes.get() > bufferBytes;
+    }
+
     /** Whether a write that holds this much should let go of it now. */
     boolean isTight(long ownBytes) {
         return ownBytes > bufferBytes / 2 || (usedBytes.get() > bufferBytes && ownBytes > bufferBytes / SMALLEST_SHARE);

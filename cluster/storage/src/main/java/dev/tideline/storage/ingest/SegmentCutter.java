@@ -70,13 +70,18 @@ public final class SegmentCutter implements AutoCloseable {
         }
         reportMemory();
         if (memory.isTight(reportedBytes)) {
-            emptyWindow();
-            if (!pending().stream().allMatch(this::trySpill) || spill.size() > MOST_SPILLED_BYTES) {
-                flush();
-            }
-            dictionaryBytes = 0;
-            reportMemory();
+            spill();
         }
+    }
+
+    /** Gets the rows out of memory. */
+    public void spill() {
+        emptyWindow();
+        if (!pending().stream().allMatch(this::trySpill) || spill.size() > MOST_SPILLED_BYTES) {
+            flush();
+        }
+        dictionaryBytes = 0;
+        reportMemory();
     }
 
     /** Sends out all the rows that are left. */
@@ -84,6 +89,8 @@ public final class SegmentCutter implements AutoCloseable {
         emptyWindow();
         pending().forEach(this::cut);
         spill.close();
+        dictionaryBytes = 0;
+        reportMemory();
     }
 
     @Override

@@ -16,33 +16,31 @@ import dev.tideline.storage.shipping.ReplicationFile;
 import dev.tideline.storage.shipping.Replicator;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 
-/** Gets each segment of one write onto three disks, ready to be committed. */
+/** Gets segments onto three disks each, under one upload, ready to be committed. */
 public final class Staging implements AutoCloseable {
-    private final Table table;
     private final Catalog catalog;
     private final Uploads uploads;
     private final Replicator replicator;
     private final Replicas replicas;
     private final LoadMemory memory;
     private final List<ReplicationFile> waiting = new ArrayList<>();
-    private final Map<Long, Segment> durable = new LinkedHashMap<>();
-    private final Map<Long, ReplicationFile.Targets> targets = new HashMap<>();
+
+    /** Of the segments that are waiting, for an error's message. */
+    private final Map<Long, Table> tables = new HashMap<>();
+
+    private final Map<Long, Segment> shipped = new HashMap<>();
     private long waitingBytes;
     private Uploads.Ticket ticket;
 
-    public Staging(
-            Table table,
-            Catalog catalog,
-            Uploads uploads,
-            Replicator replicator,
-            Replicas replicas,
-            LoadMemory memory) {
-        this.table = table;
+    public Staging(Catalog catalog, Uploads uploads, Replicator replicator, Replicas replicas, LoadMemory memory) {
         this.catalog = catalog;
         this.uploads = uploads;
         this.replicator = replicator;
@@ -50,39 +48,84 @@ public final class Staging implements AutoCloseable {
         this.memory = memory;
     }
 
-    /** Begun as late as can be, since a client may take its time over the first rows. */
+    /** Zero until it is needed, since a client may take its time over the first rows. */
     public long upload() {
-        return ticket().upload();
+        return ticket == null ? 0 : ticket.upload();
     }
 
-    /** Takes a segment that follows {@code rowsBefore} rows in its partition, of a table that has {@code tableRows}. */
-    public void add(int partition, long rowsBefore, long tableRows, EncodedSegment file) {
+    /** For a new table or user. */
+    public long nextObjectId() {
+        return ticket().nextObjectId();
+    }
+
+    /**
+     * Takes a segment that follows {@code rowsBefore} rows in its partition, of a table that has {@code tableRows}.
+     *
+     * @return its id
+     */
+    public long add(Table table, int partition, long rowsBefore, long tableRows, EncodedSegment file) {
         long id = ticket().nextSegmentId();
         Placement placement = Placement.of(table.partitions(), catalog.local().members());
         int shard = Shards.of(
                 rowsBefore, file.rows(), Shards.count(rowsBefore + file.rows(), tableRows, placement.nodes()));
-        targets.put(id, (count, holders, usable) -> placement.choose(partition, shard, count, holders, usable));
-        enqueue(ReplicationFile.of(id, partition, file, COPIES, targets.get(id)));
+        enqueue(table, ReplicationFile.of(id, partition, file, COPIES, targets(placement, partition, shard)));
+        return id;
     }
 
-    /** All the segments, in order, each just seen to be on three nodes. */
-    public List<Segment> finish() {
-        List<Segment> earlier = List.copyOf(durable.values());
-        ship();
-        for (Segment segment : Confirmation.of(earlier, replicas)) {
+    /** Returns once all that was added is on three nodes, with the ids of those that have only now got there. */
+    public Set<Long> ship() {
+        Set<Long> ids = new HashSet<>();
+        for (Segment segment : waiting.isEmpty() ? List.<Segment>of() : replicator.ship(upload(), waiting)) {
             if (segment.replicas().size() < COPIES) {
-                enqueue(new ReplicationFile(segment, fetch(segment), COPIES, targets.get(segment.id())));
+                throw tooFewReplicas(tables.get(segment.id()), segment);
+            }
+            shipped.put(segment.id(), segment);
+            ids.add(segment.id());
+        }
+        dropWaiting();
+        return ids;
+    }
+
+    /** Hands over a segment that has been shipped. */
+    public Segment take(long id) {
+        return shipped.remove(id);
+    }
+
+    /**
+     * Sees that segments which were shipped a while ago are still on three nodes, and copies again those that are not.
+     *
+     * @return the latter by id, with their new replicas
+     */
+    public Map<Long, Segment> restore(List<Segment> segments, LongFunction<Table> tableOfSegment) {
+        List<Long> lacking = new ArrayList<>();
+        for (Segment segment : Confirmation.of(segments, replicas)) {
+            if (segment.replicas().size() < COPIES) {
+                Table table = tableOfSegment.apply(segment.id());
+                Placement placement =
+                        Placement.of(table.partitions(), catalog.local().members());
+                // Maintenance moves it later, if the first shard is not its place.
+                var targets = targets(placement, segment.partition(), 0);
+                enqueue(table, new ReplicationFile(segment, fetch(table, segment), COPIES, targets));
+                lacking.add(segment.id());
             }
         }
         ship();
-        return List.copyOf(durable.values());
+        return lacking.stream().map(this::take).collect(Collectors.toMap(Segment::id, segment -> segment));
     }
 
+    /** Forgets the segments that have not been handed over. Their files go when the upload ends. */
+    public void discard() {
+        dropWaiting();
+        shipped.clear();
+    }
+
+    /** Gives the upload up, unless a commit has ended it. */
     @Override
     public void close() {
-        dropWaiting();
+        discard();
         if (ticket != null) {
             ticket.close();
+            ticket = null;
         }
     }
 
@@ -93,41 +136,37 @@ public final class Staging implements AutoCloseable {
         return ticket;
     }
 
-    private void enqueue(ReplicationFile cargo) {
-        waiting.add(cargo);
-        waitingBytes += cargo.bytes().length;
-        memory.use(cargo.bytes().length);
+    private static ReplicationFile.Targets targets(Placement placement, int partition, int shard) {
+        return (count, holders, usable) -> placement.choose(partition, shard, count, holders, usable);
+    }
+
+    private void enqueue(Table table, ReplicationFile file) {
+        waiting.add(file);
+        tables.put(file.segment().id(), table);
+        waitingBytes += file.bytes().length;
+        memory.use(file.bytes().length);
         if (waitingBytes >= Replicator.USUAL_BYTES || memory.isTight(waitingBytes)) {
             ship();
         }
     }
 
-    private void ship() {
-        for (Segment segment : replicator.ship(upload(), waiting)) {
-            if (segment.replicas().size() < COPIES) {
-                throw tooFewReplicas(segment);
-            }
-            durable.put(segment.id(), segment);
-        }
-        dropWaiting();
-    }
-
     private void dropWaiting() {
         waiting.clear();
+        tables.clear();
         memory.use(-waitingBytes);
         waitingBytes = 0;
     }
 
-    private byte[] fetch(Segment segment) {
+    private byte[] fetch(Table table, Segment segment) {
         return segment.replicas().stream()
                 .map(node ->
                         replicas.fetch(node, segment).exceptionally(_ -> null).join())
                 .filter(Objects::nonNull)
                 .findFirst()
-                .orElseThrow(() -> tooFewReplicas(segment));
+                .orElseThrow(() -> tooFewReplicas(table, segment));
     }
 
-    private SqlException tooFewReplicas(Segment segment) {
+    private static SqlException tooFewReplicas(Table table, Segment segment) {
         return new SqlException(
                 SqlState.UNREACHABLE, """
                 Partition %d of %s needs three replicas, but only nodes %s could store it; the others are \

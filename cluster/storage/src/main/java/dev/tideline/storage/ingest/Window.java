@@ -13,9 +13,15 @@ final class Window {
     private static final int FULL_ROWS = 1 << 17;
     private static final long FULL_BYTES = 16 << 20;
 
+    /** A batch of a few rows is mostly objects, which no count of bytes includes. So this many are made into one. */
+    private static final int MOST_SMALL_BATCHES = 256;
+
+    private static final int SMALL_ROWS = 64;
+
     private final Partitioner partitioner;
     private final int partitions;
     private final List<Batch> batches = new ArrayList<>();
+    private int smallAtEnd;
     private int rows;
     private long bytes;
 
@@ -29,7 +35,20 @@ final class Window {
             batches.add(batch);
             rows += batch.size();
             bytes += Batches.bytes(batch);
+            smallAtEnd = batch.size() < SMALL_ROWS ? smallAtEnd + 1 : 0;
+            if (smallAtEnd == MOST_SMALL_BATCHES) {
+                fuseSmallBatches();
+            }
         }
+    }
+
+    private void fuseSmallBatches() {
+        List<Batch> small = batches.subList(batches.size() - smallAtEnd, batches.size());
+        Batch fused = Batches.concatenate(List.copyOf(small));
+        bytes += Batches.bytes(fused) - small.stream().mapToLong(Batches::bytes).sum();
+        small.clear();
+        batches.add(fused);
+        smallAtEnd = 0;
     }
 
     boolean isFull() {
@@ -42,6 +61,7 @@ final class Window {
 
     void clear() {
         batches.clear();
+        smallAtEnd = 0;
         rows = 0;
         bytes = 0;
     }

@@ -58,7 +58,7 @@ public final class TableSnapshot {
     }
 
     public Optional<SegmentPage> page(int partition, long digest) {
-        return pages(partition).stream().filter(page -> page.digest() == digest).findFirst();
+        return pagesIfAny(partition).filter(page -> page.digest() == digest).findFirst();
     }
 
     /** By partition. */
@@ -83,7 +83,7 @@ public final class TableSnapshot {
     }
 
     public Optional<Segment> segment(int partition, long id) {
-        return pages(partition).stream()
+        return pagesIfAny(partition)
                 .filter(page -> page.mayHave(id))
                 .flatMap(page -> page.segments().stream())
                 .filter(segment -> segment.id() == id)
@@ -129,6 +129,11 @@ public final class TableSnapshot {
         List<List<SegmentPage>> changed = new ArrayList<>(partitions);
         changes.forEach((partition, own) -> changed.set(partition, Pages.replace(pages(partition), own)));
         return new TableSnapshot(table, changed, arrivals);
+    }
+
+    /** A query may be reading another table of this name, with more partitions: one since dropped, or not yet committed. */
+    private Stream<SegmentPage> pagesIfAny(int partition) {
+        return partition < partitions.size() ? pages(partition).stream() : Stream.empty();
     }
 
     private static List<List<SegmentPage>> appended(List<List<SegmentPage>> before, long place, List<Segment> added) {

@@ -52,8 +52,8 @@ public final class RareForms {
             new Form("WITH CHECK OPTION", "check option"),
             new Form("An alias in INSERT", "\\^ insert into \\S+ (as|overriding)"),
             new Form("This command", "\\^ (analyse|load|import|reassign|security|discard (plans|temp\\w*|sequences))"),
-            new Form("This form of SET", "\\^ set (session )?(role|authorization|schema|names|constraints)"),
-            new Form("This way to end a transaction", "\\^ (commit|rollback|end|abort) .*(chain|prepared)"));
+            new Form("This form of SET", "\\^ set (session |local )?(role|authorization|schema|names|constraints)"),
+            new Form("Two-phase commit", "\\^ (commit|rollback) prepared"));
 
     private static final int MOST_TOKENS = 500;
 

@@ -9,10 +9,11 @@ import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.StorageOptions;
 import dev.tideline.storage.TableHealth;
-import dev.tideline.storage.Write;
+import dev.tideline.storage.WriteSet;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Traffic;
 import java.io.BufferedReader;
@@ -23,7 +24,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -159,9 +159,10 @@ public final class Members {
                 rows.addAll(Collections.nCopies(ROWS_PER_LOAD, row));
             }
         }
-        try (Write write = members.get(node).storage().beginWrite(table, Optional.empty())) {
-            write.add(Batch.ofRows(List.of(Type.BIGINT), rows));
-            return write.commit();
+        try (WriteSet changes = members.get(node).storage().begin()) {
+            changes.write(new TableSnapshot(table, List.of())).add(Batch.ofRows(List.of(Type.BIGINT), rows));
+            changes.commit().orThrow();
+            return rows.size();
         }
     }
 

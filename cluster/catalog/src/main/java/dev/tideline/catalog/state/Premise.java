@@ -1,0 +1,70 @@
+package dev.tideline.catalog.state;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Something that a transaction's statement relied on. Nothing is locked, so it is checked again at the commit, and if
+ * another transaction has changed it, the commit is refused.
+ */
+public sealed interface Premise {
+    /** The table of that name has this id; 0 if there is none. */
+    record SameTable(String name, long id) implements Premise {}
+
+    /** So that a DROP cannot take rows with it that were acknowledged after it ran. */
+    record NoNewRows(String name, long arrivals) implements Premise {}
+
+    record SameView(String name, Optional<StoredView> view) implements Premise {}
+
+    /** The definition is empty if there is no such aggregate. */
+    record SameAggregate(String name, byte[] definition) implements Premise {}
+
+    String name();
+
+    static List<Premise> toDrop(List<String> relations, CatalogState seen) {
+        return relations.stream()
+                .flatMap(name -> Stream.concat(
+                        relation(name, seen),
+                        seen.table(name).map(table -> new NoNewRows(name, table.arrivals())).stream()))
+                .toList();
+    }
+
+    static List<Premise> toCreate(StoredView view, CatalogState seen) {
+        return Stream.concat(
+                        Stream.concat(Stream.of(view.name()), view.relations().stream())
+                                .flatMap(name -> relation(name, seen)),
+                        view.aggregates().stream().map(name -> aggregate(name, seen)))
+                .toList();
+    }
+
+    static Premise aggregate(String name, CatalogState seen) {
+        return new SameAggregate(name, definition(name, seen));
+    }
+
+    default boolean holdsIn(CatalogState state) {
+        return switch (this) {
+            case SameTable(String name, long id) -> tableId(name, state) == id;
+            case NoNewRows(String name, long arrivals) ->
+                state.table(name).filter(table -> table.arrivals() == arrivals).isPresent();
+            case SameView(String name, Optional<StoredView> view) ->
+                view.equals(Optional.ofNullable(state.views().get(name)));
+            case SameAggregate(String name, byte[] definition) -> Arrays.equals(definition, definition(name, state));
+        };
+    }
+
+    private static Stream<Premise> relation(String name, CatalogState seen) {
+        return Stream.of(
+                new SameTable(name, tableId(name, seen)),
+                new SameView(name, Optional.ofNullable(seen.views().get(name))));
+    }
+
+    private static long tableId(String name, CatalogState state) {
+        return state.tables.ids().getOrDefault(name, 0L);
+    }
+
+    private static byte[] definition(String aggregate, CatalogState state) {
+        return state.aggregates().getOrDefault(aggregate, new byte[0]);
+    }
+}

@@ -1,0 +1,46 @@
+package dev.tideline.catalog.state;
+
+import dev.tideline.columns.table.Segment;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** One of the things that a transaction has done. They are taken in order, when it commits. */
+public sealed interface TransactionStep {
+    record Append(long table, List<Segment> segments) implements TransactionStep {}
+
+    /**
+     * A CREATE, a DROP, or a change of users.
+     *
+     * @param id for the table or user that it creates, if any
+     */
+    record Define(Command command, long id, List<Premise> premises) implements TransactionStep {
+        /** The command, tied to what its names mean in the state that its statement saw. */
+        public static Define of(Command command, CatalogState seen, LongSupplier newId) {
+            return switch (command) {
+                case Command.CreateTable _, Command.ChangeUsers(Users.Create _) ->
+                    new Define(command, newId.getAsLong(), List.of());
+                case Command.DropTable(List<String> names, boolean ifExists, boolean cascade) -> {
+                    List<String> found = ifExists ? existing(names, seen) : names;
+                    yield new Define(new Command.DropTable(found, false, cascade), 0, Premise.toDrop(found, seen));
+                }
+                case Command.DropView(List<String> names, boolean ifExists, boolean cascade) -> {
+                    List<String> found = ifExists ? existing(names, seen) : names;
+                    yield new Define(new Command.DropView(found, false, cascade), 0, Premise.toDrop(found, seen));
+                }
+                // The premises do the work of checkedAt, which could not tell the transaction's own drops from others'.
+                case Command.CreateView(StoredView view, boolean replace, long _) ->
+                    new Define(new Command.CreateView(view, replace, Long.MAX_VALUE), 0, Premise.toCreate(view, seen));
+                case Command.DropAggregate(String name, boolean _) ->
+                    new Define(command, 0, List.of(Premise.aggregate(name, seen)));
+                default -> new Define(command, 0, List.of());
+            };
+        }
+
+        private static List<String> existing(List<String> names, CatalogState state) {
+            return names.stream()
+                    .filter(name ->
+                            state.table(name).isPresent() || state.views().containsKey(name))
+                    .toList();
+        }
+    }
+}

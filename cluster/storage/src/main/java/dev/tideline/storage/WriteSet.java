@@ -1,0 +1,230 @@
+package dev.tideline.storage;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.TransactionStep;
+import dev.tideline.catalog.state.TransactionStep.Append;
+import dev.tideline.catalog.state.TransactionStep.Define;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.ingest.LoadMemory;
+import dev.tideline.storage.ingest.Staging;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * What a transaction has changed and not yet committed. Only its gateway knows: the files belong to an open upload, which
+ * keeps them from the sweeper, and the catalog hears of everything in one command. For one thread at a time.
+ *
+ * <p>Rows wait in a {@link Write} from statement to statement, so that many small INSERTs share segments.
+ */
+public final class WriteSet implements AutoCloseable {
+    /** A moment to roll back to. */
+    public record Mark(int steps, String loadId, boolean repeat) {}
+
+    /** The first {@code steps} steps, taken on top of a committed state. */
+    private record Preview(CatalogState base, int steps, CatalogState state) {}
+
+    private final Catalog catalog;
+    private final Staging staging;
+    private final LoadMemory memory;
+    private final Path scratch;
+    private final List<TransactionStep> steps = new ArrayList<>();
+    private final Map<Long, Write> open = new LinkedHashMap<>();
+
+    /** Every table that has been given rows, by id. */
+    private final Map<Long, Table> written = new HashMap<>();
+
+    private Preview preview;
+    private String loadId;
+    private boolean repeat;
+
+    WriteSet(Catalog catalog, Staging staging, LoadMemory memory, Path scratch) {
+        this.catalog = catalog;
+        this.staging = staging;
+        this.memory = memory;
+        this.scratch = scratch;
+    }
+
+    /** At most one transaction ever commits under a load id. */
+    public void setLoadId(String loadId) {
+        this.loadId = loadId;
+    }
+
+    public boolean hasLoadId() {
+        return loadId != null;
+    }
+
+    /** Whether the load id is known to have committed, so that there is nothing to do. */
+    public boolean isRepeat(CatalogState committed) {
+        repeat |= loadId != null && committed.hasLoad(loadId);
+        return repeat;
+    }
+
+    public boolean isEmpty() {
+        return steps.isEmpty();
+    }
+
+    /**
+     * A committed state as this transaction sees it, with the rows that have been {@link #stage staged}. Fails with
+     * 40001 if another transaction has made its commit impossible.
+     */
+    public CatalogState over(CatalogState committed) {
+        if (isRepeat(committed)) {
+            return committed;
+        }
+        Preview from = preview != null && preview.base() == committed ? preview : new Preview(committed, 0, committed);
+        try {
+            CatalogState state = from.state().preview(steps.subList(from.steps(), steps.size()));
+            preview = new Preview(committed, steps.size(), state);
+            return state;
+        } catch (SqlException refusal) {
+            throw conflict(refusal.getMessage());
+        }
+    }
+
+    /** Adds a CREATE, a DROP or a change of users, or throws what the catalog would refuse it with. */
+    public void define(Command command, CatalogState committed) {
+        CatalogState before = over(committed);
+        Define step = Define.of(command, before, staging::nextObjectId);
+        CatalogState after = before.preview(List.of(step));
+        steps.add(step);
+        preview = new Preview(committed, steps.size(), after);
+        if (command instanceof Command.DropTable) {
+            for (long table : List.copyOf(open.keySet())) {
+                if (after.table(table).isEmpty()) {
+                    open.remove(table).close();
+                }
+            }
+        }
+    }
+
+    /** Where to put rows for a table. */
+    public Write write(TableSnapshot content) {
+        return open.computeIfAbsent(content.table().id(), _ -> {
+            // From here on, a DROP of the table by another is a conflict.
+            append(content.table(), List.of());
+            return new Write(content, staging, memory, scratch);
+        });
+    }
+
+    /** Adds segments that have been synced under this transaction's upload. */
+    public void append(Table table, List<Segment> segments) {
+        written.put(table.id(), table);
+        steps.add(new Append(table.id(), segments));
+    }
+
+    /** Makes segments of the waiting rows of some tables, so that queries can read them. */
+    public void stage(Predicate<Table> wanted) {
+        stage(open.values().stream().filter(write -> wanted.test(write.table())).toList());
+    }
+
+    /** Call between statements. A client may be idle for long, so it keeps rows in memory only while there is room. */
+    public void spillIfMemoryIsFull() {
+        if (memory.isFull()) {
+            open.values().forEach(Write::spill);
+            staging.ship();
+        }
+    }
+
+    public Mark mark() {
+        stage(_ -> true);
+        return new Mark(steps.size(), loadId, repeat);
+    }
+
+    /** The files of later steps stay until the upload ends. */
+    public void rollBackTo(Mark mark) {
+        open.values().forEach(Write::close);
+        open.clear();
+        staging.discard();
+        steps.subList(mark.steps(), steps.size()).clear();
+        preview = null;
+        loadId = mark.loadId();
+        repeat = mark.repeat();
+    }
+
+    /**
+     * Sees that every segment is on three nodes, and asks the catalog to save everything. If this throws, nothing is
+     * saved. Either way, the set is empty afterwards.
+     */
+    public Outcome commit() {
+        try {
+            if (repeat || steps.isEmpty()) {
+                return new Outcome.Saved(catalog.local().version(), 0, repeat);
+            }
+            Set<Long> justShipped = stage(List.copyOf(open.values()));
+            List<TransactionStep> safe = withLostCopiesRestored(justShipped);
+            return catalog.submit(new Command.CommitTransaction(staging.upload(), safe, loadId));
+        } finally {
+            close();
+        }
+    }
+
+    /** Abandons whatever is not committed. Its files are swept soon after. */
+    @Override
+    public void close() {
+        rollBackTo(new Mark(0, null, false));
+        written.clear();
+        staging.close();
+    }
+
+    public static SqlException conflict(String why) {
+        return new SqlException(
+                SqlState.CONCURRENT_CHANGE,
+                "This transaction conflicts with another, which committed first: %s. Nothing was saved. Repeat it."
+                        .formatted(why));
+    }
+
+    /** Returns the ids of the segments that were shipped last. */
+    private Set<Long> stage(List<Write> writes) {
+        if (writes.isEmpty()) {
+            return Set.of();
+        }
+        writes.forEach(Write::cut);
+        Set<Long> justShipped = staging.ship();
+        for (Write write : writes) {
+            List<Segment> segments = write.takeSegments();
+            if (!segments.isEmpty()) {
+                append(write.table(), segments);
+            }
+        }
+        return justShipped;
+    }
+
+    /** A transaction can be open for hours, and nothing repairs a segment before it is committed. */
+    private List<TransactionStep> withLostCopiesRestored(Set<Long> justShipped) {
+        List<Segment> older = new ArrayList<>();
+        Map<Long, Table> owners = new HashMap<>();
+        for (TransactionStep step : steps) {
+            if (step instanceof Append(long table, List<Segment> segments)) {
+                segments.stream()
+                        .filter(segment -> !justShipped.contains(segment.id()))
+                        .forEach(segment -> {
+                            older.add(segment);
+                            owners.put(segment.id(), written.get(table));
+                        });
+            }
+        }
+        Map<Long, Segment> restored = staging.restore(older, owners::get);
+        return steps.stream()
+                .map(step -> step instanceof Append(long table, List<Segment> segments)
+                        ? new Append(
+                                table,
+                                segments.stream()
+                                        .map(segment -> restored.getOrDefault(segment.id(), segment))
+                                        .toList())
+                        : step)
+                .toList();
+    }
+}

@@ -1,0 +1,36 @@
+package dev.tideline.server.gateway;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.server.session.Database.Caller;
+import dev.tideline.storage.PinnedSnapshot;
+import dev.tideline.storage.Storage;
+import dev.tideline.storage.WriteSet;
+
+/** A transaction's isolation: a new snapshot for each statement, or under REPEATABLE READ the first statement's for all. */
+final class Snapshots implements AutoCloseable {
+    private final Catalog catalog;
+    private final Storage storage;
+    private final WriteSet changes;
+    private PinnedSnapshot repeated;
+
+    Snapshots(Catalog catalog, Storage storage, WriteSet changes) {
+        this.catalog = catalog;
+        this.storage = storage;
+        this.changes = changes;
+    }
+
+    StatementSnapshot next(Caller caller) {
+        // As in PostgreSQL, even SELECT 1 fixes it.
+        if (repeated == null && caller.settings().repeatableRead()) {
+            repeated = caller.interruption().whileWatching(storage::pinSnapshot);
+        }
+        return new StatementSnapshot(catalog, storage, changes, repeated == null ? null : repeated.state(), caller);
+    }
+
+    @Override
+    public void close() {
+        if (repeated != null) {
+            repeated.close();
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package dev.tideline.server.gateway;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.server.session.Database.Caller;
+import dev.tideline.server.session.Transaction;
+import dev.tideline.storage.Write;
+import dev.tideline.storage.WriteSet;
+import java.io.IOException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * How one statement's changes reach its transaction. A statement that is the whole transaction is committed at once,
+ * and if another has got there first, it fails as if it had run later, and not with 40001.
+ *
+ * @param alone see {@link Transaction#write}
+ */
+record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier alone, Caller caller) {
+    interface Source {
+        void writeTo(Consumer<Batch> out) throws IOException;
+    }
+
+    /** Whether the transaction's load id has been committed already, so that the statement has nothing to do. */
+    boolean isRepeat() {
+        return view.changes().hasLoadId() && view.changes().isRepeat(view.committed());
+    }
+
+    void define(Command command) {
+        if (alone.getAsBoolean()) {
+            caller.interruption().check();
+            catalog.submit(command).orThrow();
+        } else if (!isRepeat()) {
+            view.changes().define(command, view.committed());
+        }
+    }
+
+    /** Returns how many rows were added: none, if the load id turns out to have been committed. */
+    long addRows(TableSnapshot table, Source rows) throws IOException {
+        WriteSet changes = view.changes();
+        Write write = changes.write(table);
+        long before = write.rows();
+        rows.writeTo(write::add);
+        long added = write.rows() - before;
+        if (!alone.getAsBoolean()) {
+            changes.spillIfMemoryIsFull();
+            return added;
+        }
+        // The last chance to cancel. From here on, the client must hear the true outcome.
+        caller.interruption().check();
+        return changes.commit().orThrow().repeat() ? 0 : added;
+    }
+}

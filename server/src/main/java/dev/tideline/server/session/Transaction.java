@@ -1,0 +1,37 @@
+package dev.tideline.server.session;
+
+import dev.tideline.server.session.Database.Caller;
+import java.io.IOException;
+import java.util.function.BooleanSupplier;
+
+/** Statements whose changes are saved together or not at all. Each sees the changes of those before it. */
+public interface Transaction extends AutoCloseable {
+    /** Of a query, an EXPLAIN or an INSERT. */
+    Signature describe(Request request, Caller caller);
+
+    /** Starts a query or an EXPLAIN. Its rows must be closed before the transaction is. */
+    Rows read(Request request, Caller caller);
+
+    /**
+     * Runs a statement that changes something, and returns its command tag.
+     *
+     * @param alone whether the statement is all that the transaction writes, and nothing follows it. If so it is saved
+     *     before this returns. It may wait for the client, so a COPY asks only once it has all its data.
+     */
+    String write(Request request, BooleanSupplier alone, Caller caller) throws IOException;
+
+    /** If a transaction has committed under this id, or does first, this one saves nothing. */
+    void setLoadId(String loadId);
+
+    boolean hasUnsavedChanges();
+
+    /** Returns what undoes the changes made after now, as often as it is run. */
+    Runnable savepoint();
+
+    /** Returns once everything is saved. Fails with 40003 if it may be, and otherwise only if nothing is. */
+    void commit(Caller caller);
+
+    /** Abandons what is not committed. */
+    @Override
+    void close();
+}

@@ -1,0 +1,200 @@
+package dev.tideline.server.session;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.server.session.Database.Caller;
+import dev.tideline.sql.Statement;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A session's transaction, from its first statement to its end, by PostgreSQL's rules. It is implicit until a BEGIN:
+ * then it ends with the statements that the client sent together.
+ */
+final class TransactionBlock {
+    private static final int MOST_SAVEPOINTS = 10_000;
+
+    /** @param outer the scope in which it was made */
+    private record Savepoint(
+            String name, Scope outer, Scope scope, Settings.Saved settings, LoadIdClaim.Saved claim, Runnable undo) {}
+
+    private final Transaction transaction;
+    private final Caller caller;
+    private final Settings settings;
+    private final Settings.Saved settingsBefore;
+    private final LoadIdClaim claim;
+    private final List<Savepoint> savepoints = new ArrayList<>();
+    private final Scope whole = new Scope(null);
+    private Scope scope = whole;
+    private boolean explicit;
+    private boolean hasQueried;
+    private boolean hasWritten;
+
+    /** The error that has aborted it, if any. */
+    private SqlState failure;
+
+    TransactionBlock(Transaction transaction, Caller caller) {
+        this.transaction = transaction;
+        this.caller = caller;
+        this.settings = caller.settings();
+        settings.beginTransaction();
+        this.settingsBefore = settings.save();
+        this.claim = new LoadIdClaim(settings, transaction);
+    }
+
+    Scope scope() {
+        return scope;
+    }
+
+    boolean isExplicit() {
+        return explicit;
+    }
+
+    void makeExplicit() {
+        explicit = true;
+    }
+
+    boolean hasFailed() {
+        return failure != null;
+    }
+
+    boolean hasUnsavedChanges() {
+        return transaction.hasUnsavedChanges();
+    }
+
+    Signature describe(Request request) {
+        hasQueried = true;
+        return transaction.describe(request, caller);
+    }
+
+    Rows read(Request request) {
+        hasQueried = true;
+        return transaction.read(request, caller);
+    }
+
+    /** @param isLast whether the client sent no statement after this one */
+    String write(Request request, BooleanSupplier isLast) throws IOException {
+        hasQueried = true;
+        if (request.statement() instanceof Statement.AboutUsers.CancelQuery) {
+            return transaction.write(request, () -> false, caller);
+        }
+        if (settings.readOnly()) {
+            throw new SqlException(SqlState.READ_ONLY_TRANSACTION, "cannot write in a read-only transaction");
+        }
+        boolean mayBeAlone = !explicit && !hasWritten;
+        hasWritten = true;
+        claim.beforeWrite(request, explicit || request.addsRows());
+        BooleanSupplier alone = () -> {
+            if (!mayBeAlone || !isLast.getAsBoolean()) {
+                return false;
+            }
+            claim.beforeCommit(false);
+            return true;
+        };
+        Client client = new ChecksummedClient(caller.client(), claim::dataEnded);
+        return transaction.write(request, alone, new Caller(caller.account(), settings, caller.interruption(), client));
+    }
+
+    /** A mode can no longer be set once it might have made a difference. */
+    void set(Setting setting, String value, boolean local) {
+        String before = settings.get(setting);
+        settings.set(setting, value, local);
+        boolean changed = !settings.get(setting).equals(before);
+        boolean needsFreshBlock = switch (setting) {
+            case TRANSACTION_ISOLATION -> changed;
+            case TRANSACTION_READ_ONLY -> changed && !settings.readOnly();
+            case TRANSACTION_DEFERRABLE -> true;
+            default -> false;
+        };
+        if (needsFreshBlock && (hasQueried || !savepoints.isEmpty())) {
+            throw new SqlException(
+                    SqlState.ACTIVE_TRANSACTION, setting.label + " must be set before any query or savepoint");
+        }
+    }
+
+    void savepoint(String name) {
+        if (savepoints.size() == MOST_SAVEPOINTS) {
+            throw new SqlException(SqlState.RESOURCE_LIMIT, "Too many savepoints are open. RELEASE some.");
+        }
+        Runnable undo = transaction.savepoint();
+        savepoints.add(new Savepoint(name, scope, new Scope(scope), settings.save(), claim.save(), undo));
+        scope = savepoints.getLast().scope();
+    }
+
+    void release(String name) {
+        int index = find(name);
+        Savepoint released = savepoints.get(index);
+        savepoints.subList(index, savepoints.size()).clear();
+        scope = released.outer();
+        // As in PostgreSQL, a READ ONLY that was set after a savepoint ends with it.
+        Setting readOnly = Setting.TRANSACTION_READ_ONLY;
+        settings.set(readOnly, released.settings().values().get(readOnly), false);
+    }
+
+    void rollBackTo(String name) {
+        int index = find(name);
+        Savepoint point = savepoints.get(index);
+        savepoints.subList(index, savepoints.size()).clear();
+        undo(point);
+        claim.restore(point.claim());
+        failure = null;
+        scope = new Scope(point.outer());
+        savepoints.add(new Savepoint(name, point.outer(), scope, point.settings(), point.claim(), point.undo()));
+    }
+
+    /** Lets go at once of all that no ROLLBACK TO could bring back, since the client may take its time over ending it. */
+    void fail(SqlState why) {
+        failure = failure == null ? why : failure;
+        if (savepoints.isEmpty()) {
+            abandon();
+        } else {
+            undo(savepoints.getLast());
+        }
+    }
+
+    /** Ends the block, whatever the outcome. */
+    void commit() {
+        try {
+            claim.beforeCommit(explicit);
+            transaction.commit(caller);
+        } catch (RuntimeException | Error e) {
+            failure = e instanceof SqlException error ? error.state() : SqlState.INTERNAL;
+            rollBack();
+            throw e;
+        }
+        whole.end();
+        transaction.close();
+        settings.commit();
+        claim.committed();
+    }
+
+    void rollBack() {
+        abandon();
+        if (failure != null) {
+            claim.failed(failure);
+        }
+    }
+
+    private void abandon() {
+        whole.end();
+        transaction.close();
+        settings.restore(settingsBefore);
+    }
+
+    private void undo(Savepoint point) {
+        point.scope().end();
+        point.undo().run();
+        settings.restore(point.settings());
+    }
+
+    private int find(String name) {
+        for (int index = savepoints.size() - 1; index >= 0; index--) {
+            if (savepoints.get(index).name().equals(name)) {
+                return index;
+            }
+        }
+        throw new SqlException(SqlState.UNKNOWN_SAVEPOINT, "savepoint \"" + name + "\" does not exist");
+    }
+}
