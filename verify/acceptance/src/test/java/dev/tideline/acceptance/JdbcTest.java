@@ -121,7 +121,7 @@ class JdbcTest extends SharedCluster {
     }
 
     @Test
-    void aBatchStopsAtItsFirstErrorAndTheConnectionCarriesOn() throws SQLException {
+    void aBatchWithAnErrorSavesNothingAndTheConnectionCarriesOn() throws SQLException {
         CLUSTER.execute(0, "CREATE TABLE batched (x SMALLINT)");
         try (Connection connection = CLUSTER.connect(0);
                 PreparedStatement insert = connection.prepareStatement("INSERT INTO batched VALUES (?)")) {
@@ -130,7 +130,7 @@ class JdbcTest extends SharedCluster {
                 insert.addBatch();
             }
             assertFails("22003", insert::executeBatch);
-            assertThat(query(connection, "SELECT x FROM batched")).containsExactly("1");
+            assertThat(query(connection, "SELECT x FROM batched")).isEmpty();
         }
     }
 

@@ -65,12 +65,13 @@ class PsqlTest extends SharedCluster {
     }
 
     @Test
-    void aStringOfStatementsStopsAtItsFirstError() throws SQLException {
+    void aStringOfStatementsIsRolledBackAtItsFirstError() throws SQLException {
         Finished run = psql(
                 4,
                 "",
                 "-c",
-                "CREATE TABLE steps (x INTEGER); INSERT INTO steps VALUES (1); SELECT 1/0; INSERT INTO steps VALUES (2)");
+                "CREATE TABLE steps (x INTEGER); INSERT INTO steps VALUES (1); COMMIT;"
+                        + " INSERT INTO steps VALUES (4); SELECT 1/0; INSERT INTO steps VALUES (2)");
         assertThat(run.exitCode()).isOne();
         assertThat(psql(4, "", "-c", "INSERT INTO steps VALUES (3); SELEKT").exitCode())
                 .isOne();

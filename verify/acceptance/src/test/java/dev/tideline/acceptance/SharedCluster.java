@@ -8,8 +8,8 @@ import org.junit.jupiter.api.Timeout;
 
 /** For tests that harm no node: one cluster for each test process, killed when that exits. Tables need distinct names. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-abstract class SharedCluster {
-    static final TestCluster CLUSTER = TestCluster.start(5);
+public abstract class SharedCluster {
+    protected static final TestCluster CLUSTER = TestCluster.start(5);
 
     /** Polls until the query gives these rows. The test's timeout ends the wait. */
     static void awaitRows(String query, String... rows) throws SQLException {

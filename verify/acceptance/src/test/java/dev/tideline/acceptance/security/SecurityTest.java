@@ -66,7 +66,7 @@ class SecurityTest extends SecuredCluster {
                         "EXPLAIN SELECT * FROM kept",
                         "COPY kept TO STDOUT",
                         "SELECT * FROM system.nodes",
-                        "DECLARE c CURSOR FOR SELECT * FROM kept"),
+                        "DECLARE c CURSOR FOR SELECT * FROM kept; FETCH c"),
                 List.of(
                         "INSERT INTO kept VALUES (2)",
                         "CREATE TABLE made (x INTEGER)",
