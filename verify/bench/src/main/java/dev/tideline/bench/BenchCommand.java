@@ -3,6 +3,7 @@ package dev.tideline.bench;
 import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.control.MembersCommand;
 import dev.tideline.bench.control.SegmentsCommand;
+import dev.tideline.bench.large.LargeCommand;
 import dev.tideline.bench.report.Scorecard;
 import dev.tideline.bench.run.Condition;
 import dev.tideline.bench.run.Cpus;
@@ -31,7 +32,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "bench",
-        subcommands = {MembersCommand.class, SegmentsCommand.class},
+        subcommands = {LargeCommand.class, MembersCommand.class, SegmentsCommand.class},
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         sortOptions = false,

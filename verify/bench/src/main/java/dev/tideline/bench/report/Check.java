@@ -15,12 +15,16 @@ public record Check(String label, double baseline, double measured, double limit
         return new Check(label, Double.NaN, measured, limit, unit, false);
     }
 
+    public static Check atLeast(String label, double measured, double limit, String unit) {
+        return new Check(label, Double.NaN, measured, limit, unit, true);
+    }
+
     public boolean isMet() {
         return strain() <= 1;
     }
 
     /** How much of what is allowed it takes. */
-    double strain() {
+    public double strain() {
         return measured == limit ? 1 : isFloor ? limit / measured : measured / limit;
     }
 

@@ -20,7 +20,7 @@ public final class ReportTable {
                 .toList());
     }
 
-    static String figure(double number) {
+    public static String figure(double number) {
         return Double.isNaN(number) ? "" : (number < 10 ? "%.2f" : number < 100 ? "%.1f" : "%,.0f").formatted(number);
     }
 

@@ -15,12 +15,12 @@ public record Cpus(List<Integer> numbers) {
     /** Those that this program was started with. */
     public static final Cpus ALL = allowed();
 
-    static Cpus range(int first, int count) {
+    public static Cpus range(int first, int count) {
         return new Cpus(IntStream.range(first, first + count).boxed().toList());
     }
 
     /** These without the others, unless that leaves none. */
-    Cpus avoiding(Cpus others) {
+    public Cpus avoiding(Cpus others) {
         List<Integer> rest =
                 numbers.stream().filter(cpu -> !others.numbers.contains(cpu)).toList();
         return rest.isEmpty() ? this : new Cpus(rest);

@@ -25,23 +25,30 @@ public final class Freight {
     private static final double[] TIER_SHARES = {0.02, 0.2};
 
     private final long rows;
+    private final long readings;
     private final Draws draws;
     private final double busySensorShare;
 
-    private Freight(long rows, long seed, double busySensorShare) {
+    private Freight(long rows, long readings, long seed, double busySensorShare) {
         this.rows = rows;
+        this.readings = readings;
         this.draws = new Draws(seed);
         this.busySensorShare = busySensorShare;
     }
 
     /** With this many rows in each of the two event tables. */
     public static Workload workload(long rows, long seed) {
-        return new Freight(rows, seed, 0.2).workload();
+        return workload(rows, rows, seed);
+    }
+
+    /** The readings cover the same days and shipments as the events, however many there are of each. */
+    static Workload workload(long events, long readings, long seed) {
+        return new Freight(events, readings, seed, 0.2).workload();
     }
 
     /** The same, but with no busy sensors, so that all partitions are about the same size. */
     public static Workload evenlySpread(long rows, long seed) {
-        return new Freight(rows, seed, 0).workload();
+        return new Freight(rows, rows, seed, 0).workload();
     }
 
     /** Chains of one to four groupings over shipment_events. */
@@ -77,11 +84,11 @@ public final class Freight {
     private GeneratedTable sensorEvents() {
         return new GeneratedTable(
                 "sensor_events",
-                rows,
+                readings,
                 List.of(
                         longs(this::sensor),
-                        longs(this::moment),
-                        longs(i -> shipment(i, 21)),
+                        longs(i -> moment(eventBeside(i))),
+                        longs(i -> shipment(eventBeside(i), 21)),
                         oneOf(numbered("v", 12), i -> draws.zipf(sensor(i), 22, 12)),
                         doubles(i -> round(-25 + 40 * draws.uniform(sensor(i), 24) + draws.pareto(i, 25, 0.3), 100))
                                 .nullWhere(i -> draws.uniform(i, 23) < 0.005),
@@ -123,6 +130,10 @@ public final class Freight {
 
     private long shipment(long row, int salt) {
         return row / 8 + draws.below(row, salt, rows / 240.0);
+    }
+
+    private long eventBeside(long reading) {
+        return readings == rows ? reading : reading * rows / readings;
     }
 
     private long sensor(long row) {

@@ -30,7 +30,11 @@ public record Template(String name, int weight, String waits, String kind, Strin
 
     /** The same query, under the same name, over another table. */
     Template reading(String table, String instead) {
-        return new Template(name, weight, waits, kind, text.replace(table, instead));
+        return withText(text.replace(table, instead));
+    }
+
+    Template withText(String other) {
+        return new Template(name, weight, waits, kind, other);
     }
 
     /** Whether it finds a few rows by their key. */

@@ -126,7 +126,7 @@ public record Workload(long rows, String schema, List<GeneratedTable> tables, Li
         return drawn;
     }
 
-    private static String resource(String name) {
+    static String resource(String name) {
         try (InputStream in = Workload.class.getResourceAsStream("/" + name)) {
             return new String(in.readAllBytes(), StandardCharsets.UTF_8);
         } catch (IOException failure) {

@@ -1,0 +1,80 @@
+package dev.tideline.bench.large;
+
+import dev.tideline.bench.check.Digest;
+import dev.tideline.bench.check.Reference;
+import dev.tideline.bench.peers.Peer;
+import dev.tideline.bench.run.Cpus;
+import dev.tideline.bench.workload.Template;
+import dev.tideline.bench.workload.Workload;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+
+/** DuckDB as the judge of answers, and as a rival with the nodes' processors and all their memory. */
+final class DuckDbRuns {
+    private final Reference reference;
+    private final Testbed testbed;
+    private final Map<String, Digest> answers = new HashMap<>();
+
+    DuckDbRuns(Reference reference, Testbed testbed) {
+        this.reference = reference;
+        this.testbed = testbed;
+    }
+
+    void add(Workload workload) throws Exception {
+        reference.add(workload);
+    }
+
+    /** Untimed, so it may have every processor. */
+    Digest answer(Template.Instance query) throws SQLException {
+        if (!answers.containsKey(query.sql())) {
+            reference.execute("SET threads = " + Cpus.ALL.numbers().size());
+            runExactly(query);
+        }
+        return answers.get(query.sql());
+    }
+
+    /** Milliseconds for one run. */
+    double time(Template.Instance query, boolean isHeavy) throws Exception {
+        Testbed.Layout layout = testbed.layout();
+        reference.execute("SET threads = %d; SET memory_limit = '%dMiB'"
+                .formatted(layout.nodes() * layout.cores(), layout.nodes() * layout.megabytes()));
+        try (var _ = testbed.cpus().occupy()) {
+            // Most heavy queries have a few rows and no double sums. Then the run that is timed gives the answer too.
+            if (isHeavy && !query.template().kind().equals("delivered")) {
+                return runExactly(query);
+            }
+            try (Connection connection = reference.connect()) {
+                long start = System.nanoTime();
+                Peer.over(connection).countRows(query.sql());
+                return (System.nanoTime() - start) / 1e6;
+            }
+        }
+    }
+
+    private double runExactly(Template.Instance query) throws SQLException {
+        Digest digest = new Digest(query.sql());
+        StoredResult stored = StoredResult.of(query);
+        if (stored != null) {
+            reference.execute(unpartitioned(stored.preparation()));
+        }
+        long start = System.nanoTime();
+        if (stored == null) {
+            reference.rows(query.sql(), digest::add);
+        } else {
+            reference.execute(unpartitioned(query.sql()));
+        }
+        double millis = (System.nanoTime() - start) / 1e6;
+        if (stored != null) {
+            reference.rows(stored.checksum(), digest::add);
+            reference.execute(stored.removal());
+        }
+        answers.put(query.sql(), digest);
+        return millis;
+    }
+
+    private static String unpartitioned(String sql) {
+        return sql.replaceAll("PARTITION BY HASH \\(\\w+\\) PARTITIONS \\d+", "");
+    }
+}

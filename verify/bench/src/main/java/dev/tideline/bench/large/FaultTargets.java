@@ -1,0 +1,124 @@
+package dev.tideline.bench.large;
+
+import dev.tideline.bench.report.Check;
+import dev.tideline.bench.workload.Template;
+import dev.tideline.bench.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** The rows about slow and failing machines. A query that fails on healthy nodes is a miss, and is not tried again. */
+final class FaultTargets {
+    private static final double FACTOR = 1.35;
+    private static final double SLACK_MILLIS = 50;
+    private static final Set<String> DISK_SAMPLE = Set.of(
+            "filter_lost",
+            "sum_by_carrier",
+            "max_by_sensor",
+            "count_distinct",
+            "join_events",
+            "many_groups",
+            "sessions");
+
+    private FaultTargets() {}
+
+    static void steps(LargeStudy study, TargetRow row) throws Exception {
+        for (Template.Instance query : study.heavy()) {
+            Measurement healthy = study.baseline(query).median();
+            if (row.accept(healthy)) {
+                row.accept(study.run("failing", LargeStudy.FAILING, query, Mishap.Kind.NONE, 0));
+                row.accept(study.run("slow", LargeStudy.HEALTHY, query, Mishap.Kind.SLOW, 0));
+                row.accept(study.run("killed", LargeStudy.HEALTHY, query, Mishap.Kind.KILLED, healthy.millis() / 2));
+            }
+        }
+    }
+
+    static void heavy(LargeStudy study, TargetRow row, Mishap.Kind kind) throws Exception {
+        List<Double> ratios = new ArrayList<>();
+        double worst = Double.NEGATIVE_INFINITY;
+        for (Template.Instance query : study.heavy()) {
+            Measurement healthy = study.baseline(query).median();
+            if (healthy.failed()) {
+                row.accept(healthy);
+                continue;
+            }
+            for (int repeat = 0; repeat < study.options().repeats; repeat++) {
+                double moment = study.random().nextDouble() * healthy.millis();
+                Measurement run = study.run(
+                        kind.name().toLowerCase(Locale.ROOT) + "+failing", LargeStudy.FAILING, query, kind, moment);
+                if (row.accept(run)) {
+                    double ratio = (run.millis() - SLACK_MILLIS) / healthy.millis();
+                    ratios.add(ratio);
+                    row.check(Check.atMost(
+                            "p95", Measurement.percentile(ratios.stream().mapToDouble(x -> x), 0.95), FACTOR, "x"));
+                    if (ratio > worst) {
+                        worst = ratio;
+                        row.note("worst %s %.2fx".formatted(run.name(), ratio));
+                    }
+                }
+            }
+        }
+    }
+
+    /** Each query runs healthy and then hindered, with fresh parameters for each pair. */
+    static void mix(LargeStudy study, TargetRow row) throws Exception {
+        Workload mix = study.data().mix().only(study.options()::selects);
+        Map<String, List<double[]>> pairsByKind = new HashMap<>();
+        for (Template.Instance query : mix.drawEachKind(study.options().perKind, study.random())) {
+            Measurement healthy = study.run("healthy", query);
+            if (!row.accept(healthy)) {
+                continue;
+            }
+            double moment = study.random().nextDouble() * healthy.millis();
+            Measurement slow = study.run("slow+failing", LargeStudy.FAILING, query, Mishap.Kind.SLOW, moment);
+            if (row.accept(slow)) {
+                String kind = query.template().kind();
+                List<double[]> pairs = pairsByKind.computeIfAbsent(kind, _ -> new ArrayList<>());
+                pairs.add(new double[] {healthy.millis(), slow.millis()});
+                row.check("kinds", Check.within(kind + " p99", p99(pairs, 1), p99(pairs, 0), FACTOR, SLACK_MILLIS));
+            }
+        }
+    }
+
+    /** Every run follows a restart, so both sides include the time that the JVM takes to compile. */
+    static void disk(LargeStudy study, TargetRow row) throws Exception {
+        Testbed testbed = study.testbed();
+        Testbed.Layout usual = testbed.layout();
+        Path library = testbed.folder().resolveSibling("slow-disk.so");
+        Path source = Testbed.ownCheckout().resolve("verify/bench/slow-disk.c");
+        if (new ProcessBuilder("gcc", "-O2", "-shared", "-fPIC", "-o", "" + library, "" + source, "-ldl")
+                        .inheritIO()
+                        .start()
+                        .waitFor()
+                != 0) {
+            throw new IOException("gcc could not compile " + source);
+        }
+        for (Template.Instance query : study.all()) {
+            if (study.options().only != null
+                    || DISK_SAMPLE.contains(query.template().name())) {
+                testbed.restartCold(usual);
+                Measurement healthy = study.run("cold", query);
+                if (row.accept(healthy)) {
+                    Path victim = testbed.cluster().dataDirectory(study.random().nextInt(testbed.gateway()));
+                    testbed.restartCold(
+                            usual.withEnvironment(Map.of("LD_PRELOAD", "" + library, "SLOW_DISK", victim + "/")));
+                    Measurement slow = study.run("slow disk", query);
+                    if (row.accept(slow)) {
+                        row.check(
+                                "each",
+                                Check.within(slow.name(), slow.millis(), healthy.millis(), FACTOR, SLACK_MILLIS));
+                    }
+                }
+            }
+        }
+    }
+
+    private static double p99(List<double[]> pairs, int side) {
+        return Measurement.percentile(pairs.stream().mapToDouble(pair -> pair[side]), 0.99);
+    }
+}

@@ -1,0 +1,152 @@
+package dev.tideline.bench.large;
+
+import dev.tideline.bench.report.Check;
+import dev.tideline.bench.run.Meters;
+import dev.tideline.bench.workload.LargeFreight;
+import dev.tideline.bench.workload.Template;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+
+/** The rows about memory, and about clusters of other sizes. */
+final class SizeTargets {
+    private static final long LEAST_MEGABYTES = 512;
+
+    private SizeTargets() {}
+
+    /** The peak resident size covers all that the nodes have run since they started. */
+    static void memory(LargeStudy study, TargetRow row) throws Exception {
+        Testbed testbed = study.testbed();
+        List<Template.Instance> hungry = study.heavy().stream()
+                .filter(query -> study.options().only != null
+                        || Set.of("join_events", "many_groups", "lag_by_shipment", "union_constant")
+                                .contains(query.template().name()))
+                .toList();
+        LongAccumulator held = new LongAccumulator(Math::max, 0);
+        List<Measurement> runs = SpeedTargets.atOnce(study, hungry, () -> {
+            Arrays.stream(testbed.activity("query_bytes")).forEach(held::accumulate);
+            return null;
+        });
+        double megabytes = testbed.layout().megabytes();
+        double resident = testbed.processes().stream()
+                .mapToDouble(Meters::peakMegabytes)
+                .max()
+                .orElseThrow();
+        row.check(Check.atLeast("queries held", 100 * held.get() / megabytes / (1 << 20), 60, "%"));
+        row.check(Check.atMost("resident", 100 * resident / megabytes, 100, "%"));
+        for (Measurement run : runs) {
+            row.accept(study.conclude("memory", run));
+        }
+    }
+
+    /** On the smallest nodes, where all the events at scale 1 are five times the memory. The sizes double. */
+    static void state(LargeStudy study, TargetRow row) throws Exception {
+        Testbed testbed = study.testbed();
+        testbed.restart(testbed.layout().withSize(1, LEAST_MEGABYTES));
+        double memory = (double) testbed.layout().nodes() * LEAST_MEGABYTES * (1 << 20);
+        double whole = study.data().events() * LargeFreight.STATE_BYTES_PER_EVENT / memory;
+        for (double share = 1.0 / 256; share <= 1; share *= 2) {
+            for (Template.Instance query : study.draw(study.data().holdingState(share))) {
+                row.accept(study.run("state %.3fx".formatted(share * whole), query));
+            }
+            row.check(Check.atLeast("state tried", share * whole, 5, "x memory"));
+        }
+    }
+
+    /** A cluster has at least five nodes, so each gets as many cores, up to eight, as this machine has for it. */
+    static void cores(LargeStudy study, TargetRow row) throws Exception {
+        Testbed.Layout usual = study.testbed().layout();
+        Optional<Testbed.Layout> wide = Stream.of(8, 6, 4, 3, 2)
+                .map(cores -> usual.withSize(cores, cores * usual.megabytes()))
+                .filter(study.testbed()::fits)
+                .findFirst();
+        if (wide.isEmpty()) {
+            row.note("too few processors");
+            return;
+        }
+        row.note(wide.get().cores() + " cores a node");
+        compare(
+                study,
+                row,
+                wide.get(),
+                (before, after) ->
+                        Check.atLeast(after.median().name() + " busy", 100 * after.busy(), 95 * before.busy(), "%"));
+    }
+
+    static void doubled(LargeStudy study, TargetRow row) throws Exception {
+        Testbed.Layout doubled =
+                study.testbed().layout().withNodes(2 * study.testbed().layout().nodes());
+        if (!study.testbed().fits(doubled)) {
+            row.note("too few processors");
+            return;
+        }
+        compare(
+                study,
+                row,
+                doubled,
+                (before, after) -> Check.atLeast(
+                        after.median().name(),
+                        before.median().millis() / after.median().millis(),
+                        1.7,
+                        "x"));
+    }
+
+    private static void compare(
+            LargeStudy study,
+            TargetRow row,
+            Testbed.Layout other,
+            BiFunction<LargeStudy.Baseline, LargeStudy.Baseline, Check> check)
+            throws Exception {
+        List<Template.Instance> queries = new ArrayList<>();
+        for (Template.Instance query : study.withSmallResults()) {
+            if (row.accept(study.baseline(query).median())) {
+                queries.add(query);
+            }
+        }
+        study.testbed().restart(other);
+        LargeCommand.load(study.data(), study.testbed());
+        study.warmUp();
+        for (Template.Instance query : queries) {
+            LargeStudy.Baseline after = study.repeat(other.nodes() + "x" + other.cores() + " cores", query);
+            if (row.accept(after.median())) {
+                row.check("each", check.apply(study.baseline(query), after));
+            }
+        }
+    }
+
+    /** Each checkout runs its own small benchmark, whose last line is one number. */
+    static void small(LargeStudy study, TargetRow row) throws Exception {
+        LargeOptions options = study.options();
+        if (!study.testbed().fits(study.testbed().layout().withNodes(16))) {
+            row.note("too few processors");
+            return;
+        }
+        study.testbed().stop();
+        String bench = "bench --port %d --rows %d "
+                .formatted(options.port, study.data().events() / 4);
+        row.check(Check.atMost("targets missed", lastNumber(options.build, bench + "--targets"), 0, ""));
+        if (options.baseline == null) {
+            row.note("no --baseline");
+            return;
+        }
+        String healthy = bench + "--nodes 16 --conditions healthy --query-seed " + options.querySeed;
+        row.check(
+                Check.within("tail", lastNumber(options.build, healthy), lastNumber(options.baseline, healthy), 1, 0));
+    }
+
+    private static double lastNumber(Path checkout, String command) throws IOException {
+        Process process = Testbed.command(checkout, List.of(command.split(" "))).start();
+        try (BufferedReader output = process.inputReader()) {
+            return Double.parseDouble(
+                    output.lines().peek(System.out::println).toList().getLast());
+        }
+    }
+}

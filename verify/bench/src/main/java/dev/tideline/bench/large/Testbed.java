@@ -1,0 +1,178 @@
+package dev.tideline.bench.large;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tideline.bench.run.Cpus;
+import dev.tideline.cli.LocalCluster;
+import dev.tideline.cli.client.StreamingClient;
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The nodes under test. They are started with a checkout's own {@code ./tideline up}, so any build can be measured,
+ * with its own flags.
+ */
+final class Testbed {
+    /**
+     * @param environment added to the nodes' own
+     */
+    record Layout(int nodes, int cores, long megabytes, Map<String, String> environment) {
+        Layout withNodes(int count) {
+            return new Layout(count, cores, megabytes, environment);
+        }
+
+        Layout withSize(int otherCores, long otherMegabytes) {
+            return new Layout(nodes, otherCores, otherMegabytes, environment);
+        }
+
+        Layout withEnvironment(Map<String, String> variables) {
+            return new Layout(nodes, cores, megabytes, variables);
+        }
+    }
+
+    private final Path checkout;
+    private final Path directory;
+    private final int port;
+    private final int firstCpu;
+    private volatile Layout layout;
+    private boolean closed;
+
+    /** @param checkout null for the build that is running */
+    Testbed(Path checkout, Path directory, int port, int firstCpu, Layout layout) {
+        this.checkout = checkout;
+        this.directory = directory;
+        this.port = port;
+        this.firstCpu = firstCpu;
+        this.layout = layout;
+    }
+
+    static Path ownCheckout() {
+        return Path.of(System.getProperty("tideline.root", "."));
+    }
+
+    /** A command of a checkout's script. Our own is held to the running jars, even if the sources have changed since. */
+    static ProcessBuilder command(Path checkout, List<String> arguments) {
+        List<String> words = new ArrayList<>(arguments);
+        words.addFirst(requireNonNullElse(checkout, ownCheckout())
+                .resolve("tideline")
+                .toAbsolutePath()
+                .toString());
+        ProcessBuilder builder = new ProcessBuilder(words).redirectErrorStream(true);
+        builder.environment().remove("TIDELINE_BUILD");
+        if (checkout == null) {
+            Path jar = Path.of(System.getProperty("java.class.path").split(File.pathSeparator)[0]);
+            builder.environment()
+                    .put("TIDELINE_BUILD", jar.toAbsolutePath().getParent().toString());
+        }
+        return builder;
+    }
+
+    Layout layout() {
+        return layout;
+    }
+
+    /** Starts the nodes that are not running. */
+    synchronized void start() throws IOException, InterruptedException {
+        if (closed) {
+            throw new InterruptedException("The benchmark has ended.");
+        }
+        ProcessBuilder up = command(
+                checkout,
+                List.of(
+                        "up",
+                        "--dir=" + folder(),
+                        "--nodes=" + layout.nodes(),
+                        "--port=" + port,
+                        "--memory=" + layout.megabytes() + "m",
+                        "--cores=" + layout.cores(),
+                        "--pin=" + firstCpu));
+        layout.environment().forEach((name, value) -> up.environment().merge(name, value, (a, b) -> a + " " + b));
+        Process process = up.start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        if (process.waitFor() != 0) {
+            throw new IOException("The nodes did not start: " + output.strip());
+        }
+    }
+
+    /** Each number of nodes has a folder, and so data, of its own. */
+    void restart(Layout other) throws IOException, InterruptedException {
+        stop();
+        layout = other;
+        start();
+    }
+
+    void stop() {
+        LocalCluster.open(folder()).ifPresent(LocalCluster::stop);
+    }
+
+    synchronized void close() {
+        closed = true;
+        stop();
+    }
+
+    Path folder() {
+        return directory.resolve("nodes-" + layout.nodes());
+    }
+
+    LocalCluster cluster() {
+        return LocalCluster.open(folder()).orElseThrow();
+    }
+
+    List<String> urls() {
+        LocalCluster cluster = cluster();
+        return cluster.nodes().stream().map(cluster::url).toList();
+    }
+
+    /** The last node, so that any of the catalog's voters can be a victim. */
+    int gateway() {
+        return layout.nodes() - 1;
+    }
+
+    List<ProcessHandle> processes() {
+        LocalCluster cluster = cluster();
+        return cluster.nodes().stream()
+                .flatMap(node -> cluster.process(node).stream())
+                .toList();
+    }
+
+    /** Whether this machine has a processor for each core of these nodes. */
+    boolean fits(Layout other) {
+        int cores = other.nodes() * other.cores();
+        return firstCpu == LocalCluster.NOT_PINNED
+                ? cores <= Cpus.ALL.numbers().size()
+                : Cpus.ALL.numbers().containsAll(Cpus.range(firstCpu, cores).numbers());
+    }
+
+    Cpus cpus() {
+        return firstCpu == LocalCluster.NOT_PINNED ? Cpus.ALL : Cpus.range(firstCpu, layout.nodes() * layout.cores());
+    }
+
+    /** One column of {@code system.activity}, by node. */
+    long[] activity(String column) throws SQLException {
+        long[] values = new long[layout.nodes()];
+        try (StreamingClient client = new StreamingClient(urls().getFirst())) {
+            client.run(
+                    "SELECT node, " + column + " FROM system.activity",
+                    row -> values[Integer.parseInt(row[0])] = Long.parseLong(row[1]));
+        }
+        return values;
+    }
+
+    /** Restarts the nodes with nothing of their data in their own caches or the operating system's. */
+    void restartCold(Layout other) throws IOException, InterruptedException {
+        stop();
+        String evict = "sync -f \"$0\"; find \"$0\" -type f -size +16k -print0"
+                + " | xargs -0 -P8 -I{} dd if={} iflag=nocache count=0 status=none";
+        new ProcessBuilder("sh", "-c", evict, folder().toString())
+                .inheritIO()
+                .start()
+                .waitFor();
+        restart(other);
+    }
+}

@@ -1,0 +1,97 @@
+package dev.tideline.bench.large;
+
+import dev.tideline.bench.report.Check;
+import dev.tideline.bench.run.Loading;
+import dev.tideline.bench.workload.LargeFreight;
+import dev.tideline.bench.workload.Template;
+import dev.tideline.bench.workload.Workload;
+import java.util.Arrays;
+import java.util.Map;
+
+/** The rows that count bytes, on the network and on disks. */
+final class TrafficTargets {
+    private TrafficTargets() {}
+
+    static void gateway(LargeStudy study, TargetRow row) throws Exception {
+        for (Template.Instance query : study.withSmallResults()) {
+            LargeStudy.Baseline alone = study.baseline(query);
+            if (row.accept(alone.median())) {
+                double mean = Arrays.stream(alone.received()).average().orElseThrow() / 1e6;
+                double gateway = alone.received()[study.testbed().gateway()] / 1e6;
+                row.check("each", Check.atMost(query.template().name(), gateway, 2 * mean + 1, "MB"));
+            }
+        }
+    }
+
+    /** The other numbers of partitions have a tenth of the rows, and their tables are dropped afterwards. */
+    static void local(LargeStudy study, TargetRow row) throws Exception {
+        LargeFreight data = study.data();
+        for (Template.Instance query : study.heavy()) {
+            if (query.template().kind().equals("local")) {
+                checkLocal(row, study.baseline(query), data);
+            }
+        }
+        for (int partitions : new int[] {8, 800}) {
+            LargeFreight smaller = new LargeFreight(data.scale() / 10, data.seed(), partitions);
+            Workload twins = smaller.byPartitionKey("_in_" + partitions);
+            Loading loading = new Loading(twins, study.testbed().urls());
+            loading.createTables();
+            loading.load(0, 1);
+            study.duckDb().add(twins);
+            loading.settle();
+            for (Template.Instance query : study.draw(twins.templates())) {
+                checkLocal(row, study.repeat(partitions + " partitions", query), smaller);
+            }
+        }
+    }
+
+    private static void checkLocal(TargetRow row, LargeStudy.Baseline runs, LargeFreight data) {
+        if (row.accept(runs.median())) {
+            double bytes = Arrays.stream(runs.received()).sum();
+            row.check(
+                    "each",
+                    Check.atMost(runs.median().name() + "/" + data.partitions(), bytes / data.events(), 0.1, "B/row"));
+        }
+    }
+
+    static void week(LargeStudy study, TargetRow row) throws Exception {
+        String scan =
+                "SELECT SUM(charge), SUM(depot_id), MAX(shipment_id), MAX(event_time) FROM shipment_events WHERE pieces > 1";
+        String week = " AND event_time >= DATE '${date}' AND event_time < DATE '${date}' + INTERVAL '7' DAY";
+        study.testbed().restartCold(study.testbed().layout());
+        long some = traffic(study, row, "one_week", scan + week).fetched();
+        study.testbed().restartCold(study.testbed().layout());
+        long all = traffic(study, row, "all_weeks", scan).fetched();
+        row.check(Check.atMost("read", 100.0 * some / all, 100.0 / 6, "%"));
+    }
+
+    /** The input is what crosses the network, and the share that stays on its node. The table's own bytes are left out. */
+    static void shuffle(LargeStudy study, TargetRow row) throws Exception {
+        Testbed testbed = study.testbed();
+        testbed.restart(testbed.layout().withEnvironment(Map.of("TIDELINE_JAVA_OPTIONS", study.options().shrunken)));
+        String scan = "SELECT SUM((shipment_id + sensor_id + battery_pct) % 7) FROM sensor_events";
+        traffic(study, row, "scan", scan);
+        long scanned = traffic(study, row, "scan", scan).read();
+        long before = Arrays.stream(testbed.activity("message_bytes")).sum();
+        FileTraffic files = traffic(study, row, "shuffle", """
+                SELECT COUNT(*), SUM((k * n + battery) % ${900000..999999}) FROM (
+                  SELECT shipment_id * 1000 + sensor_id % 1000 AS k, COUNT(*) AS n, MAX(battery_pct) AS battery
+                  FROM sensor_events GROUP BY 1) a""");
+        double nodes = testbed.layout().nodes();
+        double sent = (Arrays.stream(testbed.activity("message_bytes")).sum() - before) * nodes / (nodes - 1);
+        // An engine that fetched a bucket many times would inflate its own allowance, but for this bound.
+        double input = Math.min(sent, 20.0 * study.data().readings());
+        row.check(Check.atMost("reads", Math.max(0, files.read() - scanned) / input, 2.5, "x"));
+        row.check(Check.atMost("writes", files.written() / input, 2.5, "x"));
+        row.note("of %,.0f MB".formatted(input / 1e6));
+    }
+
+    private static FileTraffic traffic(LargeStudy study, TargetRow row, String name, String text) throws Exception {
+        Template.Instance query = new Template(name, 1, "barrier", "scan", text)
+                .draw(study.random(), study.data().events());
+        study.duckDb().answer(query);
+        FileTraffic before = FileTraffic.of(study.testbed().processes());
+        row.accept(study.run("bytes", query));
+        return FileTraffic.of(study.testbed().processes()).since(before);
+    }
+}
