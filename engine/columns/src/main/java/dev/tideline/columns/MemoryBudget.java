@@ -54,6 +54,16 @@ public final class MemoryBudget implements AutoCloseable {
         return new MemoryBudget(pool, this, disk, mostStateBytes, 0);
     }
 
+    /** A child in which no one holder of revocable memory gets more than this. */
+    public MemoryBudget spillingPast(long bytes) {
+        return spillingTo(space, Math.min(bytes, mostStateBytes));
+    }
+
+    /** A child in which nothing spills: what would be revocable is reserved. */
+    public MemoryBudget pinned() {
+        return spillingTo(SpillSpace.NONE, mostStateBytes);
+    }
+
     /**
      * Reserves more bytes, or gives some back if the number is negative. Holders of revocable memory are asked to make
      * room, so this fails only if the pool is full of memory that cannot be revoked.
@@ -141,6 +151,10 @@ public final class MemoryBudget implements AutoCloseable {
         }
         releases.forEach(Runnable::run);
         pool.settle();
+    }
+
+    boolean hasDisk() {
+        return space != SpillSpace.NONE;
     }
 
     long mostStateBytes() {

@@ -1,6 +1,6 @@
 package dev.tideline.columns;
 
-/** Memory whose owner can give it back by spilling. For one thread at a time. */
+/** Memory whose owner can give it back by spilling. With no disk to spill to, it is simply reserved. For one thread at a time. */
 public final class RevocableMemory {
     private final MemoryPool pool;
     final MemoryBudget budget;
@@ -22,13 +22,13 @@ public final class RevocableMemory {
      * State grows in steps, so most calls take no lock.
      */
     public boolean tryResize(long newBytes) {
-        return newBytes == bytes && !revoked || pool.resize(this, newBytes, false);
+        return newBytes == bytes && !revoked || change(newBytes, false);
     }
 
     /** Holds exactly this much, room or not: to shrink, or for the few batches without which nothing could go on. */
     public void resize(long newBytes) {
         if (newBytes != bytes || revoked) {
-            pool.resize(this, newBytes, true);
+            change(newBytes, true);
         }
     }
 
@@ -39,5 +39,14 @@ public final class RevocableMemory {
 
     public long bytes() {
         return bytes;
+    }
+
+    private boolean change(long newBytes, boolean regardless) {
+        if (budget.hasDisk()) {
+            return pool.resize(this, newBytes, regardless);
+        }
+        budget.reserve(newBytes - bytes);
+        bytes = newBytes;
+        return true;
     }
 }

@@ -24,9 +24,8 @@ final class Groups {
     private final int[] stateWidths;
     private int[] latest = Room.NO_INTS;
 
-    Groups(Plan.Grouped plan, List<Type> keyTypes, List<Aggregate> aggregates) {
+    private Groups(Plan.Grouped plan, List<Type> keyTypes, List<Aggregate> aggregates, boolean onlyKeys) {
         this.plan = plan;
-        boolean onlyKeys = plan instanceof Plan.Aggregate && aggregates.isEmpty();
         table = onlyKeys ? GroupHashTable.forCollecting(keyTypes) : GroupHashTable.of(keyTypes);
         accumulators = new Accumulator[aggregates.size()];
         stateWidths = new int[aggregates.size()];
@@ -38,6 +37,11 @@ final class Groups {
 
     /** Binds the plan's aggregates once, and makes any number of empty groupings for them. */
     static Supplier<Groups> factory(Plan.Grouped plan) {
+        return factory(plan, plan instanceof Plan.Aggregate && plan.calls().isEmpty());
+    }
+
+    /** @param onlyKeys whether nobody will ask which group a row is in */
+    static Supplier<Groups> factory(Plan.Grouped plan, boolean onlyKeys) {
         List<Column> input = plan.input().columns();
         List<Type> keyTypes = types(input, plan.keys());
         List<Aggregate> aggregates = new ArrayList<>();
@@ -47,7 +51,7 @@ final class Groups {
                     types(input, call.arguments()),
                     call.result().type()));
         }
-        return () -> new Groups(plan, keyTypes, aggregates);
+        return () -> new Groups(plan, keyTypes, aggregates, onlyKeys);
     }
 
     GroupHashTable table() {

@@ -1,12 +1,14 @@
 package dev.tideline.operators.join;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.JoinKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** The rows of one input that later rows of the other may match, chained by the group of their key. */
 final class BuildSide {
@@ -118,10 +120,6 @@ final class BuildSide {
         return first;
     }
 
-    boolean isMatched(int row) {
-        return matched[row];
-    }
-
     /** The given rows, whose partners in the other input are {@code partners}. */
     List<Vector> gather(int[] rows, int count, List<Vector> partners) {
         List<Vector> gathered = new ArrayList<>(columns.length);
@@ -139,6 +137,62 @@ final class BuildSide {
             gathered.add(column.gather(rows, count));
         }
         return new Batch(count, gathered);
+    }
+
+    /**
+     * Gives back every row that may still matter, with whether each has had a match. A column that was not kept comes
+     * from the table of keys, or is NULL if nothing reads it.
+     */
+    void export(GroupHashTable table, BiConsumer<Batch, boolean[]> out) {
+        int[] rows = new int[Batch.USUAL_ROWS];
+        int[] groups = new int[rows.length];
+        int count = 0;
+        // Rows with a NULL key are in no chain, and matter only if matches are tracked.
+        for (int at = 0; at < (tracksMatches ? size : table.size()); at++) {
+            for (int row = tracksMatches ? at : first(at); row != END; ) {
+                rows[count] = row;
+                groups[count++] = at;
+                if (count == rows.length) {
+                    export(table, rows, groups, count, out);
+                    count = 0;
+                }
+                row = tracksMatches || keepsOnlyKeys ? END : next(row);
+            }
+        }
+        if (count > 0) {
+            export(table, rows, groups, count, out);
+        }
+    }
+
+    private void export(GroupHashTable table, int[] rows, int[] groups, int count, BiConsumer<Batch, boolean[]> out) {
+        List<Vector> whole = new ArrayList<>(columns.length);
+        for (int column = 0; column < columns.length; column++) {
+            int key = input.keys().indexOf(column);
+            if (columns[column] != null) {
+                whole.add(columns[column].gather(rows, count));
+            } else {
+                whole.add(key >= 0 ? table.key(key, groups, count) : Batches.nulls(input.types().get(column), count));
+            }
+        }
+        boolean[] hadMatch = new boolean[count];
+        for (int i = 0; tracksMatches && i < count; i++) {
+            hadMatch[i] = matched[rows[i]];
+        }
+        out.accept(new Batch(count, whole), hadMatch);
+    }
+
+    /** Emits the rows that have had no match, now that the other input is complete. */
+    void emitUnmatched(JoinOutput out, Sightings other) {
+        int[] rows = new int[Math.min(Batch.USUAL_ROWS, size)];
+        for (int row = 0; row < size; ) {
+            int count = 0;
+            for (; row < size && count < rows.length; row++) {
+                if (!matched[row]) {
+                    rows[count++] = row;
+                }
+            }
+            out.unmatched(gather(rows, count), other);
+        }
     }
 
     long retainedBytes() {

@@ -74,6 +74,10 @@ public final class JoinTable implements AutoCloseable {
 
     /** The values, other than NULL, that the right input has for a key that is held in a long. */
     public long[] keys(int keyIndex) {
+        return keys(table, keyIndex);
+    }
+
+    static long[] keys(GroupHashTable table, int keyIndex) {
         LongVector key = (LongVector) table.key(keyIndex, Room.sequence(0, table.size()), table.size());
         long[] values = new long[key.size()];
         int count = 0;

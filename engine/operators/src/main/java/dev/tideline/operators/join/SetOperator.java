@@ -3,34 +3,28 @@ package dev.tideline.operators.join;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
-import dev.tideline.operators.key.GroupHashTable;
-import dev.tideline.operators.state.Reservation;
-import dev.tideline.operators.state.Room;
+import dev.tideline.operators.spill.SpillingTable;
 import dev.tideline.plan.Plan;
+import java.util.function.Supplier;
 
 /**
  * INTERSECT ALL and EXCEPT ALL. Each copy of a row cancels one copy from the other input. A
  * cancellation is final, so an intersection streams. What is left over waits for the right input.
+ * Copies that were spilled before they met cancel at the end.
  */
 public final class SetOperator {
     private final boolean intersects;
-    private final Reservation memory;
     private final Sink out;
-    private final Side left = new Side(1);
-    private final Side right = new Side(-1);
-    private GroupHashTable table;
-    private GroupHashTable.Finder finder;
+    private final SpillingTable<Surplus> surplus;
+    private final Side left = new Side(Surplus.LEFT);
+    private final Side right = new Side(Surplus.RIGHT);
+    private boolean oneIsFinished;
 
-    /** For each distinct row, its left copies less its right copies. */
-    private long[] surplus = Room.NO_LONGS;
-
-    private int[] groups = Room.NO_INTS;
-
-    public SetOperator(Plan.SetOperation tally, MemoryBudget budget, Sink out) {
+    public SetOperator(Plan.SetOperation operation, MemoryBudget budget, Sink out) {
         this.out = out;
-        intersects = tally.kind() == Plan.SetOperation.Kind.INTERSECT;
-        memory = new Reservation(budget);
-        table = GroupHashTable.of(tally.types());
+        intersects = operation.kind() == Plan.SetOperation.Kind.INTERSECT;
+        Supplier<Surplus> empty = () -> new Surplus(operation.types(), intersects, out);
+        surplus = new SpillingTable<>(operation.types().size(), empty.get(), empty, budget);
     }
 
     public Sink left() {
@@ -39,27 +33,6 @@ public final class SetOperator {
 
     public Sink right() {
         return right;
-    }
-
-    private void emitSurplus() {
-        int[] copies = new int[Batch.USUAL_ROWS];
-        int count = 0;
-        for (int group = 0; group < table.size(); group++) {
-            for (; surplus[group] > 0; surplus[group]--) {
-                copies[count++] = group;
-                if (count == copies.length) {
-                    emit(copies, count);
-                    count = 0;
-                }
-            }
-        }
-        emit(copies, count);
-    }
-
-    private void emit(int[] chosen, int count) {
-        if (count > 0) {
-            out.accept(new Batch(count, table.keys(chosen, count)));
-        }
     }
 
     private final class Side implements Sink {
@@ -71,47 +44,31 @@ public final class SetOperator {
 
         @Override
         public void accept(Batch batch) {
-            groups = Room.ensure(groups, batch.size());
-            if (finder == null) {
-                table.insert(batch.columns(), batch.size(), groups);
-                surplus = Room.ensure(surplus, table.size());
-                memory.resizeTable(table.retainedBytes() + 8L * surplus.length);
+            if (oneIsFinished && !surplus.hasSpilled()) {
+                surplus.current().cancel(batch, sign);
             } else {
-                finder.find(batch.columns(), batch.size(), groups);
+                surplus.current().add(batch, sign);
             }
-            boolean emitsLeftovers = !intersects && this == left && finder != null;
-            int[] rows = new int[batch.size()];
-            int count = 0;
-            for (int row = 0; row < rows.length; row++) {
-                int group = groups[row];
-                boolean cancels = group != GroupHashTable.ABSENT && surplus[group] * sign < 0;
-                if (cancels || finder == null) {
-                    surplus[group] += sign;
-                }
-                if (cancels ? intersects : emitsLeftovers) {
-                    rows[count++] = row;
-                }
-            }
-            if (count > 0) {
-                out.accept(batch.gather(rows, count));
-            }
+            surplus.spillIfFull();
         }
 
         @Override
         public void finish() {
-            if (!intersects && this == right) {
-                emitSurplus();
-            }
-            if (finder == null) {
-                // From now on, a row that cancels nothing has no later row to wait for.
-                finder = table.finder();
+            if (!oneIsFinished) {
+                oneIsFinished = true;
+                if (this == right && !surplus.hasSpilled()) {
+                    emitLeftovers(surplus.current());
+                }
                 return;
             }
-            table = null;
-            finder = null;
-            surplus = null;
-            memory.resize(0);
+            surplus.drain(this::emitLeftovers);
             out.finish();
+        }
+
+        private void emitLeftovers(Surplus table) {
+            if (!intersects) {
+                table.emitLeftCopies();
+            }
         }
     }
 }

@@ -22,6 +22,11 @@ final class Sightings {
         }
     }
 
+    void include(Sightings earlier) {
+        anyRow |= earlier.anyRow;
+        anyNullKey |= earlier.anyNullKey;
+    }
+
     JoinShape.Input input() {
         return input;
     }

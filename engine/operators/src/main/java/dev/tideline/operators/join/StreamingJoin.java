@@ -7,17 +7,20 @@ import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.Plan;
+import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 
 /**
  * A join whose inputs arrive in any order. A match is certain as soon as both its rows are here, so
  * it leaves at once. Only the absence of a match waits, and only for the other input. An input's rows
- * are kept just as long as the other input is unfinished.
+ * are kept just as long as the other input is unfinished. It never spills, and so never holds a certain
+ * row back, as the step of a recursion requires. Everything else should use {@link HashJoin}.
  */
 public final class StreamingJoin {
     private final JoinShape shape;
     private final Sink out;
     private final Matcher matcher;
-    private final Reservation memory;
+    private final LongConsumer onResize;
     private final Side left;
     private final Side right;
     private GroupHashTable table;
@@ -30,14 +33,19 @@ public final class StreamingJoin {
     /** An outer join that gives only some of its three kinds of row: matches, unmatched left rows, and right ones. */
     public StreamingJoin(
             Plan.Join join, boolean matches, boolean lefts, boolean rights, MemoryBudget budget, Sink out) {
+        this(join, new JoinParts(matches, lefts, rights), new Reservation(budget), null, out);
+    }
+
+    /** @param onResize told the bytes held whenever they may have changed; null to reserve them */
+    StreamingJoin(Plan.Join join, JoinParts parts, Reservation memory, LongConsumer onResize, Sink out) {
         Sink nowhere = Sink.of(_ -> {}, () -> {});
         this.out = out;
         shape = JoinShape.of(join);
-        memory = new Reservation(budget);
-        matcher = new Matcher(new JoinOutput(shape, matches ? out : nowhere), memory);
+        this.onResize = onResize == null ? memory::resizeTable : onResize;
+        matcher = new Matcher(new JoinOutput(shape, parts.matches() ? out : nowhere), memory);
         table = GroupHashTable.of(shape.keyTypes());
-        left = new Side(shape.left(), new JoinOutput(shape, lefts ? out : nowhere));
-        right = new Side(shape.right(), new JoinOutput(shape, rights ? out : nowhere));
+        left = new Side(shape.left(), new JoinOutput(shape, parts.lefts() ? out : nowhere));
+        right = new Side(shape.right(), new JoinOutput(shape, parts.rights() ? out : nowhere));
     }
 
     public Sink left() {
@@ -46,6 +54,22 @@ public final class StreamingJoin {
 
     public Sink right() {
         return right;
+    }
+
+    Sightings sightings(boolean isLeft) {
+        return (isLeft ? left : right).sightings;
+    }
+
+    GroupHashTable keys() {
+        return table;
+    }
+
+    /** Gives back the rows of one input that are still kept, with whether each has had a match. */
+    void export(boolean isLeft, BiConsumer<Batch, boolean[]> rows) {
+        BuildSide kept = (isLeft ? left : right).kept;
+        if (kept != null && kept.size() > 0) {
+            kept.export(table, rows);
+        }
     }
 
     private final class Side implements Sink {
@@ -76,25 +100,27 @@ public final class StreamingJoin {
             groups = Room.ensure(groups, batch.size());
             table.insert(batch.columns(input.keys()), batch.size(), groups);
             kept.ensureGroups(table.size());
-            others.ensureGroups(table.size());
+            if (others.size() > 0) {
+                others.ensureGroups(table.size());
+            }
             keep(batch, matcher.match(batch, groups, others));
-            memory.resizeTable(table.retainedBytes() + kept.retainedBytes() + others.retainedBytes());
+            onResize.accept(table.retainedBytes() + kept.retainedBytes() + others.retainedBytes());
         }
 
         @Override
         public void finish() {
             Side other = other();
             if (other.input.emitsUnmatched()) {
-                emitUnmatched(other.kept);
+                other.kept.emitUnmatched(other.unmatchedOut, sightings);
             }
             other.kept = null;
             if (prober == null) {
                 other.prober = new Prober(other.input, kept, sightings, table, matcher, other.unmatchedOut);
-                memory.resizeTable(table.retainedBytes() + kept.retainedBytes());
+                onResize.accept(table.retainedBytes() + kept.retainedBytes());
             } else {
                 prober = null;
                 table = null;
-                memory.resize(0);
+                onResize.accept(0);
                 out.finish();
             }
         }
@@ -115,19 +141,6 @@ public final class StreamingJoin {
                 unmatched += matched[row] ? 0 : 1;
             }
             kept.add(JoinOutput.where(batch, matched, false), groups, null);
-        }
-
-        private void emitUnmatched(BuildSide others) {
-            int[] rows = new int[Math.min(Batch.USUAL_ROWS, others.size())];
-            for (int row = 0; row < others.size(); ) {
-                int count = 0;
-                for (; row < others.size() && count < rows.length; row++) {
-                    if (!others.isMatched(row)) {
-                        rows[count++] = row;
-                    }
-                }
-                other().unmatchedOut.unmatched(others.gather(rows, count), sightings);
-            }
         }
     }
 }

@@ -3,19 +3,21 @@ package dev.tideline.operators.sort;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Vector;
-import dev.tideline.operators.state.Reservation;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.SortKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * ORDER BY. With a limit, it cuts what it holds back to the best rows from time to time, and turns
- * away at the door any row whose first key is worse than all of those.
+ * away at the door any row whose first key is worse than all of those. What does not fit in
+ * memory goes to disk as sorted runs, which are merged at the end.
  */
 public final class Sorter implements Sink {
     /** Fewer surplus rows than this are not worth a sort. */
@@ -23,7 +25,9 @@ public final class Sorter implements Sink {
 
     private final List<SortKey> keys;
     private final long limit;
-    private final Reservation memory;
+    private final RevocableMemory memory;
+    private final SortedRuns runs;
+    private final Consumer<Runnable> whenThereIsRoom;
     private final Sink out;
     private final List<Batch> held = new ArrayList<>();
     private long heldRows;
@@ -36,10 +40,17 @@ public final class Sorter implements Sink {
     private long[] words = Room.NO_LONGS;
 
     public Sorter(Plan.Sort sort, MemoryBudget budget, Sink out) {
+        this(sort, budget, null, out);
+    }
+
+    /** @param whenThereIsRoom runs the next step of a merge once the rows of the last have been taken; null for at once */
+    public Sorter(Plan.Sort sort, MemoryBudget budget, Consumer<Runnable> whenThereIsRoom, Sink out) {
         this.out = out;
+        this.whenThereIsRoom = whenThereIsRoom;
         keys = sort.keys();
         limit = sort.limit();
-        memory = new Reservation(budget);
+        memory = budget.revocable();
+        runs = new SortedRuns(keys, limit, budget);
     }
 
     @Override
@@ -56,20 +67,48 @@ public final class Sorter implements Sink {
                 cutoff = leadingWords(best)[best.size() - 1];
             }
         }
+        // Sorting takes as much again, and cannot stop halfway to ask for it.
+        if (!memory.tryResize(heldBytes + Math.max(heldBytes, heldRows * RowOrder.BYTES_PER_ROW))) {
+            spill();
+        }
     }
 
     @Override
     public void finish() {
+        if (runs.isEmpty()) {
+            sortHeld(out::accept);
+            out.finish();
+        } else {
+            spill();
+            send(runs.merge());
+        }
+    }
+
+    private void spill() {
+        runs.add(this::sortHeld);
+    }
+
+    private void sortHeld(Consumer<Batch> sorted) {
         if (heldRows > 0) {
             Batch all = takeAll();
             int wanted = (int) Math.min(limit, all.size());
             int[] order = RowOrder.of(all, keys, wanted);
             for (int from = 0; from < wanted; from += Batch.USUAL_ROWS) {
                 int count = Math.min(Batch.USUAL_ROWS, wanted - from);
-                out.accept(all.gather(Arrays.copyOfRange(order, from, from + count), count));
+                sorted.accept(all.gather(Arrays.copyOfRange(order, from, from + count), count));
             }
         }
         memory.resize(0);
+    }
+
+    private void send(RunMerger merger) {
+        while (merger.step(out::accept)) {
+            if (whenThereIsRoom != null) {
+                whenThereIsRoom.accept(() -> send(merger));
+                return;
+            }
+        }
+        runs.close();
         out.finish();
     }
 
@@ -78,7 +117,6 @@ public final class Sorter implements Sink {
             held.add(batch);
             heldRows += batch.size();
             heldBytes += Batches.bytes(batch);
-            memory.resize(heldBytes);
         }
     }
 
@@ -86,7 +124,6 @@ public final class Sorter implements Sink {
         if (heldRows > Integer.MAX_VALUE / 2) {
             throw Room.exhausted();
         }
-        memory.resize(heldBytes + Math.max(heldBytes, heldRows * RowOrder.BYTES_PER_ROW));
         Batch all = Batches.concatenate(held);
         held.clear();
         heldRows = 0;

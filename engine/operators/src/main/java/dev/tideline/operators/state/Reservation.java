@@ -33,6 +33,10 @@ public final class Reservation {
 
     /** For a table that doubles first and is measured afterwards: a large one holds the room for its next step too. */
     public void resizeTable(long bytes) {
-        resize(bytes + Math.max(0, bytes - SMALL_BYTES));
+        resize(withRoomToDouble(bytes));
+    }
+
+    public static long withRoomToDouble(long tableBytes) {
+        return tableBytes + Math.max(0, tableBytes - SMALL_BYTES);
     }
 }

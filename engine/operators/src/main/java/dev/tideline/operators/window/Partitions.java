@@ -32,11 +32,25 @@ final class Partitions {
 
     private static void markChanges(Vector column, BitSet changes) {
         for (int row = 1; row < column.size(); row++) {
-            boolean isNull = column.isNull(row);
-            if (isNull != column.isNull(row - 1) || !isNull && compare(column, row, column, row - 1) != 0) {
+            if (differ(column, row, column, row - 1)) {
                 changes.set(row);
             }
         }
+    }
+
+    /** Whether two rows are told apart by any of these columns. */
+    static boolean differ(List<Integer> columns, Batch left, int leftRow, Batch right, int rightRow) {
+        for (int column : columns) {
+            if (differ(left.column(column), leftRow, right.column(column), rightRow)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean differ(Vector left, int leftRow, Vector right, int rightRow) {
+        boolean isNull = left.isNull(leftRow);
+        return isNull != right.isNull(rightRow) || !isNull && compare(left, leftRow, right, rightRow) != 0;
     }
 
     Vector number(WindowCall.Position.Kind kind) {
@@ -56,18 +70,18 @@ final class Partitions {
     }
 
     /** The first row of each row's frame. */
-    int[] starts(Frame frame) {
+    long[] starts(Frame frame) {
         return edges(frame.start(), 0);
     }
 
     /** The row after the last of each row's frame. An empty frame may end before it starts. */
-    int[] ends(Frame frame) {
+    long[] ends(Frame frame) {
         return edges(frame.end(), 1);
     }
 
     /** @param past one for an end, zero for a start */
-    private int[] edges(Frame.Edge edge, int past) {
-        int[] edges = new int[rows.size()];
+    private long[] edges(Frame.Edge edge, int past) {
+        long[] edges = new long[rows.size()];
         int start = 0;
         int end = 0;
         int peerEdge = 0;
@@ -87,7 +101,7 @@ final class Partitions {
                 case Frame.Edge.Value(int column) ->
                     rows.column(column).isNull(row)
                             ? peerEdge
-                            : seek(row == start ? start : edges[row - 1], start, end, column, row, past);
+                            : seek(row == start ? start : (int) edges[row - 1], start, end, column, row, past);
             };
         }
         return edges;
@@ -105,14 +119,17 @@ final class Partitions {
         return at;
     }
 
-    /** Whether one row's key sorts before, with or after another row's bound, as -1, 0 or 1. */
     private int side(int row, int boundColumn, int boundRow) {
-        SortKey key = order.getFirst();
+        return side(order.getFirst(), rows, row, rows.column(boundColumn), boundRow);
+    }
+
+    /** Whether one row's key sorts before, with or after another row's bound, as -1, 0 or 1. */
+    static int side(SortKey key, Batch rows, int row, Vector bounds, int boundRow) {
         Vector keys = rows.column(key.column());
         if (keys.isNull(row)) {
             return key.nullsFirst() ? -1 : 1;
         }
-        int ascending = Integer.signum(compare(keys, row, rows.column(boundColumn), boundRow));
+        int ascending = Integer.signum(compare(keys, row, bounds, boundRow));
         return key.descending() ? -ascending : ascending;
     }
 

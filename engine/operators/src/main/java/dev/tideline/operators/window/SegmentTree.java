@@ -4,6 +4,7 @@ import dev.tideline.algebra.Aggregate;
 import dev.tideline.algebra.state.Accumulator;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.state.Room;
@@ -21,22 +22,32 @@ import java.util.function.LongConsumer;
 final class SegmentTree {
     private static final int FAN_OUT = 4;
 
+    /** Stretches start in one part of a level and end in another, so each side has a reader of its own. */
+    private record Level(PagedRows entries, PagedRows.Reader starts, PagedRows.Reader ends) {
+        Level(PagedRows entries) {
+            this(entries, entries.reader(), entries.reader());
+        }
+    }
+
     private final Aggregate aggregate;
-    private final LongConsumer onWork;
-    /** The aggregate's arguments, then ever coarser states. Built only as high as the stretches need. */
-    private final List<Batch> levels = new ArrayList<>();
+    private final List<Integer> arguments;
+    private final LongConsumer onGrowth;
+
+    /** The rows, then ever coarser states, kept wherever the rows are. Built only as high as the stretches need. */
+    private final List<Level> levels = new ArrayList<>();
 
     private long heldBytes;
 
-    /** @param onWork told the bytes held, between pieces of work; it may stop the work by throwing */
-    SegmentTree(AggregateCall call, List<Type> types, Batch rows, LongConsumer onWork) {
+    /** @param onGrowth told the bytes that the tree holds in memory */
+    SegmentTree(AggregateCall call, List<Type> types, PagedRows rows, LongConsumer onGrowth) {
         this.aggregate = call.bind(types);
-        this.onWork = onWork;
-        levels.add(new Batch(rows.size(), rows.columns(call.arguments())));
+        this.arguments = call.arguments();
+        this.onGrowth = onGrowth;
+        levels.add(new Level(rows));
     }
 
     /** The result over each stretch. Neighbours with the same stretch share the work. Overwrites both arrays. */
-    Vector totals(int[] starts, int[] ends) {
+    Vector totals(long[] starts, long[] ends) {
         int[] stretchOfRow = new int[starts.length];
         int stretches = 0;
         for (int row = 0; row < starts.length; row++) {
@@ -56,19 +67,26 @@ final class SegmentTree {
     }
 
     /** At each level, takes the ragged ends of every stretch and leaves its aligned middle to the next. */
-    private Vector merge(int[] starts, int[] ends) {
+    private Vector merge(long[] starts, long[] ends) {
         int count = starts.length;
         Accumulator totals = accumulator(count);
-        int[] entries = new int[2 * FAN_OUT * count];
+        long[] entries = new long[FAN_OUT * count];
         int[] groups = new int[entries.length];
         boolean open = true;
         for (int level = 0; open; level++) {
-            open = false;
             int taken = 0;
             for (int stretch = 0; stretch < count; stretch++) {
-                while (starts[stretch] < ends[stretch]
-                        && (starts[stretch] % FAN_OUT != 0 || ends[stretch] % FAN_OUT != 0)) {
-                    entries[taken] = starts[stretch] % FAN_OUT != 0 ? starts[stretch]++ : --ends[stretch];
+                while (starts[stretch] < ends[stretch] && (starts[stretch] & FAN_OUT - 1) != 0) {
+                    entries[taken] = starts[stretch]++;
+                    groups[taken++] = stretch;
+                }
+            }
+            add(totals, groups, entries, taken, level, level(level).starts);
+            open = false;
+            taken = 0;
+            for (int stretch = 0; stretch < count; stretch++) {
+                while (starts[stretch] < ends[stretch] && (ends[stretch] & FAN_OUT - 1) != 0) {
+                    entries[taken] = --ends[stretch];
                     groups[taken++] = stretch;
                 }
                 boolean remains = starts[stretch] < ends[stretch];
@@ -76,41 +94,64 @@ final class SegmentTree {
                 ends[stretch] = remains ? ends[stretch] / FAN_OUT : 0;
                 open |= remains;
             }
-            add(totals, groups, level, level(level).gather(entries, taken));
+            add(totals, groups, entries, taken, level, level(level).ends);
         }
         return totals.finish(Room.sequence(0, count), count);
     }
 
-    private Batch level(int level) {
-        if (level == levels.size()) {
-            Batch below = levels.getLast();
-            int[] groups = new int[FAN_OUT * Math.min(Batch.USUAL_ROWS, below.size())];
-            Arrays.setAll(groups, entry -> entry / FAN_OUT);
-            List<Batch> parts = new ArrayList<>();
-            for (int from = 0; from < below.size(); from += groups.length) {
-                Batch entries = Batches.slice(below, from, Math.min(groups.length, below.size() - from));
-                int count = Math.ceilDiv(entries.size(), FAN_OUT);
-                Accumulator states = accumulator(count);
-                add(states, groups, level - 1, entries);
-                parts.add(new Batch(count, states.export(Room.sequence(0, count), count)));
-                heldBytes += 2 * Batches.bytes(parts.getLast());
+    /** Adds each entry to its group, a page's worth at a time. */
+    private void add(Accumulator target, int[] groups, long[] entries, int count, int level, PagedRows.Reader reader) {
+        long pageRows = level(level).entries.pageRows();
+        int[] offsets = new int[count];
+        for (int from = 0, to = 0; from < count; from = to) {
+            for (; to < count && (entries[to] ^ entries[from]) < pageRows; to++) {
+                offsets[to - from] = (int) (entries[to] & pageRows - 1);
             }
-            levels.add(Batches.concatenate(parts));
+            Batch chosen = entries(level, reader.page(entries[from])).gather(offsets, to - from);
+            add(target, from == 0 ? groups : Arrays.copyOfRange(groups, from, to), level, chosen);
+        }
+    }
+
+    private Level level(int level) {
+        if (level == levels.size()) {
+            PagedRows below = levels.getLast().entries;
+            PagedRows.Reader reader = below.reader();
+            PagedRows coarser = below.another();
+            int step = (int) Math.min(Math.min(below.pageRows(), below.size()), FAN_OUT * Batch.USUAL_ROWS);
+            int[] groups = new int[step];
+            Arrays.setAll(groups, entry -> entry / FAN_OUT);
+            for (long from = 0; from < below.size(); from += step) {
+                int size = (int) Math.min(step, below.size() - from);
+                int count = Math.ceilDiv(size, FAN_OUT);
+                Accumulator states = accumulator(count);
+                add(states, groups, level - 1, Batches.slice(entries(level - 1, reader.page(from)), reader.offset(from), size));
+                Batch merged = new Batch(count, states.export(Room.sequence(0, count), count));
+                coarser.add(merged);
+                if (coarser.isInMemory()) {
+                    onGrowth.accept(heldBytes += 2 * Batches.bytes(merged));
+                }
+            }
+            coarser.seal();
+            levels.add(new Level(coarser));
         }
         return levels.get(level);
     }
 
+    private Batch entries(int level, Batch page) {
+        return level == 0 ? new Batch(page.size(), page.columns(arguments)) : page;
+    }
+
     private Accumulator accumulator(int groups) {
-        onWork.accept(heldBytes);
+        Cancellation.check();
         Accumulator accumulator = aggregate.newAccumulator();
         accumulator.ensureGroups(groups);
         return accumulator;
     }
 
     private static void add(Accumulator target, int[] groups, int level, Batch entries) {
-        if (entries.size() > 0 && level == 0) {
+        if (level == 0) {
             target.add(groups, entries.size(), entries.columns());
-        } else if (entries.size() > 0) {
+        } else {
             target.merge(groups, entries.size(), entries.columns());
         }
     }

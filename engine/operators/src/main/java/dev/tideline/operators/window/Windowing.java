@@ -2,38 +2,55 @@ package dev.tideline.operators.window;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.operators.sort.Sorter;
-import dev.tideline.operators.state.Reservation;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.SortKey;
 import dev.tideline.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Window functions: sorts all its input, then works out each call for all partitions at once. */
+/**
+ * Window functions. It sorts its input, and works out each call for a few whole partitions at a time. A partition that
+ * does not fit in memory becomes a {@link LargePartition}.
+ */
 public final class Windowing implements Sink {
     /** Partition and peer boundaries, and the two edges of one frame. */
     private static final int BYTES_PER_ROW = 24;
 
+    /** For each call, its results and the states of its segment tree. */
+    private static final int BYTES_PER_CALL = 32;
+
     private final Plan.Window window;
-    private final Reservation memory;
+    private final MemoryBudget budget;
+    private final RevocableMemory memory;
     private final Sink out;
     private final Sink sorter;
-    private final List<Batch> sorted = new ArrayList<>();
+
+    /** Sorted rows that begin with the first of a partition. Empty while there is a large one. */
+    private final List<Batch> held = new ArrayList<>();
+
+    private long neededBytes;
+    private LargePartition large;
+
+    /** The sorted batch before the one at hand. */
+    private Batch previous;
 
     public Windowing(Plan.Window window, MemoryBudget budget, Sink out) {
         this.window = window;
-        this.memory = new Reservation(budget);
+        this.budget = budget;
+        this.memory = budget.revocable();
         this.out = out;
         List<SortKey> keys = new ArrayList<>();
         window.partition().forEach(column -> keys.add(new SortKey(column, false, false)));
         keys.addAll(window.order());
         window.tieBreakers().forEach(column -> keys.add(new SortKey(column, false, false)));
-        sorter = new Sorter(new Plan.Sort(window.input(), keys, Plan.Sort.ALL), budget, Sink.of(sorted::add, () -> {}));
+        sorter = new Sorter(new Plan.Sort(window.input(), keys, Plan.Sort.ALL), budget, Sink.of(this::take, () -> {}));
     }
 
     @Override
@@ -44,51 +61,124 @@ public final class Windowing implements Sink {
     @Override
     public void finish() {
         sorter.finish();
-        if (!sorted.isEmpty()) {
-            Batch all = compute();
-            for (int from = 0; from < all.size(); from += Batch.USUAL_ROWS) {
-                out.accept(Batches.slice(all, from, Math.min(Batch.USUAL_ROWS, all.size() - from)));
-            }
-        }
-        memory.resize(0);
+        emit();
         out.finish();
     }
 
-    private Batch compute() {
-        long inputBytes = sorted.stream().mapToLong(Batches::bytes).sum();
-        memory.resize(2 * inputBytes);
-        Batch rows = Batches.concatenate(sorted);
-        sorted.clear();
-        long heldBytes = inputBytes
-                + rows.size()
-                        * (BYTES_PER_ROW + 2L * Long.BYTES * window.calls().size());
-        memory.resize(heldBytes);
+    /** Gives the rows of the partitions that end in this batch, and keeps those of its last. */
+    private void take(Batch sorted) {
+        int last = sorted.size() - 1;
+        boolean continues = previous != null && !differ(previous, previous.size() - 1, sorted, 0);
+        previous = sorted;
+        int firstEnd = continues ? endOfPartition(sorted, 0) : 0;
+        if (firstEnd > last) {
+            keep(sorted);
+            return;
+        }
+        if (large != null) {
+            keep(Batches.slice(sorted, 0, firstEnd));
+            emit();
+        } else {
+            firstEnd = 0;
+        }
+        int lastStart = last;
+        while (lastStart > firstEnd && !differ(sorted, lastStart - 1, sorted, last)) {
+            lastStart--;
+        }
+        hold(Batches.slice(sorted, firstEnd, lastStart - firstEnd));
+        emit();
+        keep(Batches.slice(sorted, lastStart, sorted.size() - lastStart));
+    }
+
+    private int endOfPartition(Batch sorted, int row) {
+        if (!differ(sorted, row, sorted, sorted.size() - 1)) {
+            return sorted.size();
+        }
+        int end = row + 1;
+        while (!differ(sorted, row, sorted, end)) {
+            end++;
+        }
+        return end;
+    }
+
+    private boolean differ(Batch left, int leftRow, Batch right, int rightRow) {
+        return Partitions.differ(window.partition(), left, leftRow, right, rightRow);
+    }
+
+    /** Adds rows to the one partition that is open. */
+    private void keep(Batch rows) {
+        if (large != null) {
+            large.add(rows);
+            return;
+        }
+        hold(rows);
+        if (!memory.tryResize(neededBytes)) {
+            large = new LargePartition(window, held.getFirst(), budget);
+            held.forEach(large::add);
+            forgetHeld();
+        }
+    }
+
+    private void hold(Batch rows) {
+        if (rows.size() > 0) {
+            held.add(rows);
+            neededBytes += 2 * Batches.bytes(rows)
+                    + rows.size() * (BYTES_PER_ROW + (long) BYTES_PER_CALL * window.calls().size());
+        }
+    }
+
+    private void emit() {
+        if (large != null) {
+            large.finish(out::accept);
+            large = null;
+        } else if (!held.isEmpty()) {
+            Batch rows = Batches.concatenate(held);
+            held.clear();
+            Batch all = compute(rows);
+            for (int from = 0; from < all.size(); from += Batch.USUAL_ROWS) {
+                out.accept(Batches.slice(all, from, Math.min(Batch.USUAL_ROWS, all.size() - from)));
+            }
+            forgetHeld();
+        }
+    }
+
+    private void forgetHeld() {
+        held.clear();
+        neededBytes = 0;
+        memory.resize(0);
+    }
+
+    private Batch compute(Batch rows) {
         Partitions partitions = new Partitions(rows, window.partition(), window.order());
         List<Vector> columns = new ArrayList<>(rows.columns());
         for (WindowCall call : window.calls()) {
+            Cancellation.check();
             columns.add(
                     switch (call) {
                         case WindowCall.Position position -> partitions.number(position.kind());
-                        case WindowCall.Pick pick -> pick(pick, rows, partitions);
+                        case WindowCall.Pick pick ->
+                            pick(pick, PagedRows.of(rows).reader(), partitions.starts(pick.frame()), partitions.ends(pick.frame()));
                         case WindowCall.Total total ->
-                            new SegmentTree(total.call(), window.input().types(), rows, bytes -> {
-                                        memory.throwIfAbandoned();
-                                        memory.resize(heldBytes + bytes);
-                                    })
+                            new SegmentTree(total.call(), window.input().types(), PagedRows.of(rows), this::grown)
                                     .totals(partitions.starts(total.frame()), partitions.ends(total.frame()));
                     });
         }
         return new Batch(rows.size(), columns);
     }
 
-    private static Vector pick(WindowCall.Pick pick, Batch rows, Partitions partitions) {
-        int[] starts = partitions.starts(pick.frame());
-        int[] ends = partitions.ends(pick.frame());
+    private void grown(long treeBytes) {
+        memory.resize(neededBytes + treeBytes);
+    }
+
+    /** A value from each of some frames. */
+    static Vector pick(WindowCall.Pick pick, PagedRows.Reader rows, long[] starts, long[] ends) {
         VectorBuilder picked = new VectorBuilder(pick.result().type());
-        for (int row = 0; row < rows.size(); row++) {
-            long index = pick.index() == WindowCall.Pick.LAST ? ends[row] - starts[row] - 1 : pick.index();
-            if (index >= 0 && index < ends[row] - starts[row]) {
-                picked.add(rows.column(pick.column()), starts[row] + (int) index);
+        for (int frame = 0; frame < starts.length; frame++) {
+            long length = ends[frame] - starts[frame];
+            long index = pick.index() == WindowCall.Pick.LAST ? length - 1 : pick.index();
+            if (index >= 0 && index < length) {
+                long row = starts[frame] + index;
+                picked.add(rows.page(row).column(pick.column()), rows.offset(row));
             } else {
                 picked.addNull();
             }

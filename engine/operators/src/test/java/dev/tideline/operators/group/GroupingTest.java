@@ -14,6 +14,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.samples.Arrivals;
+import dev.tideline.operators.samples.FakeDisk;
 import dev.tideline.operators.samples.RandomRows;
 import dev.tideline.operators.samples.Recording;
 import dev.tideline.plan.AggregateCall;
@@ -108,6 +109,51 @@ class GroupingTest {
             grouping.finish();
             assertThat(out.bag()).isEqualTo(expected);
         }
+    }
+
+    /** Whenever it is flushed or released, exactly the same groups must have left, in each way of releasing them. */
+    @Property(tries = 500)
+    void aGroupingThatSpillsKeepsStepWithOneThatDoesNot(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        int keyCount = random.below(3);
+        List<Type> types = new ArrayList<>(random.types(keyCount));
+        types.add(Type.TEXT);
+        List<Integer> keys = IntStream.range(0, keyCount).boxed().toList();
+        Plan input = RandomRows.input(types);
+        Expression often = above(number(keyCount), random.below(4));
+        AggregateCall joined = new AggregateCall(
+                BuiltIn.STRING_AGG, List.of(keyCount, keyCount, keyCount), new Column("s", Type.TEXT, true));
+        int mode = random.below(4);
+        Plan.Grouped plan = switch (mode) {
+            case 0 -> new Plan.Aggregate(input, keys, List.of());
+            case 1 -> new Plan.Aggregate(input, keys, List.of(COUNT, joined));
+            default -> new Plan.Having(input, keys, List.of(COUNT), often);
+        };
+        boolean atOnce = mode != 1 && mode != 3 && random.below(4) > 0;
+        FakeDisk disk = new FakeDisk();
+        MemoryBudget small = disk.anyBudget(random);
+        Recording expected = new Recording();
+        Recording out = new Recording();
+        List<Grouping> both =
+                List.of(new Grouping(plan, atOnce, budget, expected), new Grouping(plan, atOnce, small, out));
+        if (mode == 3) {
+            both.forEach(grouping -> grouping.releaseOnSight(often));
+        }
+
+        List<Batch> batches = random.batches(types, random.any(types, 300, 2000));
+        for (Batch batch : batches) {
+            both.forEach(grouping -> grouping.addRows(batch));
+            if (random.below(batches.size()) < 2) {
+                both.forEach(mode == 0 || random.coin() ? Grouping::flush : grouping -> grouping.release(often));
+                assertThat(out.bag()).isEqualTo(expected.bag());
+            }
+        }
+        both.forEach(random.coin() ? Grouping::finish : mode == 2 && random.coin() ? Grouping::finishSoFar : Grouping::end);
+
+        assertThat(out.bag()).isEqualTo(expected.bag());
+        assertThat(out.finished()).isTrue();
+        assertThat(small.usedBytes()).isZero();
+        assertThat(disk.openFiles).isZero();
     }
 
     @Example

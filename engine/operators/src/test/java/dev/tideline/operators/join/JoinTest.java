@@ -14,8 +14,10 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.samples.Arrivals;
+import dev.tideline.operators.samples.FakeDisk;
 import dev.tideline.operators.samples.RandomRows;
 import dev.tideline.operators.samples.Recording;
+import dev.tideline.operators.state.Reservation;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
@@ -70,6 +72,42 @@ class JoinTest {
             assertThat(probed.bag()).isEqualTo(streamed.bag());
             assertThat(budget.usedBytes()).isZero();
         }
+    }
+
+    /** The budget may be refused at any size, and revoked at any step, whichever inputs have ended by then. */
+    @Property(tries = 1500)
+    void aJoinThatSpillsGivesTheSameRows(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        Plan.Join join = anyJoin(random);
+        List<Type> types = join.left().types();
+        List<List<Object>> rows = random.any(types, 150, 900);
+        int cut = random.below(rows.size() + 1);
+        List<Arrivals.Arrival> order = Arrivals.any(
+                random, random.batches(types, rows.subList(0, cut)), random.batches(types, rows.subList(cut, rows.size())));
+        JoinParts parts =
+                join.kind() == JoinKind.FULL ? new JoinParts(random.coin(), random.coin(), random.coin()) : JoinParts.ALL;
+        Recording expected = new Recording();
+        StreamingJoin inMemory = new StreamingJoin(join, parts, new Reservation(budget), null, expected);
+        order.forEach(arrival -> arrival.deliver(inMemory.left(), inMemory.right()));
+
+        FakeDisk disk = new FakeDisk();
+        MemoryBudget small = disk.anyBudget(random);
+        Recording out = new Recording();
+        HashJoin spilling = new HashJoin(join, parts, small, out);
+        int revokedAt = random.below(order.size());
+        for (Arrivals.Arrival arrival : order) {
+            if (arrival == order.get(revokedAt)) {
+                try (MemoryBudget other = small.child()) {
+                    other.reserve(small.limitBytes() / 16 * 15);
+                }
+            }
+            arrival.deliver(spilling.left(), spilling.right());
+        }
+
+        assertThat(out.finished()).isTrue();
+        assertThat(out.bag()).isEqualTo(expected.bag());
+        assertThat(small.usedBytes()).isZero();
+        assertThat(disk.openFiles).isZero();
     }
 
     @Example

@@ -6,6 +6,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Type;
 import dev.tideline.operators.samples.Arrivals;
+import dev.tideline.operators.samples.FakeDisk;
 import dev.tideline.operators.samples.RandomRows;
 import dev.tideline.operators.samples.Recording;
 import dev.tideline.plan.Plan;
@@ -22,7 +23,7 @@ class SetOperatorTest {
         List<Batch> rows = Arrivals.oneByOne(types, random.awkward(types, 5));
         int cut = random.below(rows.size() + 1);
         for (List<Arrivals.Arrival> order : Arrivals.all(rows.subList(0, cut), rows.subList(cut, rows.size()))) {
-            check(kind, types, order, true);
+            check(kind, types, order, new MemoryBudget(1L << 30), true);
         }
     }
 
@@ -34,12 +35,16 @@ class SetOperatorTest {
         int cut = random.below(rows.size() + 1);
         List<Batch> left = random.batches(types, rows.subList(0, cut));
         List<Batch> right = random.batches(types, rows.subList(cut, rows.size()));
-        check(kind, types, Arrivals.any(random, left, right), false);
+        List<Arrivals.Arrival> order = Arrivals.any(random, left, right);
+        check(kind, types, order, new MemoryBudget(1L << 30), false);
+
+        FakeDisk disk = new FakeDisk();
+        check(kind, types, order, disk.anyBudget(random), false);
+        assertThat(disk.openFiles).isZero();
     }
 
     private static void check(
-            Plan.SetOperation.Kind kind, List<Type> types, List<Arrivals.Arrival> order, boolean checkEveryStep) {
-        MemoryBudget budget = new MemoryBudget(1L << 30);
+            Plan.SetOperation.Kind kind, List<Type> types, List<Arrivals.Arrival> order, MemoryBudget budget, boolean checkEveryStep) {
         Recording out = new Recording();
         SetOperator setOperator = new SetOperator(
                 new Plan.SetOperation(kind, RandomRows.input(types), RandomRows.input(types)), budget, out);

@@ -7,6 +7,7 @@ import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;
+import dev.tideline.operators.samples.FakeDisk;
 import dev.tideline.operators.samples.RandomRows;
 import dev.tideline.operators.samples.Recording;
 import dev.tideline.plan.Plan;
@@ -40,6 +41,21 @@ class SorterTest {
                 .isEqualTo(rows.stream().sorted(order(keys)).limit(limit).toList());
         assertThat(out.finished()).isTrue();
         assertThat(budget.usedBytes()).isZero();
+
+        // A merge does not keep ties in their order, so here there are none but between equal rows.
+        List<SortKey> total = Stream.concat(keys.stream(), Stream.of(0, 1, 2).map(column -> new SortKey(column, false, false)))
+                .toList();
+        FakeDisk disk = new FakeDisk();
+        MemoryBudget small = disk.anyBudget(random);
+        Recording merged = new Recording();
+        Sorter spilling = new Sorter(new Plan.Sort(RandomRows.input(types), total, limit), small, merged);
+        random.batches(types, rows).forEach(spilling::accept);
+        spilling.finish();
+
+        assertThat(merged.rows().stream().map(RandomRows::canonical).toList())
+                .isEqualTo(rows.stream().sorted(order(total)).limit(limit).map(RandomRows::canonical).toList());
+        assertThat(small.usedBytes()).isZero();
+        assertThat(disk.openFiles).isZero();
     }
 
     @Example

@@ -1,0 +1,226 @@
+package dev.tideline.operators.group;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Vector;
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.operators.spill.SpillableTable;
+import dev.tideline.operators.state.Room;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The groups that a {@link Grouping} has in memory, and how far each of them has left. */
+final class GroupTable implements SpillableTable {
+    // In the order in which a group passes through them, so that of two records of one group the greater holds.
+    private static final byte OPEN = 0;
+    /** Open, and already listed among the groups that the latest batch touched. */
+    private static final byte TOUCHED = 1;
+    /** Its key has left, but its final value may yet fail the query, as it would on one node. */
+    private static final byte SENT_EARLY = 2;
+
+    private static final byte CLOSED = 3;
+
+    private final Groups groups;
+    private final Evaluator condition;
+    private final Sink out;
+    private byte[] states = Room.NO_BYTES;
+    private int[] touched = Room.NO_INTS;
+
+    /** Every group before this one is closed. */
+    private int firstUnclosed;
+
+    /** @param condition a Having's, or null */
+    GroupTable(Groups groups, Evaluator condition, Sink out) {
+        this.groups = groups;
+        this.condition = condition;
+        this.out = out;
+    }
+
+    /** Returns each row's group, as {@link Groups#addRows} does. */
+    int[] addRows(Batch rows) {
+        return grown(groups.addRows(rows));
+    }
+
+    int[] addPartials(Batch partials) {
+        return grown(groups.addPartials(partials));
+    }
+
+    @Override
+    public void export(Consumer<Batch> spilled) {
+        for (int from = 0; from < size(); from += Batch.USUAL_ROWS) {
+            int count = Math.min(Batch.USUAL_ROWS, size() - from);
+            long[] progress = new long[count];
+            for (int i = 0; i < count; i++) {
+                progress[i] = states[from + i];
+            }
+            List<Vector> columns = new ArrayList<>(
+                    groups.partials(Room.sequence(from, count), count).columns());
+            columns.add(new LongVector(progress, null, count));
+            spilled.accept(new Batch(count, columns));
+        }
+    }
+
+    @Override
+    public void merge(Batch exported) {
+        int[] groupOfRow = addPartials(exported);
+        long[] progress = ((LongVector) exported.columns().getLast()).values();
+        for (int row = 0; row < exported.size(); row++) {
+            states[groupOfRow[row]] = (byte) Math.max(states[groupOfRow[row]], progress[row]);
+        }
+    }
+
+    @Override
+    public int size() {
+        return groups.size();
+    }
+
+    @Override
+    public long retainedBytes() {
+        return groups.retainedBytes() + states.length;
+    }
+
+    /** Without keys there is one group, even if no row came. */
+    void ensureGroupWithoutKeys() {
+        groups.ensureGroupWithoutKeys();
+        states = Room.ensure(states, size());
+    }
+
+    void closeAll() {
+        closeGroups((_, count) -> count);
+    }
+
+    /** @param onlyKeys whether the test needs no aggregate's value */
+    void closeWhere(Evaluator test, boolean onlyKeys) {
+        closeGroups((chosen, count) ->
+                keep(test, onlyKeys ? groups.keys(chosen, count) : groups.results(chosen, count), chosen));
+    }
+
+    /** Closes those of the given groups whose values pass a test. A group may be given more than once. */
+    void closeAmong(int[] groupOfRow, int count, Evaluator test) {
+        int open = listOpen(groupOfRow, count);
+        if (open > 0) {
+            close(touched, keep(test, groups.results(touched, open), touched));
+        }
+    }
+
+    /** Sends the keys of those of the given groups that meet the condition now. An error leaves its group undecided. */
+    void sendPassingAmong(int[] groupOfRow, int count) {
+        int open = listOpen(groupOfRow, count);
+        sendPassing(touched, open);
+    }
+
+    private int[] grown(int[] groupOfRow) {
+        states = Room.ensure(states, size());
+        return groupOfRow;
+    }
+
+    /** Narrows {@code chosen}, which has a group for each of these rows, to those whose rows pass. */
+    private static int keep(Evaluator test, Batch ofChosen, int[] chosen) {
+        int[] rows = new int[ofChosen.size()];
+        int kept = test.select(ofChosen, rows);
+        for (int i = 0; i < kept; i++) {
+            chosen[i] = chosen[rows[i]];
+        }
+        return kept;
+    }
+
+    private int listOpen(int[] groupOfRow, int count) {
+        touched = Room.ensure(touched, count);
+        int listed = 0;
+        for (int row = 0; row < count; row++) {
+            int group = groupOfRow[row];
+            if (states[group] == OPEN) {
+                states[group] = TOUCHED;
+                touched[listed++] = group;
+            }
+        }
+        for (int i = 0; i < listed; i++) {
+            states[touched[i]] = OPEN;
+        }
+        return listed;
+    }
+
+    private void sendPassing(int[] chosen, int count) {
+        if (count == 0) {
+            return;
+        }
+        int passed;
+        try {
+            passed = keepPassing(chosen, count);
+        } catch (SqlException _) {
+            // Halve until the failing groups stand alone. They stay open, and are tried again when their values move.
+            if (count > 1) {
+                sendPassing(Arrays.copyOfRange(chosen, 0, count / 2), count / 2);
+                sendPassing(Arrays.copyOfRange(chosen, count / 2, count), count - count / 2);
+            }
+            return;
+        }
+        mark(chosen, passed, SENT_EARLY);
+        send(groups.keys(chosen, passed));
+    }
+
+    /** Narrows {@code chosen} to the groups that meet the condition and have not left yet. */
+    private int keepPassing(int[] chosen, int count) {
+        int[] rows = new int[count];
+        int selected = condition.select(groups.results(chosen, count), rows);
+        int kept = 0;
+        for (int i = 0; i < selected; i++) {
+            int group = chosen[rows[i]];
+            if (states[group] != SENT_EARLY) {
+                chosen[kept++] = group;
+            }
+        }
+        return kept;
+    }
+
+    private interface Choice {
+        /** Moves the groups to close to the front, and returns how many they are. */
+        int narrow(int[] groups, int count);
+    }
+
+    private void closeGroups(Choice choice) {
+        int size = groups.size();
+        int[] chosen = new int[Math.min(Batch.USUAL_ROWS, size - firstUnclosed)];
+        for (int group = firstUnclosed; group < size; ) {
+            int count = 0;
+            for (; group < size && count < chosen.length; group++) {
+                if (states[group] != CLOSED) {
+                    chosen[count++] = group;
+                }
+            }
+            close(chosen, choice.narrow(chosen, count));
+        }
+        while (firstUnclosed < size && states[firstUnclosed] == CLOSED) {
+            firstUnclosed++;
+        }
+    }
+
+    private void close(int[] chosen, int count) {
+        if (count == 0) {
+            return;
+        }
+        if (condition == null) {
+            send(groups.results(chosen, count));
+        } else {
+            int[] passing = Arrays.copyOf(chosen, count);
+            send(groups.keys(passing, keepPassing(passing, count)));
+        }
+        mark(chosen, count, CLOSED);
+    }
+
+    private void mark(int[] chosen, int count, byte state) {
+        for (int i = 0; i < count; i++) {
+            states[chosen[i]] = state;
+        }
+    }
+
+    private void send(Batch batch) {
+        if (batch.size() > 0) {
+            out.accept(batch);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package dev.tideline.operators.join;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import dev.tideline.operators.key.GroupHashTable;
+import dev.tideline.operators.spill.SpillableTable;
+import dev.tideline.operators.state.Room;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+
+/** A {@link SetOperator}'s table: for each distinct row, its left copies less its right copies. */
+final class Surplus implements SpillableTable {
+    static final int LEFT = 1;
+    static final int RIGHT = -1;
+
+    private final GroupHashTable table;
+    private final boolean intersects;
+    private final Sink out;
+    private GroupHashTable.Finder finder;
+    private long[] copies = Room.NO_LONGS;
+    private int[] groups = Room.NO_INTS;
+
+    Surplus(List<Type> types, boolean intersects, Sink out) {
+        this.table = GroupHashTable.of(types);
+        this.intersects = intersects;
+        this.out = out;
+    }
+
+    void add(Batch batch, int sign) {
+        insert(batch.columns(), batch.size());
+        count(batch, sign, true);
+    }
+
+    /** For when the other input is finished, so that a row that cancels nothing has no later row to wait for. */
+    void cancel(Batch batch, int sign) {
+        groups = Room.ensure(groups, batch.size());
+        finder = finder == null ? table.finder() : finder;
+        finder.find(batch.columns(), batch.size(), groups);
+        count(batch, sign, false);
+    }
+
+    void emitLeftCopies() {
+        emit(size(), group -> group, group -> {
+            long left = Math.max(0, copies[group]);
+            copies[group] -= left;
+            return left;
+        });
+    }
+
+    @Override
+    public void export(Consumer<Batch> rows) {
+        for (int from = 0; from < size(); from += Batch.USUAL_ROWS) {
+            int count = Math.min(Batch.USUAL_ROWS, size() - from);
+            List<Vector> columns = table.keys(Room.sequence(from, count), count);
+            columns.add(new LongVector(Arrays.copyOfRange(copies, from, from + count), null, count));
+            rows.accept(new Batch(count, columns));
+        }
+    }
+
+    @Override
+    public void merge(Batch exported) {
+        insert(exported.columns().subList(0, table.columns()), exported.size());
+        long[] more = ((LongVector) exported.columns().getLast()).values();
+        emit(exported.size(), row -> groups[row], row -> {
+            long before = copies[groups[row]];
+            copies[groups[row]] += more[row];
+            boolean cancels = Long.signum(before) * Long.signum(more[row]) < 0;
+            return intersects && cancels ? Math.min(Math.abs(before), Math.abs(more[row])) : 0;
+        });
+    }
+
+    @Override
+    public int size() {
+        return table.size();
+    }
+
+    @Override
+    public long retainedBytes() {
+        return table.retainedBytes() + 8L * copies.length;
+    }
+
+    private void insert(List<Vector> keys, int count) {
+        groups = Room.ensure(groups, count);
+        table.insert(keys, count, groups);
+        copies = Room.ensure(copies, table.size());
+    }
+
+    private void count(Batch batch, int sign, boolean keepsRest) {
+        boolean emitsRest = !intersects && sign == LEFT && !keepsRest;
+        int[] rows = new int[batch.size()];
+        int count = 0;
+        for (int row = 0; row < rows.length; row++) {
+            int group = groups[row];
+            boolean cancels = group != GroupHashTable.ABSENT && copies[group] * sign < 0;
+            if (cancels || keepsRest) {
+                copies[group] += sign;
+            }
+            if (cancels ? intersects : emitsRest) {
+                rows[count++] = row;
+            }
+        }
+        if (count > 0) {
+            out.accept(batch.gather(rows, count));
+        }
+    }
+
+    /** For each of some entries in turn, emits its group's row so many times. */
+    private void emit(int entries, IntUnaryOperator groupOf, IntToLongFunction timesOf) {
+        int[] chosen = Room.NO_INTS;
+        int count = 0;
+        for (int entry = 0; entry < entries; entry++) {
+            for (long times = timesOf.applyAsLong(entry); times > 0; times--) {
+                chosen = Room.ensure(chosen, count + 1);
+                chosen[count++] = groupOf.applyAsInt(entry);
+                if (count == Batch.USUAL_ROWS) {
+                    Cancellation.check();
+                    out.accept(new Batch(count, table.keys(chosen, count)));
+                    count = 0;
+                }
+            }
+        }
+        if (count > 0) {
+            out.accept(new Batch(count, table.keys(chosen, count)));
+        }
+    }
+}

@@ -1,0 +1,190 @@
+package dev.tideline.operators.window;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.RevocableMemory;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.spill.BlockStore;
+import dev.tideline.plan.Frame;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.SortKey;
+import dev.tideline.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/**
+ * One partition of a window that does not fit in memory. Its sorted rows go to disk, each with its ranks, and come
+ * back a page at a time. Every edge of a frame moves along the partition with the row, so each needs only a page or
+ * two, however wide the frame is.
+ */
+final class LargePartition {
+    /** About as many pages as the edges and segment trees of a few calls remember. */
+    private static final int PAGES_IN_WORKING_MEMORY = 32;
+
+    private static final int LEAST_PAGE_ROWS = 16;
+
+    /** Works out one call for each page in turn. */
+    private interface Calculation {
+        Vector next(Batch page, long firstRow);
+    }
+
+    private final Plan.Window window;
+    private final List<Integer> orderColumns;
+    private final int rankColumn;
+    private final BlockStore store;
+    private final RevocableMemory memory;
+    private final PagedRows rows;
+    private Batch previous;
+    private long rank;
+    private long denseRank;
+
+    /** @param sample shows how wide the rows are */
+    LargePartition(Plan.Window window, Batch sample, MemoryBudget budget) {
+        this.window = window;
+        orderColumns = window.order().stream().map(SortKey::column).toList();
+        rankColumn = window.input().columns().size();
+        store = new BlockStore(budget);
+        memory = budget.revocable();
+        memory.resize(budget.workingBytes());
+        long rowBytes = 2 * Long.BYTES + Batches.rowBytes(sample) / sample.size();
+        int pageRows = Math.clamp(
+                budget.workingBytes() / PAGES_IN_WORKING_MEMORY / rowBytes, LEAST_PAGE_ROWS, Batch.USUAL_ROWS);
+        rows = new PagedRows(Integer.numberOfTrailingZeros(Integer.highestOneBit(pageRows)), store::write);
+    }
+
+    void add(Batch sorted) {
+        int count = sorted.size();
+        long[] ranks = new long[count];
+        long[] denseRanks = new long[count];
+        for (int row = 0; row < count; row++) {
+            int before = row > 0 || previous == null ? row - 1 : previous.size() - 1;
+            if (previous == null || Partitions.differ(orderColumns, previous, before, sorted, row)) {
+                rank = rows.size() + row + 1;
+                denseRank++;
+            }
+            ranks[row] = rank;
+            denseRanks[row] = denseRank;
+            previous = sorted;
+        }
+        List<Vector> columns = new ArrayList<>(sorted.columns());
+        columns.add(new LongVector(ranks, null, count));
+        columns.add(new LongVector(denseRanks, null, count));
+        rows.add(new Batch(count, columns));
+    }
+
+    void finish(Consumer<Batch> out) {
+        rows.seal();
+        List<Calculation> calculations =
+                window.calls().stream().map(this::calculation).toList();
+        PagedRows.Reader reader = rows.reader();
+        for (long first = 0; first < rows.size(); first += rows.pageRows()) {
+            Batch page = reader.page(first);
+            List<Vector> columns = new ArrayList<>(page.columns().subList(0, rankColumn));
+            for (Calculation calculation : calculations) {
+                columns.add(calculation.next(page, first));
+            }
+            out.accept(new Batch(page.size(), columns));
+        }
+        store.close();
+        memory.resize(0);
+    }
+
+    private Calculation calculation(WindowCall call) {
+        return switch (call) {
+            case WindowCall.Position position ->
+                switch (position.kind()) {
+                    case ROW_NUMBER ->
+                        (page, first) -> new LongVector(
+                                LongStream.rangeClosed(first + 1, first + page.size()).toArray(), null, page.size());
+                    case RANK -> (page, _) -> page.column(rankColumn);
+                    case DENSE_RANK -> (page, _) -> page.column(rankColumn + 1);
+                };
+            case WindowCall.Pick pick -> {
+                PagedRows.Reader reader = rows.reader();
+                yield framed(pick.frame(), (starts, ends) -> Windowing.pick(pick, reader, starts, ends));
+            }
+            case WindowCall.Total total ->
+                framed(total.frame(), new SegmentTree(total.call(), window.input().types(), rows, _ -> {})::totals);
+        };
+    }
+
+    private Calculation framed(Frame frame, BiFunction<long[], long[], Vector> overFrames) {
+        MovingEdge start = new MovingEdge(frame.start(), 0);
+        MovingEdge end = new MovingEdge(frame.end(), 1);
+        return (page, first) -> overFrames.apply(start.next(page, first), end.next(page, first));
+    }
+
+    /** One edge of a frame, as {@link Partitions} defines it. */
+    private final class MovingEdge {
+        private final Frame.Edge edge;
+
+        /** One for an end, zero for a start. */
+        private final int past;
+
+        private final PagedRows.Reader reader = rows.reader();
+        private long at;
+
+        MovingEdge(Frame.Edge edge, int past) {
+            this.edge = edge;
+            this.past = past;
+        }
+
+        long[] next(Batch page, long first) {
+            long size = rows.size();
+            long[] edges = new long[page.size()];
+            for (int row = 0; row < edges.length; row++) {
+                at = switch (edge) {
+                    case Frame.Edge.Unbounded _ -> past * size;
+                    case Frame.Edge.Peers _ -> peers(page, row, first);
+                    case Frame.Edge.Rows(long offset) ->
+                        Math.clamp(first + row + past + Math.clamp(offset, -size, size), 0L, size);
+                    case Frame.Edge.Value(int column) ->
+                        page.column(column).isNull(row) ? peers(page, row, first) : seek(page.column(column), row);
+                };
+                edges[row] = at;
+            }
+            return edges;
+        }
+
+        private long peers(Batch page, int row, long first) {
+            long own = rankOf(page, row);
+            if (past == 0) {
+                return own - 1;
+            }
+            // If the edge is already among the peers or just past them, it need not start again from the row.
+            long end = at > first + row && rankAt(at - 1) == own ? at : first + row + 1;
+            while (end < rows.size() && rankAt(end) == own) {
+                end++;
+            }
+            return end;
+        }
+
+        private long seek(Vector bounds, int row) {
+            long edge = at;
+            while (edge > 0 && side(edge - 1, bounds, row) >= past) {
+                edge--;
+            }
+            while (edge < rows.size() && side(edge, bounds, row) < past) {
+                edge++;
+            }
+            return edge;
+        }
+
+        private int side(long row, Vector bounds, int boundRow) {
+            return Partitions.side(window.order().getFirst(), reader.page(row), reader.offset(row), bounds, boundRow);
+        }
+
+        private long rankAt(long row) {
+            return rankOf(reader.page(row), reader.offset(row));
+        }
+
+        private long rankOf(Batch page, int row) {
+            return ((LongVector) page.column(rankColumn)).values()[row];
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package dev.tideline.operators.window;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Type;
+import dev.tideline.operators.samples.FakeDisk;
+import dev.tideline.operators.samples.RandomRows;
+import dev.tideline.operators.samples.Recording;
+import dev.tideline.plan.AggregateCall;
+import dev.tideline.plan.Frame;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.SortKey;
+import dev.tideline.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class WindowingTest {
+    private static final int PARTITION = 0;
+    private static final int KEY = 1;
+    private static final int ID = 2;
+    private static final int BOUND = 3;
+    private static final int OTHER_BOUND = 4;
+    private static final List<Type> TYPES = Collections.nCopies(5, Type.BIGINT);
+    private static final Column RESULT = new Column("r", Type.BIGINT, true);
+
+    @Property(tries = 250)
+    void everyCallAndFrameMeansTheSameInAnyMemory(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        SortKey key = new SortKey(KEY, random.coin(), random.coin());
+        List<WindowCall> calls = List.of(
+                new WindowCall.Position(random.oneOf(List.of(WindowCall.Position.Kind.values())), RESULT),
+                new WindowCall.Pick(ID, random.oneOf(List.of(0L, 1L, 40L, WindowCall.Pick.LAST)), anyFrame(random), RESULT),
+                new WindowCall.Total(new AggregateCall(BuiltIn.SUM, List.of(ID), RESULT), anyFrame(random)));
+        Plan.Window window =
+                new Plan.Window(RandomRows.input(TYPES), List.of(PARTITION), List.of(key), List.of(ID), calls);
+        List<List<Object>> rows = anyRows(random);
+        Map<List<Object>, Integer> expected = RandomRows.bag(byDefinition(rows, key, calls));
+
+        FakeDisk disk = new FakeDisk();
+        for (MemoryBudget budget : List.of(new MemoryBudget(1L << 30), disk.anyBudget(random))) {
+            Recording out = new Recording();
+            Windowing windowing = new Windowing(window, budget, out);
+            random.batches(TYPES, rows).forEach(windowing::accept);
+            windowing.finish();
+            assertThat(out.bag()).isEqualTo(expected);
+            assertThat(budget.usedBytes()).isZero();
+        }
+        assertThat(disk.openFiles).isZero();
+    }
+
+    /** One partition has half the rows. Bounds waver, as they do when months are added to times. */
+    private static List<List<Object>> anyRows(RandomRows random) {
+        int partitions = random.oneOf(List.of(1, 3, 100));
+        int keys = random.oneOf(List.of(2, 30, 1000));
+        long reach = random.below(keys) - keys / 2;
+        List<List<Object>> rows = new ArrayList<>();
+        for (long id = random.below(900); id > 0; id--) {
+            Long key = random.below(10) == 0 ? null : (long) random.below(keys);
+            rows.add(Arrays.asList(
+                    random.coin() ? null : (Object) (long) random.below(partitions),
+                    key,
+                    id,
+                    key == null ? null : (Object) (key + reach + random.below(3)),
+                    key == null ? null : (Object) (key - 2)));
+        }
+        return rows;
+    }
+
+    private static Frame anyFrame(RandomRows random) {
+        return new Frame(anyEdge(random), anyEdge(random));
+    }
+
+    private static Frame.Edge anyEdge(RandomRows random) {
+        return switch (random.below(4)) {
+            case 0 -> new Frame.Edge.Unbounded();
+            case 1 -> new Frame.Edge.Peers();
+            case 2 -> new Frame.Edge.Rows(random.oneOf(List.of(0L, -1L, 1L, -70L, 70L, Long.MIN_VALUE, Long.MAX_VALUE)));
+            default -> new Frame.Edge.Value(random.coin() ? BOUND : OTHER_BOUND);
+        };
+    }
+
+    private static List<List<Object>> byDefinition(List<List<Object>> rows, SortKey key, List<WindowCall> calls) {
+        Comparator<Long> values = key.descending() ? Comparator.reverseOrder() : Comparator.naturalOrder();
+        Comparator<Long> order = key.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values);
+        Map<Object, List<List<Object>>> partitions = new HashMap<>();
+        rows.forEach(row -> partitions.computeIfAbsent(row.get(PARTITION), _ -> new ArrayList<>()).add(row));
+        List<List<Object>> results = new ArrayList<>();
+        for (List<List<Object>> partition : partitions.values()) {
+            partition.sort(Comparator.comparing((List<Object> row) -> (Long) row.get(KEY), order)
+                    .thenComparing(row -> (Long) row.get(ID)));
+            for (int row = 0; row < partition.size(); row++) {
+                List<Object> result = new ArrayList<>(partition.get(row));
+                for (WindowCall call : calls) {
+                    result.add(new Place(partition, row, order).value(call));
+                }
+                results.add(result);
+            }
+        }
+        return results;
+    }
+
+    private record Place(List<List<Object>> partition, int row, Comparator<Long> order) {
+        Object value(WindowCall call) {
+            return switch (call) {
+                case WindowCall.Position position -> {
+                    IntStream before = IntStream.range(0, row).filter(other -> side(other, new Frame.Edge.Peers()) < 0);
+                    yield 1
+                            + switch (position.kind()) {
+                                case ROW_NUMBER -> row;
+                                case RANK -> before.count();
+                                case DENSE_RANK -> before.mapToObj(other -> get(other, KEY)).distinct().count();
+                            };
+                }
+                case WindowCall.Pick pick -> {
+                    List<Long> ids = ids(pick.frame());
+                    int index = pick.index() == WindowCall.Pick.LAST ? ids.size() - 1 : (int) pick.index();
+                    yield index >= 0 && index < ids.size() ? ids.get(index) : null;
+                }
+                case WindowCall.Total total -> ids(total.frame()).stream().reduce(Long::sum).orElse(null);
+            };
+        }
+
+        private List<Long> ids(Frame frame) {
+            return IntStream.range(0, partition.size())
+                    .filter(other -> side(other, frame.start()) >= 0 && side(other, frame.end()) <= 0)
+                    .mapToObj(other -> get(other, ID))
+                    .toList();
+        }
+
+        private int side(int other, Frame.Edge edge) {
+            return switch (edge) {
+                case Frame.Edge.Unbounded _ -> 0;
+                case Frame.Edge.Peers _ -> order.compare(get(other, KEY), get(row, KEY));
+                case Frame.Edge.Rows(long offset) -> Long.compare(other - row, offset);
+                case Frame.Edge.Value(int column) -> order.compare(get(other, KEY), get(row, column));
+            };
+        }
+
+        private Long get(int index, int column) {
+            return (Long) partition.get(index).get(column);
+        }
+    }
+}
