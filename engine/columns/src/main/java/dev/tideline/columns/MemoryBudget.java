@@ -1,7 +1,6 @@
 package dev.tideline.columns;
 
-import dev.tideline.columns.spill.Spill;
-import dev.tideline.columns.spill.SpillSpace;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,13 +99,14 @@ public final class MemoryBudget implements AutoCloseable {
         pool.request(new MemoryBudget(pool, this, space, mostStateBytes, pool.grantable(bytes)), whenGranted);
     }
 
-    /** An empty file, which is deleted when it or this budget is closed. */
-    public Spill newSpill() {
-        Spill spill = new Spill(space, this::forget);
-        if (!remember(spill, spill::close)) {
-            spill.close();
+    /** An empty file, which is deleted when this budget is closed. It may wait for the disk. */
+    public SpillFile newSpillFile() throws IOException {
+        SpillFile file = space.newFile();
+        if (!remember(file, () -> delete(file))) {
+            file.delete();
+            throw new IOException("the query has ended");
         }
-        return spill;
+        return file;
     }
 
     public long limitBytes() {
@@ -151,6 +151,11 @@ public final class MemoryBudget implements AutoCloseable {
         }
         releases.forEach(Runnable::run);
         pool.settle();
+    }
+
+    private void delete(SpillFile file) {
+        forget(file);
+        file.delete();
     }
 
     boolean hasDisk() {

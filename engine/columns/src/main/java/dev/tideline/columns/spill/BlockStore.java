@@ -26,7 +26,7 @@ public final class BlockStore implements AutoCloseable {
     /** Writes the batch as one block. */
     public StoredBlock write(Batch rows) {
         Cancellation.check();
-        Spill spill = file = file == null ? budget.newSpill() : file;
+        Spill spill = file = file == null ? new Spill(budget) : file;
         try {
             Spill.Block block = spill.write(rows);
             return () -> read(spill, block);

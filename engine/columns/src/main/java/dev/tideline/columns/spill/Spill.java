@@ -1,29 +1,27 @@
 package dev.tideline.columns.spill;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.Codec;
 import java.io.IOException;
-import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
-/** Batches in one file, which is made only if it is needed. Get one from a memory budget. Thread-safe. */
+/** Batches in one file, which is made only if it is needed. It is deleted with its budget, if not before. Thread-safe. */
 public final class Spill implements AutoCloseable {
     /** The checksum stays in memory, so a block that was lost, swapped or damaged cannot pass for this one. */
     public record Block(long position, int length, int checksum) {}
 
     private static final Codec<Batch> BATCHES = Codec.of(Batch.class);
 
-    private final SpillSpace space;
-    private final Consumer<Spill> whenClosed;
-    private volatile SpillFile file;
+    private final MemoryBudget budget;
+    private SpillFile file;
     private volatile String refusal;
-    private volatile boolean closed;
 
-    public Spill(SpillSpace space, Consumer<Spill> whenClosed) {
-        this.space = space;
-        this.whenClosed = whenClosed;
+    public Spill(MemoryBudget budget) {
+        this.budget = budget.child();
     }
 
     public Block write(Batch batch) throws IOException {
@@ -52,11 +50,7 @@ public final class Spill implements AutoCloseable {
     /** Never blocks. */
     @Override
     public void close() {
-        closed = true;
-        if (file != null) {
-            file.delete();
-        }
-        whenClosed.accept(this);
+        budget.close();
     }
 
     public boolean hasRefused() {
@@ -73,16 +67,10 @@ public final class Spill implements AutoCloseable {
     }
 
     private SpillFile file() throws IOException {
-        if (file == null && !closed) {
-            file = space.newFile();
-            // A close may have come meanwhile, and found no file.
-            if (closed) {
-                file.delete();
-            }
-        }
-        if (closed) {
+        if (budget.isClosed()) {
             throw new IOException("the query has ended");
         }
+        file = file == null ? budget.newSpillFile() : file;
         return file;
     }
 

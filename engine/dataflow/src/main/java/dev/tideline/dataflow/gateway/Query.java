@@ -103,7 +103,7 @@ public final class Query {
     /** A file that is deleted with the query, if not before. */
     public Spill newSpill() {
         note(Tactic.SPILL);
-        Spill spill = budget.newSpill();
+        Spill spill = new Spill(budget);
         spills.add(spill);
         return spill;
     }

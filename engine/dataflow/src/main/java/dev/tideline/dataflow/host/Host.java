@@ -1,6 +1,6 @@
 package dev.tideline.dataflow.host;
 
-import dev.tideline.columns.spill.SpillFile;
+import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.table.Snapshot;
 import java.io.IOException;
 

@@ -1,7 +1,7 @@
 package dev.tideline.dataflow.host;
 
 import dev.tideline.columns.DiskWatch;
-import dev.tideline.columns.spill.SpillFile;
+import dev.tideline.columns.SpillFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package dev.tideline.dataflow.host;
 
 import dev.tideline.columns.Heap;
-import dev.tideline.columns.spill.SpillFile;
+import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.table.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -55,7 +55,7 @@ final class ShuffleStore {
         this.post = post;
         this.host = post.host();
         this.budget = budget;
-        this.spill = budget.newSpill();
+        this.spill = new Spill(budget);
     }
 
     TaskOutput.Held hold(List<Batch> batches, List<Integer> keys) {

@@ -1,6 +1,6 @@
 package dev.tideline.dataflow.simulation;
 
-import dev.tideline.columns.spill.SpillFile;
+import dev.tideline.columns.SpillFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -3,9 +3,9 @@ package dev.tideline.dataflow.simulation;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentUnavailableException;
-import dev.tideline.columns.spill.SpillFile;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.host.Host;

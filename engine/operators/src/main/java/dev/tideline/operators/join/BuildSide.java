@@ -171,7 +171,10 @@ final class BuildSide {
             if (columns[column] != null) {
                 whole.add(columns[column].gather(rows, count));
             } else {
-                whole.add(key >= 0 ? table.key(key, groups, count) : Batches.nulls(input.types().get(column), count));
+                whole.add(
+                        key >= 0
+                                ? table.key(key, groups, count)
+                                : Batches.nulls(input.types().get(column), count));
             }
         }
         boolean[] hadMatch = new boolean[count];

@@ -12,9 +12,9 @@ import dev.tideline.operators.state.Reservation;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.Plan;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.BitSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -147,7 +147,11 @@ final class GraceJoin {
 
     /** @param matchedEarlier for each batch of the probe side, its rows that matched in earlier blocks; this adds to it */
     private void probe(
-            SpilledPartition probe, GroupHashTable.Finder finder, BuildSide block, List<BitSet> matchedEarlier, boolean isLast) {
+            SpilledPartition probe,
+            GroupHashTable.Finder finder,
+            BuildSide block,
+            List<BitSet> matchedEarlier,
+            boolean isLast) {
         JoinShape.Input input = block.input().isLeft() ? shape.right() : shape.left();
         int batch = 0;
         for (Batch rows : probe) {

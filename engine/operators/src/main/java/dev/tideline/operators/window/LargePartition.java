@@ -100,7 +100,10 @@ final class LargePartition {
                 switch (position.kind()) {
                     case ROW_NUMBER ->
                         (page, first) -> new LongVector(
-                                LongStream.rangeClosed(first + 1, first + page.size()).toArray(), null, page.size());
+                                LongStream.rangeClosed(first + 1, first + page.size())
+                                        .toArray(),
+                                null,
+                                page.size());
                     case RANK -> (page, _) -> page.column(rankColumn);
                     case DENSE_RANK -> (page, _) -> page.column(rankColumn + 1);
                 };
@@ -109,7 +112,9 @@ final class LargePartition {
                 yield framed(pick.frame(), (starts, ends) -> Windowing.pick(pick, reader, starts, ends));
             }
             case WindowCall.Total total ->
-                framed(total.frame(), new SegmentTree(total.call(), window.input().types(), rows, _ -> {})::totals);
+                framed(
+                        total.frame(),
+                        new SegmentTree(total.call(), window.input().types(), rows, _ -> {})::totals);
         };
     }
 

@@ -124,7 +124,11 @@ final class SegmentTree {
                 int size = (int) Math.min(step, below.size() - from);
                 int count = Math.ceilDiv(size, FAN_OUT);
                 Accumulator states = accumulator(count);
-                add(states, groups, level - 1, Batches.slice(entries(level - 1, reader.page(from)), reader.offset(from), size));
+                add(
+                        states,
+                        groups,
+                        level - 1,
+                        Batches.slice(entries(level - 1, reader.page(from)), reader.offset(from), size));
                 Batch merged = new Batch(count, states.export(Room.sequence(0, count), count));
                 coarser.add(merged);
                 if (coarser.isInMemory()) {

@@ -123,7 +123,9 @@ public final class Windowing implements Sink {
         if (rows.size() > 0) {
             held.add(rows);
             neededBytes += 2 * Batches.bytes(rows)
-                    + rows.size() * (BYTES_PER_ROW + (long) BYTES_PER_CALL * window.calls().size());
+                    + rows.size()
+                            * (BYTES_PER_ROW
+                                    + (long) BYTES_PER_CALL * window.calls().size());
         }
     }
 
@@ -157,7 +159,11 @@ public final class Windowing implements Sink {
                     switch (call) {
                         case WindowCall.Position position -> partitions.number(position.kind());
                         case WindowCall.Pick pick ->
-                            pick(pick, PagedRows.of(rows).reader(), partitions.starts(pick.frame()), partitions.ends(pick.frame()));
+                            pick(
+                                    pick,
+                                    PagedRows.of(rows).reader(),
+                                    partitions.starts(pick.frame()),
+                                    partitions.ends(pick.frame()));
                         case WindowCall.Total total ->
                             new SegmentTree(total.call(), window.input().types(), PagedRows.of(rows), this::grown)
                                     .totals(partitions.starts(total.frame()), partitions.ends(total.frame()));

@@ -148,7 +148,8 @@ class GroupingTest {
                 assertThat(out.bag()).isEqualTo(expected.bag());
             }
         }
-        both.forEach(random.coin() ? Grouping::finish : mode == 2 && random.coin() ? Grouping::finishSoFar : Grouping::end);
+        both.forEach(
+                random.coin() ? Grouping::finish : mode == 2 && random.coin() ? Grouping::finishSoFar : Grouping::end);
 
         assertThat(out.bag()).isEqualTo(expected.bag());
         assertThat(out.finished()).isTrue();

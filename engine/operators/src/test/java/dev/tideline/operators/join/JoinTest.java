@@ -83,9 +83,12 @@ class JoinTest {
         List<List<Object>> rows = random.any(types, 150, 900);
         int cut = random.below(rows.size() + 1);
         List<Arrivals.Arrival> order = Arrivals.any(
-                random, random.batches(types, rows.subList(0, cut)), random.batches(types, rows.subList(cut, rows.size())));
-        JoinParts parts =
-                join.kind() == JoinKind.FULL ? new JoinParts(random.coin(), random.coin(), random.coin()) : JoinParts.ALL;
+                random,
+                random.batches(types, rows.subList(0, cut)),
+                random.batches(types, rows.subList(cut, rows.size())));
+        JoinParts parts = join.kind() == JoinKind.FULL
+                ? new JoinParts(random.coin(), random.coin(), random.coin())
+                : JoinParts.ALL;
         Recording expected = new Recording();
         StreamingJoin inMemory = new StreamingJoin(join, parts, new Reservation(budget), null, expected);
         order.forEach(arrival -> arrival.deliver(inMemory.left(), inMemory.right()));

@@ -44,7 +44,11 @@ class SetOperatorTest {
     }
 
     private static void check(
-            Plan.SetOperation.Kind kind, List<Type> types, List<Arrivals.Arrival> order, MemoryBudget budget, boolean checkEveryStep) {
+            Plan.SetOperation.Kind kind,
+            List<Type> types,
+            List<Arrivals.Arrival> order,
+            MemoryBudget budget,
+            boolean checkEveryStep) {
         Recording out = new Recording();
         SetOperator setOperator = new SetOperator(
                 new Plan.SetOperation(kind, RandomRows.input(types), RandomRows.input(types)), budget, out);

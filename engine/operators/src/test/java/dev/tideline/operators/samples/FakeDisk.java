@@ -1,8 +1,8 @@
 package dev.tideline.operators.samples;
 
 import dev.tideline.columns.MemoryBudget;
-import dev.tideline.columns.spill.SpillFile;
-import dev.tideline.columns.spill.SpillSpace;
+import dev.tideline.columns.SpillFile;
+import dev.tideline.columns.SpillSpace;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -43,7 +43,8 @@ class SorterTest {
         assertThat(budget.usedBytes()).isZero();
 
         // A merge does not keep ties in their order, so here there are none but between equal rows.
-        List<SortKey> total = Stream.concat(keys.stream(), Stream.of(0, 1, 2).map(column -> new SortKey(column, false, false)))
+        List<SortKey> total = Stream.concat(
+                        keys.stream(), Stream.of(0, 1, 2).map(column -> new SortKey(column, false, false)))
                 .toList();
         FakeDisk disk = new FakeDisk();
         MemoryBudget small = disk.anyBudget(random);
@@ -53,7 +54,11 @@ class SorterTest {
         spilling.finish();
 
         assertThat(merged.rows().stream().map(RandomRows::canonical).toList())
-                .isEqualTo(rows.stream().sorted(order(total)).limit(limit).map(RandomRows::canonical).toList());
+                .isEqualTo(rows.stream()
+                        .sorted(order(total))
+                        .limit(limit)
+                        .map(RandomRows::canonical)
+                        .toList());
         assertThat(small.usedBytes()).isZero();
         assertThat(disk.openFiles).isZero();
     }

@@ -90,7 +90,8 @@ class SpillingAtSizeTest {
         MemoryBudget budget = out.budget;
         switch (step) {
             case GROUPING -> {
-                Grouping grouping = new Grouping(new Plan.Aggregate(INPUT, List.of(0), List.of(SUM)), false, budget, out);
+                Grouping grouping =
+                        new Grouping(new Plan.Aggregate(INPUT, List.of(0), List.of(SUM)), false, budget, out);
                 feed(rows, SKEWED, out, Sink.of(grouping::addRows, grouping::finish));
             }
             case FULL_JOIN, SEMI_JOIN -> {
@@ -101,8 +102,8 @@ class SpillingAtSizeTest {
                 feed(rows, row -> row < 2 ? 1 : row * 3003, out, join.left());
             }
             case EXCEPT_ALL -> {
-                SetOperator except =
-                        new SetOperator(new Plan.SetOperation(Plan.SetOperation.Kind.EXCEPT, INPUT, INPUT), budget, out);
+                SetOperator except = new SetOperator(
+                        new Plan.SetOperation(Plan.SetOperation.Kind.EXCEPT, INPUT, INPUT), budget, out);
                 feed(rows, SKEWED, out, except.left());
                 feed(rows / 2, SKEWED, out, except.right());
             }
@@ -116,7 +117,11 @@ class SpillingAtSizeTest {
                         new WindowCall.Position(WindowCall.Position.Kind.RANK, RESULT),
                         new WindowCall.Pick(1, 0, wide, RESULT),
                         new WindowCall.Total(SUM, wide));
-                feed(rows, SKEWED, out, new Windowing(new Plan.Window(INPUT, List.of(0), BY_ROW, List.of(), calls), budget, out));
+                feed(
+                        rows,
+                        SKEWED,
+                        out,
+                        new Windowing(new Plan.Window(INPUT, List.of(0), BY_ROW, List.of(), calls), budget, out));
             }
         }
     }
@@ -126,7 +131,8 @@ class SpillingAtSizeTest {
             long[] numbers = LongStream.range(from, from + BATCH_ROWS).toArray();
             long[] keys = LongStream.of(numbers).map(key).toArray();
             in.accept(new Batch(
-                    BATCH_ROWS, List.of(new LongVector(keys, null, BATCH_ROWS), new LongVector(numbers, null, BATCH_ROWS))));
+                    BATCH_ROWS,
+                    List.of(new LongVector(keys, null, BATCH_ROWS), new LongVector(numbers, null, BATCH_ROWS))));
             watcher.look();
         }
         in.finish();

@@ -40,7 +40,8 @@ class WindowingTest {
         SortKey key = new SortKey(KEY, random.coin(), random.coin());
         List<WindowCall> calls = List.of(
                 new WindowCall.Position(random.oneOf(List.of(WindowCall.Position.Kind.values())), RESULT),
-                new WindowCall.Pick(ID, random.oneOf(List.of(0L, 1L, 40L, WindowCall.Pick.LAST)), anyFrame(random), RESULT),
+                new WindowCall.Pick(
+                        ID, random.oneOf(List.of(0L, 1L, 40L, WindowCall.Pick.LAST)), anyFrame(random), RESULT),
                 new WindowCall.Total(new AggregateCall(BuiltIn.SUM, List.of(ID), RESULT), anyFrame(random)));
         Plan.Window window =
                 new Plan.Window(RandomRows.input(TYPES), List.of(PARTITION), List.of(key), List.of(ID), calls);
@@ -85,7 +86,8 @@ class WindowingTest {
         return switch (random.below(4)) {
             case 0 -> new Frame.Edge.Unbounded();
             case 1 -> new Frame.Edge.Peers();
-            case 2 -> new Frame.Edge.Rows(random.oneOf(List.of(0L, -1L, 1L, -70L, 70L, Long.MIN_VALUE, Long.MAX_VALUE)));
+            case 2 ->
+                new Frame.Edge.Rows(random.oneOf(List.of(0L, -1L, 1L, -70L, 70L, Long.MIN_VALUE, Long.MAX_VALUE)));
             default -> new Frame.Edge.Value(random.coin() ? BOUND : OTHER_BOUND);
         };
     }
@@ -94,7 +96,9 @@ class WindowingTest {
         Comparator<Long> values = key.descending() ? Comparator.reverseOrder() : Comparator.naturalOrder();
         Comparator<Long> order = key.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values);
         Map<Object, List<List<Object>>> partitions = new HashMap<>();
-        rows.forEach(row -> partitions.computeIfAbsent(row.get(PARTITION), _ -> new ArrayList<>()).add(row));
+        rows.forEach(row -> partitions
+                .computeIfAbsent(row.get(PARTITION), _ -> new ArrayList<>())
+                .add(row));
         List<List<Object>> results = new ArrayList<>();
         for (List<List<Object>> partition : partitions.values()) {
             partition.sort(Comparator.comparing((List<Object> row) -> (Long) row.get(KEY), order)
@@ -119,7 +123,10 @@ class WindowingTest {
                             + switch (position.kind()) {
                                 case ROW_NUMBER -> row;
                                 case RANK -> before.count();
-                                case DENSE_RANK -> before.mapToObj(other -> get(other, KEY)).distinct().count();
+                                case DENSE_RANK ->
+                                    before.mapToObj(other -> get(other, KEY))
+                                            .distinct()
+                                            .count();
                             };
                 }
                 case WindowCall.Pick pick -> {
@@ -127,7 +134,8 @@ class WindowingTest {
                     int index = pick.index() == WindowCall.Pick.LAST ? ids.size() - 1 : (int) pick.index();
                     yield index >= 0 && index < ids.size() ? ids.get(index) : null;
                 }
-                case WindowCall.Total total -> ids(total.frame()).stream().reduce(Long::sum).orElse(null);
+                case WindowCall.Total total ->
+                    ids(total.frame()).stream().reduce(Long::sum).orElse(null);
             };
         }
 

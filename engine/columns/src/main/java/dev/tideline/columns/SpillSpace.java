@@ -1,4 +1,4 @@
-package dev.tideline.columns.spill;
+package dev.tideline.columns;
 
 import java.io.IOException;
 
