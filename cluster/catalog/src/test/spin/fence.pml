@@ -6,7 +6,8 @@
  * up to date. Requests may arrive at any time or never, a deposed leader's too. A candidate or leader keeps
  * the replies that it has counted for as long as it likes, whatever happens to their senders.
  *
- * Not modelled: changes of voters, and restarts with a good disk (they only take steps away).
+ * One voter is behind at a time, so the three that report to it are current. voters.pml has two bad disks at once and
+ * changes of voters, and reads.pml has reads. Restarts with a good disk are left out: they only take steps away.
  */
 #ifndef TERMS
 #define TERMS 2

@@ -1,27 +1,29 @@
 package dev.tideline.catalog.fence;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs Spin on the fence's model. It needs spin and gcc, which ./tideline test installs. */
+/** Runs Spin on the fence's models. It needs spin and gcc, which ./tideline test installs. */
 @Timeout(900)
 class FenceModelTest {
-    private static final Path MODEL = Path.of("src/test/spin/fence.pml");
+    private static final Path MODELS = Path.of("src/test/spin");
 
     @TempDir
     Path directory;
 
     @Test
     void withTheFenceNoTermHasTwoLeadersAndNoCommitIsLost() throws Exception {
-        assertThat(check("WHOLE")).contains("errors: 0").doesNotContain("Search not completed", "too small");
+        assertHolds("fence", "WHOLE");
     }
 
     @ParameterizedTest
@@ -36,14 +38,59 @@ class FenceModelTest {
                 "NO_APPEND_TOKENS"
             })
     void withoutAnyOneOfItsRulesTheModelFails(String variant) throws Exception {
-        assertThat(check(variant)).contains("errors: 1").containsPattern("pan:1: assertion violated");
+        assertFails("fence", variant);
     }
 
-    private String check(String variant) throws IOException, InterruptedException {
-        Files.copy(MODEL, directory.resolve("fence.pml"));
-        run("spin", "-D" + variant, "-a", "fence.pml");
+    @Test
+    void anyTwoBadDisksAreSafeThroughAChangeOfVoters() throws Exception {
+        assertHolds("voters", "CHANGES=1");
+    }
+
+    @Test
+    @Tag("long")
+    void anyTwoBadDisksAreSafeThroughTwoChangesOfVoters() throws Exception {
+        assertHolds("voters", "CHANGES=2");
+    }
+
+    /** The earlier rule was three other voters and three whole disks. It is right for just the case that was modelled then. */
+    @Test
+    void theEarlierRuleLosesACommitToTwoBadDisksOrToOneAndAChangeOfVoters() throws Exception {
+        assertHolds("voters", "OLD_RULE CHANGES=0 BAD_DISKS=1");
+        assertFails("voters", "OLD_RULE CHANGES=0 BAD_DISKS=2");
+        assertFails("voters", "OLD_RULE CHANGES=1 BAD_DISKS=1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"FOUR_VOTERS", "TWO_CURRENT", "NO_BOOKMARKS", "ONLY_OLD_GROUP", "BAD_DISKS=3"})
+    void anyWeakerEvidenceLosesACommit(String variant) throws Exception {
+        assertFails("voters", variant);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"REMOVE_FIRST", "ADD_FIRST"})
+    void noReadIsStaleThroughAChangeOfVoters(String order) throws Exception {
+        assertHolds("reads", order);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NO_VOUCHING", "NO_WRITE_BACK", "BOTH_AT_ONCE", "NO_WAIT_BETWEEN_CHANGES"})
+    void withoutAnyOneOfTheirRulesReadsAreStale(String variant) throws Exception {
+        assertFails("reads", variant);
+    }
+
+    private void assertHolds(String model, String definitions) throws Exception {
+        assertThat(check(model, definitions)).contains("errors: 0").doesNotContain("Search not completed", "too small");
+    }
+
+    private void assertFails(String model, String definitions) throws Exception {
+        assertThat(check(model, definitions)).contains("errors: 1").containsPattern("pan:1: assertion violated");
+    }
+
+    private String check(String model, String definitions) throws IOException, InterruptedException {
+        Files.copy(MODELS.resolve(model + ".pml"), directory.resolve("model.pml"), REPLACE_EXISTING);
+        run(("spin -D" + definitions.replace(" ", " -D") + " -a model.pml").split(" "));
         run("gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c");
-        return run("./pan", "-n");
+        return run("./pan", "-n", "-m1000000");
     }
 
     private String run(String... command) throws IOException, InterruptedException {
