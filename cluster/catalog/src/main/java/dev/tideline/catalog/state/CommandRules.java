@@ -304,9 +304,8 @@ final class CommandRules {
         Set<Long> seen = new HashSet<>();
         for (Segment segment : segments) {
             require(Upload.of(segment.id()) == upload && seen.add(segment.id()), "a segment's id is not its own");
-            require(
-                    !segment.replicas().isEmpty() && segment.replicas().stream().allMatch(node -> node >= 0),
-                    "a segment is nowhere");
+            require(!segment.replicas().isEmpty(), "a segment is nowhere");
+            new SegmentRules(tables, members).requireMembers(segment.replicas());
         }
     }
 

@@ -26,7 +26,6 @@ record SegmentRules(Tables tables, List<Member> members) {
     }
 
     private void merge(Edits edits, long table, List<Long> parts, Segment merged) {
-        requireMembers(merged.replicas());
         long rows = 0;
         for (long part : parts) {
             Segment old = edits.segment(part);
@@ -64,8 +63,8 @@ record SegmentRules(Tables tables, List<Member> members) {
                         node >= 0 && node < members.size() && members.get(node).duty() == Member.Duty.DRAINED);
     }
 
-    /** Saved rows must never be moved to a node that does not exist. */
-    private void requireMembers(List<Integer> nodes) {
+    /** Saved rows must never be put on a node that does not exist. */
+    void requireMembers(List<Integer> nodes) {
         require(
                 nodes.stream().allMatch(node -> node >= 0 && (node < members.size() || members.isEmpty())),
                 "a replica is not a member");

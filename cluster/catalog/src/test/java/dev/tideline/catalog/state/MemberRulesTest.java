@@ -106,6 +106,19 @@ class MemberRulesTest {
         assertThat(state.members().get(5).duty()).isEqualTo(Duty.DRAINING);
     }
 
+    @Test
+    void aLoadIsRefusedIfOneOfItsReplicasIsNotAMember() {
+        saveSegment();
+        long table = state.table("t").orElseThrow().table().id();
+        for (int stranger : new int[] {6, -1}) {
+            long upload = apply(new Command.BeginUpload(0)).orThrow().id();
+            List<Segment> segments = List.of(segment(upload, List.of(0, 1, stranger)));
+            assertThat(apply(new Command.CommitLoad(upload, table, segments, null)))
+                    .isInstanceOf(Outcome.Refused.class);
+            assertThat(state.segment(segments.getFirst().id())).isEmpty();
+        }
+    }
+
     private long saveSegment() {
         var table = new Command.CreateTable("t", List.of(new Column("id", Type.BIGINT, true)), List.of(), 1);
         long upload = apply(new Command.BeginUpload(0)).orThrow().id();
