@@ -12,7 +12,7 @@ import java.util.List;
  * @param address this node's transport address; its index among the seeds is its number, and if it is not there it joins
  * @param seeds the same list on every node; the first five are the first voters
  * @param holdsData whether this node has files that some catalog lists, so that founding a new one would orphan them
- * @param trustDisk the operator's override: vote without hearing from three other voters first (docs/restarts.md)
+ * @param trustDisk the operator's override: vote without hearing from enough other voters first (docs/restarts.md)
  * @param replaceVoterAfter how long a voter may be useless before another node takes its place
  * @param snapshotEvery log entries between snapshots
  */

@@ -1,5 +1,6 @@
 package dev.tideline.catalog;
 
+import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
 import dev.tideline.catalog.copy.SharedReads;
@@ -8,6 +9,8 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -59,14 +62,21 @@ record PatientReads(
     }
 
     String unreachable() {
+        if (copy.fork() instanceof Fork fork) {
+            return "node " + self + " has stopped, because " + fork.explanation();
+        }
+        Collection<Integer> known = copy.bookmark().voters().keySet();
         return "node " + self + " cannot reach three of the catalog's voters "
-                + copy.state().voters();
+                + new TreeSet<>(known.isEmpty() ? tree.get().voters() : known);
     }
 
     /** A far node turns to the voters itself only if the tree is at fault: not while they are still starting. */
     CatalogState tryReadUnhurried() throws InterruptedException {
         boolean votersWereUp = tree.get().voters().stream().anyMatch(isUp::test);
         CatalogState shared = sharedReads.read(TREE_PATIENCE);
+        if (shared != null && !copy.mayShow(shared)) {
+            return tryRead(READ_PATIENCE);
+        }
         return shared != null || (tree.get().isFar(self) && !votersWereUp) ? shared : tryRead(READ_PATIENCE);
     }
 
@@ -74,9 +84,16 @@ record PatientReads(
     private CatalogState tryRead(Duration patience) throws InterruptedException {
         CompletableFuture<CatalogState> read = reads.read();
         try {
-            for (long waited = 0; waited < patience.toMillis() && !closed.getAsBoolean(); waited += POLL_MILLIS) {
+            for (long waited = 0;
+                    waited < patience.toMillis() && !closed.getAsBoolean() && copy.fork() == null;
+                    waited += POLL_MILLIS) {
                 try {
-                    return read.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
+                    CatalogState state = read.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
+                    if (copy.mayShow(state)) {
+                        return state;
+                    }
+                    Thread.sleep(POLL_MILLIS);
+                    read = reads.read();
                 } catch (TimeoutException stillWaiting) {
                     LOG.trace("Still waiting for three voters");
                 }

@@ -7,6 +7,7 @@ import dev.tideline.catalog.copy.SharedReads;
 import dev.tideline.catalog.copy.Spread;
 import dev.tideline.catalog.copy.Tree;
 import dev.tideline.catalog.liveness.Liveness;
+import dev.tideline.catalog.raft.BookmarkFile;
 import dev.tideline.catalog.raft.Proposals;
 import dev.tideline.catalog.raft.Proposals.Fate;
 import dev.tideline.catalog.raft.SlowLeaders;
@@ -29,7 +30,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -47,11 +50,13 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
             IntStream.range(0, CatalogSettings.VOTERS).boxed().toList();
     private static final Duration WRITE_PATIENCE = Duration.ofSeconds(15);
     private static final Duration WRITE_PATIENCE_AMONG_MANY = Duration.ofSeconds(45);
+    private static final Duration FORK_LINGER = Duration.ofSeconds(3);
     private static final long UPKEEP_MILLIS = 400;
 
     private final CatalogSettings settings;
     private final Transport transport;
-    private final LocalCatalog copy = new LocalCatalog();
+    private final BookmarkFile bookmarkFile;
+    private final LocalCatalog copy;
     private final CatchUp catchUp;
     private final QuorumReads reads;
     private final PatientReads fresh;
@@ -85,6 +90,11 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         for (int node = 0; node < seeds; node++) {
             transport.addPeer(node, settings.seeds().get(node));
         }
+        bookmarkFile = new BookmarkFile(settings.directory());
+        copy = new LocalCatalog(bookmarkFile.load());
+        copy.forked()
+                .thenRun(() -> LOG.error(
+                        "Node {} stops, because {}", self(), copy.fork().explanation()));
         copy.onChange(this::learnAddresses);
         catchUp = new CatchUp(transport, copy);
         liveness = new Liveness(transport, copy, catchUp, seeds);
@@ -129,11 +139,27 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                     + self() + "; start this node with the cluster's first list of seeds, and it will join");
         }
         check.accept(state);
+        bookmarkFile.follow(copy);
         while (copy.state().voters().contains(self()) && !(reads.vouches() && voter.hasSettled())) {
             Thread.sleep(10);
             checkOpen();
         }
         liveness.startServing().join();
+    }
+
+    /** For an operator, while {@link #awaitReady} blocks: for whom this node is waiting, and what can be done. */
+    public String whyNotReady() {
+        return voter.waiting()
+                .orElseGet(() ->
+                        "This node is catching up with its cluster. If that lasts, %s; those that are running say whom they are waiting for."
+                                .formatted(fresh.unreachable()));
+    }
+
+    /** A node that meets a fork in the catalog's history answers nothing more. This runs once it has had time to tell others. */
+    public void onFork(Runnable listener) {
+        copy.forked()
+                .thenRunAsync(
+                        listener, CompletableFuture.delayedExecutor(FORK_LINGER.toMillis(), TimeUnit.MILLISECONDS));
     }
 
     /** Records this node's rack, if that is news. Blocks, however long it takes. */
@@ -160,6 +186,10 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private void checkOpen() throws InterruptedException {
         if (closed) {
             throw new InterruptedException("the catalog has closed");
+        }
+        if (copy.fork() != null) {
+            Thread.sleep(FORK_LINGER); // The caller is about to exit, and other nodes must hear of this first.
+            throw new IllegalStateException(fresh.unreachable());
         }
         voter.checkReadable();
     }
@@ -278,6 +308,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     /** A voter commits an entry of its own before it answers readers. A new cluster's first such entry founds it. */
     private void earnTheRightToVouch() throws InterruptedException {
         while (!reads.vouches()
+                && copy.fork() == null
                 && (copy.version() == 0 ? FOUNDERS : copy.state().voters()).contains(self())) {
             Command command = copy.version() == 0 ? founding() : new Command.Nothing();
             Fate fate = Fate.APPLIED;
@@ -306,6 +337,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         upkeep.interrupt();
         transport.close();
         voter.close();
+        bookmarkFile.close();
         reads.close();
         spread.close();
         catchUp.close();

@@ -88,6 +88,17 @@ final class CatalogCluster implements AutoCloseable {
         stopping.forEach(ReplicatedCatalog::close);
     }
 
+    /** Stops voters, and returns once running nodes have taken their places. */
+    void stopUntilReplaced(int... voters) {
+        stop(voters);
+        ReplicatedCatalog witness = running.values().iterator().next();
+        await(() -> {
+            List<Integer> now = witness.local().voters();
+            return now.size() == 5 && running.keySet().containsAll(now);
+        });
+        witness.read();
+    }
+
     void stopAll() {
         stop(running.keySet().stream().mapToInt(node -> node).toArray());
     }

@@ -29,8 +29,12 @@ class RestartTest {
             cluster.start(2, 3, 4);
             assertUnavailable(cluster, 2);
 
+            // Node 0 might be as old as node 2, for all that the others can tell.
             cluster.start(0);
-            cluster.awaitReady(0, 2, 3, 4);
+            assertUnavailable(cluster, 2);
+
+            cluster.start(1);
+            cluster.awaitReady(0, 1, 2, 3, 4);
             assertThat(cluster.tables(4)).containsExactlyInAnyOrder("before", "acknowledged");
         }
     }

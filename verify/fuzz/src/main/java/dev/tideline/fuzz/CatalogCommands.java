@@ -71,7 +71,7 @@ final class CatalogCommands implements Target {
     @Override
     public void take(byte[] input) {
         try (var _ = new Allocation()) {
-            Entry entry = new Entry("fuzzed", history.version(), 0, 1, input, 0);
+            Entry entry = new Entry("fuzzed", history.version(), 0, 1, input, 0, null);
             try {
                 history.requireReadable(entry);
             } catch (MalformedException neverLogged) {

@@ -2,6 +2,7 @@ package dev.tideline.catalog.copy;
 
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
+import dev.tideline.catalog.state.Tip;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.transport.Calls;
@@ -80,6 +81,15 @@ public final class CatchUp implements AutoCloseable {
         puller.start();
     }
 
+    /** Notes what a node holds. False if that is another history, which is never pulled. */
+    public boolean heard(int node, Tip tip) {
+        boolean agrees = copy.agreesWith(tip);
+        if (agrees) {
+            heard(node, tip.version());
+        }
+        return agrees;
+    }
+
     /** Notes that a node holds a version. Never blocks. */
     public void heard(int node, long version) {
         if (version > copy.version()) {
@@ -148,12 +158,16 @@ public final class CatchUp implements AutoCloseable {
 
     private void use(Reply reply) throws ExecutionException, InterruptedException {
         Offer offer = reply.offer();
+        boolean useful;
         if (offer == null || offer.version() <= copy.version()) {
-            versions.remove(reply.node());
+            useful = false;
         } else if (!offer.deltas().entries().isEmpty()) {
-            copy.apply(offer.deltas());
-        } else if (offer.deltas().after() == copy.version()) {
-            copy.adopt(download(reply.node()));
+            useful = copy.apply(offer.deltas());
+        } else {
+            useful = offer.deltas().after() != copy.version() || copy.adopt(download(reply.node()));
+        }
+        if (!useful) {
+            versions.remove(reply.node());
         }
     }
 

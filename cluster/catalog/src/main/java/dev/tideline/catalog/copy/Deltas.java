@@ -1,10 +1,15 @@
 package dev.tideline.catalog.copy;
 
+import dev.tideline.catalog.state.Tip;
 import java.util.List;
 
-/** Committed log entries, the first of which makes version {@code after + 1}. */
-public record Deltas(long after, List<byte[]> entries) {
-    public static final Deltas NONE = new Deltas(0, List.of());
+/**
+ * Committed log entries, the first of which makes version {@code after + 1}.
+ *
+ * @param tip what the last of them made of the sender's history, and must make of the receiver's
+ */
+public record Deltas(long after, List<byte[]> entries, Tip tip) {
+    public static final Deltas NONE = new Deltas(0, List.of(), Tip.NONE);
 
     /** The most that rides along on another message. */
     public static final int INLINE_BYTES = 128 << 10;

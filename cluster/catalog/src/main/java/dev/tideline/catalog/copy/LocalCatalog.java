@@ -1,10 +1,14 @@
 package dev.tideline.catalog.copy;
 
+import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
+import dev.tideline.catalog.state.Tip;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -13,20 +17,30 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's copy of the catalog, in memory. It takes committed entries from whoever has them first,
- * Raft or a peer, and keeps the latest to pass on. Reading it never blocks.
+ * Raft or a peer, and keeps the latest to pass on. Reading it never blocks. All that comes in is checked
+ * against the chain of hashes, so that two histories which have forked are never joined.
  */
 public final class LocalCatalog {
     private static final Logger LOG = LoggerFactory.getLogger(LocalCatalog.class);
     private static final long TAIL_BYTES = 24 << 20;
     private static final int TAIL_ENTRIES = 10_000;
 
+    /** An entry, and the version that it made. */
+    private record Link(byte[] entry, Tip tip) {}
+
     /** By the version that each made, with no gaps. */
-    private final ConcurrentSkipListMap<Long, byte[]> tail = new ConcurrentSkipListMap<>();
+    private final ConcurrentSkipListMap<Long, Link> tail = new ConcurrentSkipListMap<>();
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Object moved = new Object();
+    private final CompletableFuture<Fork> forked = new CompletableFuture<>();
+    private final Bookmark bookmarkAtStart;
     private volatile History history = History.EMPTY;
     private long tailBytes;
+
+    public LocalCatalog(Bookmark bookmarkAtStart) {
+        this.bookmarkAtStart = bookmarkAtStart;
+    }
 
     public History history() {
         return history;
@@ -44,48 +58,141 @@ public final class LocalCatalog {
         listeners.add(listener);
     }
 
-    /** Applies those that come next, if any. One entry can take long, so never call this on the network thread. */
-    public void apply(Deltas deltas) {
+    /** Runs once, when this copy has met a history that it cannot be part of. From then on it takes nothing in. */
+    public CompletionStage<Fork> forked() {
+        return forked;
+    }
+
+    /** Null while all is well. */
+    public Fork fork() {
+        return forked.getNow(null);
+    }
+
+    /** Stops this copy for good, unless the other history is the one that an override gave up. */
+    public void met(Fork fork) {
+        if (!fork.theirsWasGivenUp()) {
+            forked.complete(fork);
+        }
+    }
+
+    /** Whether another node's version may belong to this copy's history. */
+    public boolean agreesWith(Tip theirs) {
+        History ours = history;
+        return agree(!ours.lineage().contradicts(theirs), ours.tip(), theirs);
+    }
+
+    /** The latest version that this node has seen, before or since it started. */
+    public Bookmark bookmark() {
+        History now = history;
+        return isBehindBookmark(now, now.version()) || contradictsBookmark(now) ? bookmarkAtStart : Bookmark.of(now);
+    }
+
+    /**
+     * Whether the result of a read holds all that this node saw before it started. This is asked of reads rather than of
+     * each entry, since after an override the first entries that differ may come before the one that shows the new era.
+     */
+    public boolean mayShow(CatalogState read) {
+        History now = history;
+        return agree(!contradictsBookmark(now), bookmarkAtStart.tip(), now.tip())
+                && !isBehindBookmark(now, read.version());
+    }
+
+    private boolean isBehindBookmark(History now, long version) {
+        return version < bookmarkAtStart.tip().version() && bookmarkAtStart.holdsFor(now);
+    }
+
+    private boolean contradictsBookmark(History now) {
+        return bookmarkAtStart.holdsFor(now) && now.lineage().contradicts(bookmarkAtStart.tip());
+    }
+
+    /**
+     * Applies those that come next, if any. One entry can take long, so never call this on the network thread.
+     *
+     * @return false if they belong to another history, in which case none is applied
+     */
+    public boolean apply(Deltas deltas) {
         synchronized (this) {
             if (deltas.after() > version() || deltas.through() <= version()) {
-                return;
+                return agreesWith(deltas.tip());
             }
+            List<Link> links = new ArrayList<>();
+            History next = history;
             for (byte[] entry : deltas.entries()
                     .subList(
                             (int) (version() - deltas.after()), deltas.entries().size())) {
-                History next = history.apply(Entry.CODEC.decode(entry));
-                remember(next.version(), entry);
-                history = next;
+                next = next.apply(Entry.CODEC.decode(entry));
+                links.add(new Link(entry, next.tip()));
             }
+            if (!agree(next.tip().equals(deltas.tip()), history.tip(), deltas.tip())) {
+                return false;
+            }
+            links.forEach(this::remember);
+            history = next;
         }
         announce();
+        return true;
     }
 
-    /** Jumps ahead, if that history is later. */
-    public void adopt(History later) {
+    /** Takes an entry from this node's own Raft log, unless a peer brought it first. False if the peer brought another. */
+    public boolean applyLogged(long version, byte[] bytes) {
+        Entry entry = Entry.CODEC.decode(bytes);
         synchronized (this) {
-            if (later.version() <= version()) {
-                return;
+            if (version <= version()) {
+                return entry.stamp() == null
+                        || history.lineage().wasLoggedBy(version, entry.stamp().leader())
+                        || refuse(history.tip().position(), entry.stamp().position());
+            }
+            if (forked.isDone()) {
+                return false;
+            }
+            History next = history.apply(entry);
+            remember(new Link(bytes, next.tip()));
+            history = next;
+        }
+        announce();
+        return true;
+    }
+
+    /** Jumps ahead, if that history is later. False if it is neither earlier nor later, but another. */
+    public boolean adopt(History other) {
+        synchronized (this) {
+            if (other.version() <= version()) {
+                return agreesWith(other.tip());
+            }
+            if (!agree(!other.lineage().contradicts(history.tip()), history.tip(), other.tip())) {
+                return false;
             }
             tail.clear();
             tailBytes = 0;
-            history = later;
+            history = other;
         }
         announce();
+        return true;
+    }
+
+    private boolean agree(boolean consistent, Tip ours, Tip theirs) {
+        return consistent ? !forked.isDone() : refuse(ours.position(), theirs.position());
+    }
+
+    private boolean refuse(Position ours, Position theirs) {
+        met(new Fork(ours, theirs));
+        return false;
     }
 
     /** As many of the entries after a version as fit; none if they are no longer kept. */
     public Deltas after(long version, int maxBytes) {
         List<byte[]> entries = new ArrayList<>();
+        Tip tip = Tip.NONE;
         long bytes = 0;
-        for (long next = version + 1; tail.get(next) instanceof byte[] entry; next++) {
-            bytes += entry.length;
+        for (long next = version + 1; tail.get(next) instanceof Link link; next++) {
+            bytes += link.entry().length;
             if (bytes > maxBytes) {
                 break;
             }
-            entries.add(entry);
+            entries.add(link.entry());
+            tip = link.tip();
         }
-        return new Deltas(version, entries);
+        return new Deltas(version, entries, tip);
     }
 
     /** Whether the copy reached the version in time. */
@@ -99,11 +206,12 @@ public final class LocalCatalog {
         return version() >= version;
     }
 
-    private void remember(long version, byte[] entry) {
-        tail.put(version, entry);
-        tailBytes += entry.length;
+    private void remember(Link link) {
+        long version = link.tip().version();
+        tail.put(version, link);
+        tailBytes += link.entry().length;
         while (tailBytes > TAIL_BYTES || version - tail.firstKey() >= TAIL_ENTRIES) {
-            tailBytes -= tail.pollFirstEntry().getValue().length;
+            tailBytes -= tail.pollFirstEntry().getValue().entry().length;
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tideline.catalog.copy;
 
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Tip;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
@@ -33,7 +34,7 @@ public final class QuorumReads implements AutoCloseable {
 
     private record Ask(long read, long version, Deltas deltas) implements Message {}
 
-    private record Answer(long read, long version, boolean vouches, Deltas deltas) implements Message {}
+    private record Answer(long read, Tip tip, boolean vouches, Deltas deltas) implements Message {}
 
     private static final Codec<Message> MESSAGES = Codec.of(Message.class);
 
@@ -62,7 +63,7 @@ public final class QuorumReads implements AutoCloseable {
     }
 
     public boolean vouches() {
-        return vouches;
+        return vouches && copy.fork() == null;
     }
 
     /** Keeps trying until it succeeds or is cancelled. The result is no older than the copy is now. */
@@ -92,16 +93,15 @@ public final class QuorumReads implements AutoCloseable {
 
     private void answer(int reader, Ask ask) {
         catchUp.heard(reader, ask.version());
-        boolean vouched = vouches; // Before the version, which is thus one that it covers.
-        long version = copy.version();
-        Deltas deltas = version > ask.version() ? copy.after(ask.version(), Deltas.INLINE_BYTES) : Deltas.NONE;
-        transport.send(reader, CHANNEL, MESSAGES.encode(new Answer(ask.read(), version, vouched, deltas)));
+        boolean vouched = vouches(); // Before the version, which is thus one that it covers.
+        Tip tip = copy.history().tip();
+        Deltas deltas = tip.version() > ask.version() ? copy.after(ask.version(), Deltas.INLINE_BYTES) : Deltas.NONE;
+        transport.send(reader, CHANNEL, MESSAGES.encode(new Answer(ask.read(), tip, vouched, deltas)));
     }
 
     private void heard(int voter, Answer answer) {
-        catchUp.heard(voter, answer.version());
-        if (answer.vouches() && reads.get(answer.read()) instanceof Read read) {
-            read.tally.record(voter, answer.version());
+        if (catchUp.heard(voter, answer.tip()) && answer.vouches() && reads.get(answer.read()) instanceof Read read) {
+            read.tally.record(voter, answer.tip().version());
             read.advance();
         }
     }
@@ -147,7 +147,7 @@ public final class QuorumReads implements AutoCloseable {
         }
 
         void advance() {
-            if (vouches) {
+            if (vouches()) {
                 tally.record(transport.self(), copy.version());
             }
             CatalogState local = copy.state();

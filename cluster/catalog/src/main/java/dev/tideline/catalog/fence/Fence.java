@@ -2,8 +2,8 @@ package dev.tideline.catalog.fence;
 
 /**
  * Keeps a voter that has just started from breaking promises that its disk may have forgotten. Every
- * start is treated alike, since an old disk looks as healthy as any. catalog/src/test/spin/fence.pml
- * is the model of this package, and docs/restarts.md is the story.
+ * start is treated alike, since an old disk looks as healthy as any. The models in src/test/spin
+ * check this package, and docs/restarts.md is the story.
  */
 public final class Fence {
     private volatile Floor floor;

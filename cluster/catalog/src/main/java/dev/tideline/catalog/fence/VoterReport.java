@@ -8,8 +8,15 @@ import java.util.Map;
  * What a voter tells one that has just started.
  *
  * @param groups the voters according to its log: one group, or two during a change
+ * @param start differs each time that the reporter's Raft server starts
  */
-public record VoterReport(Standing standing, long term, Position last, List<Map<Integer, Address>> groups) {
+public record VoterReport(
+        Standing standing,
+        long term,
+        Position last,
+        List<Map<Integer, Address>> groups,
+        long start,
+        Committed committed) {
     /** How far the reporter's own disk can be believed. */
     public enum Standing {
         /** Empty, as on a cluster's first day. */

@@ -1,10 +1,12 @@
 package dev.tideline.catalog.liveness;
 
 import dev.tideline.catalog.copy.CatchUp;
+import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.Tree;
 import dev.tideline.catalog.liveness.LivenessView.Status;
 import dev.tideline.catalog.liveness.News.Mark;
+import dev.tideline.catalog.state.Tip;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
@@ -27,7 +29,7 @@ import java.util.function.IntConsumer;
  * places after it in turn, with a digest of its view; changes travel only when digests differ. So an
  * idle node's traffic does not depend on the cluster's size, and news takes logarithmic time.
  *
- * <p>Only hints come from here. It all runs on the network thread.
+ * <p>Only hints come from here, and the news of a {@link Fork}. It all runs on the network thread.
  */
 public final class Liveness {
     private static final Channel CHANNEL = Channel.urgent(12);
@@ -47,8 +49,9 @@ public final class Liveness {
      * @param heard how much of the other end's view the sender has
      * @param answers the incarnation of the other end that asked for the changes
      * @param changes null unless the other end is known to need them
+     * @param fork null unless the sender is stopping because the catalog has forked
      */
-    private record Gossip(long digest, long version, Mark own, Mark heard, long answers, LivenessView changes) {}
+    private record Gossip(long digest, Tip tip, Mark own, Mark heard, long answers, LivenessView changes, Fork fork) {}
 
     private static final Codec<Gossip> GOSSIP = Codec.of(Gossip.class);
 
@@ -76,6 +79,7 @@ public final class Liveness {
         this.calls = new Calls(transport, CHANNEL, this::answer);
         this.witnesses = new Witnesses(transport, node -> exchange(node, null, PATIENT_TIMEOUT));
         transport.onPeerLost(this::suspect);
+        copy.forked().thenRunAsync(this::pingNeighbours, transport::execute);
         transport.execute(() -> {
             update(view);
             tick();
@@ -218,16 +222,21 @@ public final class Liveness {
         boolean lacks = answered != null && answered.digest() != digest;
         return GOSSIP.encode(new Gossip(
                 digest,
-                copy.version(),
+                copy.history().tip(),
                 news.own(),
                 news.heardFrom(node),
                 lacks ? answered.own().incarnation() : 0,
-                lacks ? news.since(answered.heard(), view) : null));
+                lacks ? news.since(answered.heard(), view) : null,
+                copy.fork()));
     }
 
     private Gossip hear(int from, byte[] bytes) {
         Gossip gossip = GOSSIP.decode(bytes);
-        catchUp.heard(from, gossip.version());
+        catchUp.heard(from, gossip.tip());
+        if (gossip.fork() instanceof Fork fork
+                && fork.concernsAllAt(copy.history().tip().position())) {
+            copy.met(fork);
+        }
         if (gossip.digest() == digest || gossip.answers() == incarnation) {
             news.caughtUpWith(from, gossip.own());
         }

@@ -2,17 +2,19 @@ package dev.tideline.catalog.raft;
 
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.fence.Floor;
+import dev.tideline.catalog.fence.Reports;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.transport.Address;
+import dev.tideline.transport.Calls;
 import dev.tideline.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,95 +22,174 @@ import org.slf4j.LoggerFactory;
 final class Canvass {
     private static final Logger LOG = LoggerFactory.getLogger(Canvass.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration WAIT_FOR_MORE = Duration.ofSeconds(3);
+    private static final Duration WAIT_BEFORE_OVERRIDE = Duration.ofSeconds(3);
+    private static final Duration FIRST_NAG = Duration.ofSeconds(3);
     private static final Duration NAG_EVERY = Duration.ofSeconds(10);
 
     /** The floor may name an entry that was never committed, and has since died with its only holder. */
     private static final Duration FLOOR_LIFE = Duration.ofSeconds(10);
 
-    private static final String TOO_FEW = "will not vote until three other voters answer and three disks look whole,"
-            + " or, for a new cluster, all five answer";
-    private static final String NOT_NEW =
-            "will not found a new catalog: no voter has a log, but a seed remembers a cluster or holds its segments";
+    private static final String OVERRIDE = "To override, stop all nodes and start the voters that are left with"
+            + " --trust-disk, which gives up any saved write that they lack.";
 
     private final RaftRun run;
     private final Transport transport;
     private final LocalCatalog copy;
     private final OldClusters oldClusters;
+    private final OtherSeeds otherSeeds;
+    private final Duration patienceForSeeds;
     private final boolean override;
-    private final long start = ThreadLocalRandom.current().nextLong();
-    private final Map<Integer, VoterReport> reports = new ConcurrentHashMap<>();
     private final Set<Integer> asking = ConcurrentHashMap.newKeySet();
-    private long insufficientNanos = System.nanoTime();
-    private long naggedNanos = System.nanoTime();
-    private long floorNanos;
 
-    Canvass(RaftRun run, Transport transport, LocalCatalog copy, OldClusters oldClusters, boolean override) {
+    /** Replaced for each round of questions, so that a late answer to an earlier round is not counted. */
+    private Map<Integer, VoterReport> round = new ConcurrentHashMap<>();
+
+    private Reports unconfirmed;
+    private long beganNanos = System.nanoTime();
+    private long insufficientNanos = beganNanos;
+    private long nagNanos = beganNanos + FIRST_NAG.toNanos();
+    private volatile String waiting;
+
+    Canvass(
+            RaftRun run,
+            Transport transport,
+            Calls calls,
+            LocalCatalog copy,
+            VoterSettings settings,
+            boolean override) {
         this.run = run;
         this.transport = transport;
         this.copy = copy;
-        this.oldClusters = oldClusters;
+        this.oldClusters = new OldClusters(calls, settings);
+        this.otherSeeds = new OtherSeeds(calls, settings.seeds());
+        this.patienceForSeeds = settings.replaceVoterAfter();
         this.override = override;
+    }
+
+    /** For whom this voter waits, and what an operator can do about it. Null if it does not wait. */
+    String waiting() {
+        return run.fence.hasCaughtUp() ? null : waiting;
     }
 
     /** Call it again and again until the voter has caught up. */
     void step() throws IOException {
-        if (run.fence.floor() != null && !passed(floorNanos, FLOOR_LIFE)) {
+        if (!passed(beganNanos, Duration.ZERO)) {
             return;
         }
-        VoterReport own = run.report();
-        Map<Integer, VoterReport> heard = Map.copyOf(reports);
-        Floor.Evidence evidence = Floor.weigh(transport.self(), own, heard);
-        if (evidence == Floor.Evidence.TOO_LITTLE && !override) {
-            holdBack(TOO_FEW, heard);
-        } else if (Floor.freshest(own, heard).last().index() <= 0 && oldClusters.anySeedKnowsOne()) {
-            // Empty logs are not a new cluster if a seed remembers an old one, or holds its data.
-            holdBack(NOT_NEW, heard);
-        } else if (evidence == Floor.Evidence.ALL_THERE_CAN_BE || passed(insufficientNanos, WAIT_FOR_MORE)) {
-            Floor floor = Floor.of(own, heard);
-            if (evidence == Floor.Evidence.TOO_LITTLE) {
-                LOG.warn("Voting on the operator's word, having heard only from {}", new TreeSet<>(heard.keySet()));
-                floor = floor.inNextEra();
-                run.raiseTerm(floor.term());
-            }
+        var heard = new Reports(transport.self(), run.report(otherSeeds.latest()), Map.copyOf(round));
+        if (decide(heard) instanceof Floor floor) {
             run.fence.set(floor);
-            floorNanos = System.nanoTime();
-            insufficientNanos = floorNanos + FLOOR_LIFE.toNanos();
-            reports.clear();
-            return;
-        }
-        Map<Integer, Address> voters = new HashMap<>();
-        own.groups().forEach(voters::putAll);
-        Floor.freshest(own, heard).groups().forEach(voters::putAll);
-        copy.state().members().stream()
-                .filter(member -> member.voter())
-                .forEach(member -> voters.put(member.number(), new Address(member.host(), member.port())));
-        voters.forEach(this::ask);
-    }
-
-    private void ask(int voter, Address address) {
-        if (voter != transport.self() && asking.add(voter)) {
-            transport.addPeer(voter, address);
-            run.rpc
-                    .send(voter, new RaftMessage.AskReport(start), TIMEOUT)
-                    .thenAccept(reply -> reports.put(voter, RaftMessage.REPORTS.decode(reply.body())))
-                    .whenComplete((_, _) -> asking.remove(voter));
+            beganNanos = System.nanoTime() + FLOOR_LIFE.toNanos();
+            insufficientNanos = beganNanos;
+            round = new ConcurrentHashMap<>();
+            unconfirmed = null;
+            waiting = null;
+        } else {
+            whomToAsk(heard).forEach(this::ask);
         }
     }
 
-    private void holdBack(String why, Map<Integer, VoterReport> heard) {
-        insufficientNanos = System.nanoTime();
-        if (run.fence.floor() == null && passed(naggedNanos, NAG_EVERY)) {
-            naggedNanos = System.nanoTime();
+    /** Null if the voter must wait. */
+    private Floor decide(Reports heard) throws IOException {
+        Reports.Evidence evidence = heard.evidence();
+        boolean overriding = override && !heard.selfWasReplaced();
+        if (evidence == Reports.Evidence.TOO_LITTLE && !overriding) {
+            insufficientNanos = System.nanoTime();
+            return waitBecause(shortfall(heard));
+        }
+        if (heard.logsAreEmpty() && oldClusters.anySeedKnowsOne()) {
+            return waitBecause("will not found a new catalog: no voter has a log, but a seed remembers a cluster"
+                    + " or holds its segments.");
+        }
+        if (evidence == Reports.Evidence.THREE_CURRENT) {
+            return heard.floor();
+        }
+        if (overriding) {
+            return passed(beganNanos, WAIT_BEFORE_OVERRIDE) ? takeTheOperatorsWord(heard) : null;
+        }
+        if (heard.hasNoDiskToSpare() && !passed(insufficientNanos, patienceForSeeds)) {
+            List<Integer> silent =
+                    otherSeeds.askAllBut(transport.self(), heard.voters().keySet());
+            if (!silent.isEmpty()) {
+                return waitBecause(
+                        "is waiting up to %d s for nodes %s: two voters have no log, and may have been replaced."
+                                .formatted(patienceForSeeds.toSeconds(), silent));
+            }
+        }
+        return confirmed(heard);
+    }
+
+    /**
+     * At most two disks are bad at one moment, but reports come at different moments. Once every voter has answered
+     * twice without starting again, all five were running between the rounds, and no disk has become worse since.
+     */
+    private Floor confirmed(Reports heard) {
+        if (unconfirmed != null && heard.confirm(unconfirmed)) {
+            return heard.floor();
+        }
+        unconfirmed = heard;
+        round = new ConcurrentHashMap<>();
+        return null;
+    }
+
+    private Floor takeTheOperatorsWord(Reports heard) throws IOException {
+        LOG.warn(
+                "Voting on the operator's word, having heard from {}",
+                new TreeSet<>(heard.others().keySet()));
+        Floor floor = heard.floorInNextEra();
+        run.raiseTerm(floor.term());
+        return floor;
+    }
+
+    private static String shortfall(Reports heard) {
+        Map<Integer, Address> silent = heard.silentVoters();
+        if (silent.isEmpty()) {
+            return "is waiting for a voter's disk to be put back: all the voters have answered, but %s. %s"
+                    .formatted(
+                            heard.logsAreOutOfDate()
+                                    ? "no log holds all that is known to be committed"
+                                    : "fewer than three disks look whole",
+                            OVERRIDE);
+        }
+        return ("is waiting for voters %s. Any two disks may be old, so it must hear from three voters that are"
+                        + " serving, or from all five. Start them. %s")
+                .formatted(silent.keySet(), OVERRIDE);
+    }
+
+    private Floor waitBecause(String why) {
+        waiting = "Node %d %s See docs/restarts.md.".formatted(transport.self(), why);
+        if (passed(nagNanos, Duration.ZERO) && passed(beganNanos, FIRST_NAG)) {
+            nagNanos = System.nanoTime() + NAG_EVERY.toNanos();
             LOG.warn(
-                    "Voter {} {}. See docs/restarts.md. Heard so far: {}",
-                    transport.self(),
-                    why,
-                    heard.entrySet().stream()
+                    "{} Heard so far: {}",
+                    waiting,
+                    round.entrySet().stream()
                             .map(report ->
                                     report.getKey() + " " + report.getValue().standing())
                             .sorted()
                             .toList());
+        }
+        return null;
+    }
+
+    private Map<Integer, Address> whomToAsk(Reports heard) {
+        Map<Integer, Address> voters = new HashMap<>(copy.bookmark().voters());
+        heard.own().groups().forEach(voters::putAll);
+        voters.putAll(heard.voters());
+        return voters;
+    }
+
+    private void ask(int voter, Address address) {
+        Map<Integer, VoterReport> askedIn = round;
+        if (voter != transport.self() && asking.add(voter)) {
+            transport.addPeer(voter, address);
+            run.rpc
+                    .send(voter, new RaftMessage.AskReport(run.start), TIMEOUT)
+                    .thenApply(reply -> RaftMessage.REPORTS.decode(reply.body()))
+                    .whenComplete((report, _) -> {
+                        askedIn.compute(voter, (_, _) -> report);
+                        asking.remove(voter);
+                    });
         }
     }
 

@@ -1,10 +1,12 @@
 package dev.tideline.catalog.raft;
 
-import dev.tideline.catalog.copy.Deltas;
+import dev.tideline.catalog.copy.Bookmark;
+import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.state.History;
 import dev.tideline.columns.wire.MalformedException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -29,7 +31,7 @@ final class CatalogMachine extends BaseStateMachine {
     private final SnapshotFiles snapshots;
     private final Runnable onLeaderReady;
     private final Consumer<Throwable> onFailure;
-    private volatile LocalCatalog target = new LocalCatalog();
+    private volatile LocalCatalog target = new LocalCatalog(Bookmark.NONE);
     private volatile byte[] configuration;
     private long version;
 
@@ -44,7 +46,9 @@ final class CatalogMachine extends BaseStateMachine {
     /** Gives the snapshot's configuration entry, or null if there is no snapshot. */
     synchronized byte[] loadSnapshot() throws IOException {
         if (snapshots.load().orElse(null) instanceof SnapshotFiles.Content content) {
-            target.adopt(History.decode(content.image()));
+            if (!target.adopt(History.decode(content.image()))) {
+                throw refused(target);
+            }
             version = content.version();
             configuration = content.configuration();
             setLastAppliedTermIndex(TermIndex.valueOf(content.term(), content.index()));
@@ -57,11 +61,35 @@ final class CatalogMachine extends BaseStateMachine {
         if (target != shared) {
             synchronized (this) {
                 if (index >= getLastAppliedTermIndex().getIndex()) {
-                    shared.adopt(target.history());
-                    target = shared;
+                    if (shared.adopt(target.history())) {
+                        target = shared;
+                    } else {
+                        refused(shared);
+                    }
                 }
             }
         }
+    }
+
+    /** Ends this run. Files that an override has outdated are set aside; after any other fork the node stops. */
+    IOException diverged(Fork fork) {
+        if (!fork.oursWasGivenUp()) {
+            shared.met(fork);
+        }
+        return fail();
+    }
+
+    /** A copy has refused what came from this voter's log or snapshot. */
+    private IOException refused(LocalCatalog by) {
+        return by != shared && by.fork() instanceof Fork fork ? diverged(fork) : fail();
+    }
+
+    private IOException fail() {
+        IOException failure = shared.fork() instanceof Fork fork
+                ? new IOException(fork.explanation())
+                : new DamagedException("this voter's files hold commits that an override has given up");
+        onFailure.accept(failure);
+        return failure;
     }
 
     @Override
@@ -92,7 +120,9 @@ final class CatalogMachine extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
         try {
-            target.apply(new Deltas(version, List.of(bytes)));
+            if (!target.applyLogged(version + 1, bytes)) {
+                throw new UncheckedIOException(refused(target));
+            }
         } catch (MalformedException unreadable) {
             onFailure.accept(unreadable);
             throw unreadable;

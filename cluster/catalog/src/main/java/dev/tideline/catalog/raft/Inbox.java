@@ -1,5 +1,7 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.copy.Fork;
+import dev.tideline.catalog.fence.Committed;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.raft.RaftMessage.Reply;
 import java.io.IOException;
@@ -58,7 +60,7 @@ final class Inbox implements AutoCloseable {
     CompletableFuture<Reply> report(int asker, long askersStart) {
         return on(voteThread, () -> {
             run.tokens.beforeReport(asker, askersStart);
-            return RaftMessage.REPORTS.encode(run.report());
+            return RaftMessage.REPORTS.encode(run.report(Committed.NOTHING));
         });
     }
 
@@ -109,24 +111,24 @@ final class Inbox implements AutoCloseable {
         run.syncNames(false);
     }
 
-    /** Committed entries differ only if the cluster went on without them, by an operator's override. */
-    private void checkSameHistory(AppendEntriesRequestProto request) throws DamagedException {
+    /** Committed entries differ only if the cluster went on without them by an operator's override, or has forked. */
+    private void checkSameHistory(AppendEntriesRequestProto request) throws IOException {
         if (request.getLeaderTerm() >= run.division().getInfo().getCurrentTerm()) {
             if (request.hasPreviousLog()) {
-                checkSameEntry(TermIndex.valueOf(request.getPreviousLog()));
+                checkSameEntry(TermIndex.valueOf(request.getPreviousLog()), request.getLeaderTerm());
             }
             for (LogEntryProto entry : request.getEntriesList()) {
-                checkSameEntry(TermIndex.valueOf(entry));
+                checkSameEntry(TermIndex.valueOf(entry), request.getLeaderTerm());
             }
         }
     }
 
-    private void checkSameEntry(TermIndex leaders) throws DamagedException {
+    private void checkSameEntry(TermIndex leaders, long leaderTerm) throws IOException {
         RaftLog log = run.division().getRaftLog();
         if (leaders.getIndex() <= log.getLastCommittedIndex()
                 && log.getTermIndex(leaders.getIndex()) instanceof TermIndex own
                 && own.getTerm() != leaders.getTerm()) {
-            throw new DamagedException("committed entry " + own + " is " + leaders + " in the leader's log");
+            throw run.machine.diverged(new Fork(RaftPeers.position(own), new Position(leaderTerm, leaders.getIndex())));
         }
     }
 
@@ -141,6 +143,7 @@ final class Inbox implements AutoCloseable {
         var reply = new CompletableFuture<Reply>();
         thread.execute(() -> {
             try {
+                require(run.copy.fork() == null);
                 byte[] body = work.call();
                 require(run.failure() == null);
                 reply.complete(new Reply(run.tokens.own(), body));

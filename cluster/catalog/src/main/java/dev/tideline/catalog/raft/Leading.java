@@ -3,6 +3,7 @@ package dev.tideline.catalog.raft;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.state.Entry;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -24,6 +25,7 @@ final class Leading {
     private final Map<Key, CompletableFuture<Long>> underWay = new ConcurrentHashMap<>();
     private ClientId client;
     private long term = -1;
+    private long leadership;
     private long termBeganMillis;
     private long termBeganNanos;
 
@@ -37,6 +39,7 @@ final class Leading {
         if (now != term) {
             term = now;
             client = ClientId.randomId();
+            leadership = new SecureRandom().nextLong() | 1;
             termBeganMillis = copy.state().clockMillis();
             termBeganNanos = System.nanoTime();
             underWay.clear();
@@ -50,7 +53,7 @@ final class Leading {
     private CompletableFuture<Long> submit(RaftRun run, Entry entry) {
         // Elapsed time only, so that no setting of any wall clock can expire a load id.
         long clockMillis = termBeganMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - termBeganNanos);
-        byte[] bytes = Entry.CODEC.encode(entry.stamped(clockMillis));
+        byte[] bytes = Entry.CODEC.encode(entry.stamped(clockMillis, new Entry.Stamp(leadership, run.last())));
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(client)
                 .setServerId(run.server().getId())

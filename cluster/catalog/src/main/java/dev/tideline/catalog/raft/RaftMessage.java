@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.fence.Committed;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.columns.wire.Codec;
 
@@ -8,6 +9,7 @@ sealed interface RaftMessage {
     Codec<RaftMessage> CODEC = Codec.of(RaftMessage.class);
     Codec<Reply> REPLIES = Codec.of(Reply.class);
     Codec<VoterReport> REPORTS = Codec.of(VoterReport.class);
+    Codec<Committed> COMMITTED = Codec.of(Committed.class);
 
     record Vote(byte[] request) implements RaftMessage {}
 
@@ -22,6 +24,9 @@ sealed interface RaftMessage {
 
     /** Before founding a cluster: does this node know of one? */
     record AskForCluster() implements RaftMessage {}
+
+    /** To a node that does not vote: how far does it know the catalog to have got? */
+    record AskCommitted() implements RaftMessage {}
 
     /** The sender finds the leader much slower than the other voters. */
     record Complain() implements RaftMessage {}

@@ -1,6 +1,7 @@
 package dev.tideline.catalog.raft;
 
 import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.fence.Committed;
 import dev.tideline.catalog.fence.Fence;
 import dev.tideline.catalog.fence.Floor;
 import dev.tideline.catalog.fence.Position;
@@ -15,6 +16,7 @@ import java.nio.channels.ClosedByInterruptException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
@@ -36,6 +38,9 @@ final class RaftRun implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftRun.class);
     private static final long HANDOVER_MILLIS = 2000;
 
+    /** Tells this run from every other. */
+    final long start = ThreadLocalRandom.current().nextLong();
+
     final Fence fence = new Fence();
     final StartTokens tokens = new StartTokens();
     final Acknowledgements acknowledgements = new Acknowledgements();
@@ -48,6 +53,8 @@ final class RaftRun implements AutoCloseable {
     final TransportRpc rpc;
     final CatalogMachine machine;
 
+    final LocalCatalog copy;
+
     private final int self;
     private final RaftDisk disk;
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
@@ -59,6 +66,7 @@ final class RaftRun implements AutoCloseable {
     RaftRun(Transport transport, Calls calls, RaftDisk disk, LocalCatalog copy, Liveness liveness) {
         this.self = transport.self();
         this.disk = disk;
+        this.copy = copy;
         this.rpc = new TransportRpc(transport, calls, this);
         Runnable announce = () -> liveness.leads(self, division.getInfo().getCurrentTerm());
         this.machine = new CatalogMachine(copy, new SnapshotFiles(disk.snapshots()), announce, this::fail);
@@ -124,12 +132,19 @@ final class RaftRun implements AutoCloseable {
                 .toList();
     }
 
-    VoterReport report() {
+    /** @param heardOf what other nodes have said is committed */
+    VoterReport report(Committed heardOf) {
+        Committed committed = copy.bookmark().committed().orLater(heardOf);
         VoterReport.Standing standing = fence.hasCaughtUp() ? VoterReport.Standing.CURRENT : standingAtStart;
         Position last = last();
         long term = Math.max(division.getInfo().getCurrentTerm(), last.term());
         return new VoterReport(
-                standing, fence.floor() instanceof Floor floor ? Math.max(term, floor.term()) : term, last, groups());
+                standing,
+                fence.floor() instanceof Floor floor ? Math.max(term, floor.term()) : term,
+                last,
+                groups(),
+                start,
+                committed);
     }
 
     /** Notes that the disk is whole again, if it has reached the floor. */

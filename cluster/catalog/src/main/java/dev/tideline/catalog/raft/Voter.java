@@ -8,6 +8,7 @@ import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +40,7 @@ public final class Voter implements AutoCloseable {
     private final Thread supervisor =
             Thread.ofPlatform().name("raft-supervisor").daemon().unstarted(this::supervise);
     private volatile RaftRun run;
+    private volatile Canvass canvass;
     private volatile long wantedNanos;
     private volatile boolean diskFailing;
     private volatile Throwable unreadable;
@@ -52,7 +54,9 @@ public final class Voter implements AutoCloseable {
         this.liveness = liveness;
         this.disk = new RaftDisk(settings.directory());
         this.override = settings.trustDisk();
-        boolean likelyVoter = transport.self() < settings.founders().size() || disk.exists();
+        boolean likelyVoter = transport.self() < settings.founders().size()
+                || disk.exists()
+                || copy.bookmark().voters().containsKey(transport.self());
         this.wantedNanos = System.nanoTime() - (likelyVoter ? 0 : RETIRE_AFTER.toNanos());
         this.calls = new Calls(
                 transport,
@@ -76,6 +80,11 @@ public final class Voter implements AutoCloseable {
         }
     }
 
+    /** For whom this voter is waiting, if it is. */
+    public Optional<String> waiting() {
+        return Optional.ofNullable(canvass).map(Canvass::waiting);
+    }
+
     /** Null unless Ratis is running here. */
     RaftRun run() {
         return run;
@@ -92,6 +101,8 @@ public final class Voter implements AutoCloseable {
                 oldClusters
                         .oneIsKnownBelow(transport.self())
                         .thenCompose(below -> aside(new byte[below || knowsACluster() ? 1 : 0]));
+            case RaftMessage.AskCommitted _ ->
+                aside(RaftMessage.COMMITTED.encode(copy.bookmark().committed()));
             case RaftMessage.Complain _ -> {
                 if (run instanceof RaftRun running) {
                     running.complaints.put(from, System.nanoTime());
@@ -122,6 +133,9 @@ public final class Voter implements AutoCloseable {
     }
 
     private boolean isWanted() {
+        if (copy.fork() != null) {
+            return false;
+        }
         boolean noLeader = !liveness.isUp(liveness.lastLeader());
         return copy.state().voters().contains(transport.self())
                 || System.nanoTime() - wantedNanos < RETIRE_AFTER.toNanos()
@@ -154,7 +168,7 @@ public final class Voter implements AutoCloseable {
     private void live() throws IOException {
         try (RaftRun started = start()) {
             run = started;
-            var canvass = new Canvass(started, transport, copy, oldClusters, override);
+            canvass = new Canvass(started, transport, calls, copy, settings, override);
             var scrubber = new LogScrubber(started, disk);
             while (started.failure() == null && isWanted()) {
                 scrubber.stepIfDue();
@@ -173,6 +187,7 @@ public final class Voter implements AutoCloseable {
             }
         } finally {
             run = null;
+            canvass = null;
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.catalog.fence.Position;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.columns.wire.MalformedException;
 import java.util.ArrayList;
@@ -13,8 +14,15 @@ import java.util.UUID;
  * @param id the same on every retry of the command
  * @param since a version before any attempt at it, which shows whether its outcome could have been forgotten
  * @param clockMillis stamped by the leader
+ * @param stamp null until the leader stamps it, and in logs from before versions were chained
  */
-public record Entry(String id, long since, int part, int parts, byte[] bytes, long clockMillis) {
+public record Entry(String id, long since, int part, int parts, byte[] bytes, long clockMillis, Stamp stamp) {
+    /**
+     * @param leader drawn at random for each leadership, since histories that have forked may use the same terms
+     * @param position where the leader's log ended, so the entry comes later than that
+     */
+    public record Stamp(long leader, Position position) {}
+
     /** For {@code since}, on a command that does no harm if it is applied twice. */
     public static final long REPEATABLE = Long.MAX_VALUE;
 
@@ -40,12 +48,12 @@ public record Entry(String id, long since, int part, int parts, byte[] bytes, lo
         for (int part = 0; part < parts; part++) {
             int from = part * PART_BYTES;
             byte[] bytes = Arrays.copyOfRange(whole, from, Math.min(whole.length, from + PART_BYTES));
-            entries.add(new Entry(id, since, part, parts, bytes, 0));
+            entries.add(new Entry(id, since, part, parts, bytes, 0, null));
         }
         return entries;
     }
 
-    public Entry stamped(long clockMillis) {
-        return new Entry(id, since, part, parts, bytes, clockMillis);
+    public Entry stamped(long clockMillis, Stamp stamp) {
+        return new Entry(id, since, part, parts, bytes, clockMillis, stamp);
     }
 }

@@ -13,7 +13,8 @@ import org.pcollections.TreePVector;
  * parts of large commands. Immutable. Every entry adds one to the version, whatever else it does.
  */
 public final class History {
-    public static final History EMPTY = new History(CatalogState.EMPTY, Recent.empty(), TreePMap.empty());
+    public static final History EMPTY =
+            new History(CatalogState.EMPTY, Recent.empty(), TreePMap.empty(), Lineage.EMPTY);
 
     /** For how many versions an outcome is kept. A retry that comes later is not applied. */
     static final int REMEMBERED_VERSIONS = 10_000;
@@ -23,11 +24,17 @@ public final class History {
     private final CatalogState state;
     final Recent<String, Outcome> outcomes;
     final PSortedMap<String, Unfinished> unfinished;
+    private final Lineage lineage;
 
-    History(CatalogState state, Recent<String, Outcome> outcomes, PSortedMap<String, Unfinished> unfinished) {
+    History(
+            CatalogState state,
+            Recent<String, Outcome> outcomes,
+            PSortedMap<String, Unfinished> unfinished,
+            Lineage lineage) {
         this.state = state;
         this.outcomes = outcomes;
         this.unfinished = unfinished;
+        this.lineage = lineage;
     }
 
     public static History decode(List<byte[]> image) {
@@ -45,6 +52,14 @@ public final class History {
 
     public long version() {
         return state.version();
+    }
+
+    public Lineage lineage() {
+        return lineage;
+    }
+
+    public Tip tip() {
+        return lineage.tip();
     }
 
     public Optional<Outcome> outcome(String id) {
@@ -68,16 +83,21 @@ public final class History {
         Recent<String, Outcome> remembered = outcomes.forgetBefore(horizon);
         PSortedMap<String, Unfinished> open = unfinishedSince(horizon);
         List<byte[]> earlier = earlierParts(open, entry);
+        Lineage chained = lineage.after(entry);
         if (entry.since() < horizon || remembered.get(entry.id()) != null || entry.part() != earlier.size()) {
-            return new History(tick(entry), remembered, open);
+            return new History(tick(entry), remembered, open, chained);
         }
         List<byte[]> parts = TreePVector.from(earlier).plus(entry.bytes());
         if (parts.size() < entry.parts()) {
-            return new History(tick(entry), remembered, open.plus(entry.id(), new Unfinished(entry.since(), parts)));
+            return new History(
+                    tick(entry), remembered, open.plus(entry.id(), new Unfinished(entry.since(), parts)), chained);
         }
         CatalogState.Step step = state.apply(command(parts), entry.clockMillis());
         return new History(
-                step.state(), remembered.plus(entry.id(), step.outcome(), version() + 1), open.minus(entry.id()));
+                step.state(),
+                remembered.plus(entry.id(), step.outcome(), version() + 1),
+                open.minus(entry.id()),
+                chained);
     }
 
     private PSortedMap<String, Unfinished> unfinishedSince(long horizon) {

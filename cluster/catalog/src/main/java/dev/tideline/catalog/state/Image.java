@@ -29,7 +29,8 @@ record Image(
         Map<Long, Upload> uploads,
         LoadIds.Saved loads,
         List<Remembered> outcomes,
-        Map<String, History.Unfinished> unfinished) {
+        Map<String, History.Unfinished> unfinished,
+        Lineage.Saved lineage) {
     private static final Codec<Image> CODEC = Codec.stored(Image.class);
 
     record TableImage(Table table, long arrivals, int pages) {}
@@ -87,7 +88,8 @@ record Image(
                 history.outcomes.oldestFirst().stream()
                         .map(old -> new Remembered(old.key(), history.outcomes.get(old.key()), old.stamp()))
                         .toList(),
-                history.unfinished);
+                history.unfinished,
+                history.lineage().saved());
     }
 
     private History toHistory(Iterator<byte[]> parts) {
@@ -114,6 +116,6 @@ record Image(
                 loads.restore(),
                 views,
                 users);
-        return new History(state, remembered, TreePMap.from(unfinished));
+        return new History(state, remembered, TreePMap.from(unfinished), Lineage.restore(lineage, version));
     }
 }

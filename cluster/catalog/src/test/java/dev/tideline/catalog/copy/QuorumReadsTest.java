@@ -36,7 +36,7 @@ class QuorumReadsTest {
         for (int node = 0; node < 7; node++) {
             var transport = new Transport("reads", node, addresses.get(node));
             IntStream.range(0, 7).forEach(peer -> transport.addPeer(peer, addresses.get(peer)));
-            var copy = new LocalCatalog();
+            var copy = new LocalCatalog(Bookmark.NONE);
             var catchUp = new CatchUp(transport, copy);
             nodes.add(new Node(transport, copy, catchUp, new QuorumReads(transport, copy, catchUp, VOTERS)));
         }
@@ -56,7 +56,9 @@ class QuorumReadsTest {
     private long commit(Command command, int... knownTo) {
         Entry.of(command, Entry.REPEATABLE).forEach(entry -> log.add(Entry.CODEC.encode(entry)));
         for (int node : knownTo) {
-            nodes.get(node).copy().apply(new Deltas(0, List.copyOf(log)));
+            for (int entry = 0; entry < log.size(); entry++) {
+                nodes.get(node).copy().applyLogged(entry + 1, log.get(entry));
+            }
         }
         return log.size();
     }

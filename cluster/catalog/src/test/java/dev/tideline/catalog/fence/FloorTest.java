@@ -1,8 +1,8 @@
 package dev.tideline.catalog.fence;
 
-import static dev.tideline.catalog.fence.Floor.Evidence.ALL_THERE_CAN_BE;
-import static dev.tideline.catalog.fence.Floor.Evidence.ENOUGH;
-import static dev.tideline.catalog.fence.Floor.Evidence.TOO_LITTLE;
+import static dev.tideline.catalog.fence.Reports.Evidence.EVERY_VOTER;
+import static dev.tideline.catalog.fence.Reports.Evidence.THREE_CURRENT;
+import static dev.tideline.catalog.fence.Reports.Evidence.TOO_LITTLE;
 import static dev.tideline.catalog.fence.VoterReport.Standing.CURRENT;
 import static dev.tideline.catalog.fence.VoterReport.Standing.LOST;
 import static dev.tideline.catalog.fence.VoterReport.Standing.NEW;
@@ -14,6 +14,7 @@ import dev.tideline.transport.Address;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FloorTest {
@@ -28,45 +29,84 @@ class FloorTest {
     }
 
     private static VoterReport report(Standing standing) {
-        return new VoterReport(
-                standing, 1, standing.looksWhole() ? new Position(1, 9) : Position.EMPTY, List.of(FOUNDERS));
+        return report(standing, 0, Committed.NOTHING);
     }
 
-    /** The first standing is node 0's own. */
-    private static Floor.Evidence weigh(Standing own, Standing... others) {
-        Map<Integer, VoterReport> reports = new HashMap<>();
-        for (Standing other : others) {
-            reports.put(reports.size() + 1, report(other));
+    private static VoterReport report(Standing standing, long start, Committed committed) {
+        Position last = standing.looksWhole() ? new Position(1, 9) : Position.EMPTY;
+        return new VoterReport(standing, 1, last, List.of(FOUNDERS), start, committed);
+    }
+
+    /** The first report is node 0's own. */
+    private static Reports reports(VoterReport own, VoterReport... others) {
+        Map<Integer, VoterReport> byNode = new HashMap<>();
+        for (VoterReport other : others) {
+            byNode.put(byNode.size() + 1, other);
         }
-        return Floor.weigh(0, report(own), reports);
+        return new Reports(0, own, byNode);
+    }
+
+    private static Reports.Evidence weigh(Standing own, Standing... others) {
+        return reports(report(own), Stream.of(others).map(FloorTest::report).toArray(VoterReport[]::new))
+                .evidence();
     }
 
     @Test
-    void aRestartNeedsThreeOthersAndThreeWholeDisks() {
+    void aRestartNeedsThreeCurrentVotersOrAllFiveWithThreeWholeDisks() {
         assertThat(weigh(RESTARTED, CURRENT, CURRENT)).isEqualTo(TOO_LITTLE);
-        assertThat(weigh(LOST, CURRENT, CURRENT, CURRENT)).isEqualTo(ALL_THERE_CAN_BE);
-        assertThat(weigh(RESTARTED, RESTARTED, CURRENT, CURRENT)).isEqualTo(ENOUGH);
-        assertThat(weigh(RESTARTED, RESTARTED, RESTARTED, NEW, LOST)).isEqualTo(ALL_THERE_CAN_BE);
+        assertThat(weigh(LOST, CURRENT, CURRENT, CURRENT)).isEqualTo(THREE_CURRENT);
+        assertThat(weigh(RESTARTED, RESTARTED, CURRENT, CURRENT)).isEqualTo(TOO_LITTLE);
+        assertThat(weigh(RESTARTED, RESTARTED, RESTARTED, RESTARTED)).isEqualTo(TOO_LITTLE);
+        assertThat(weigh(RESTARTED, RESTARTED, RESTARTED, NEW)).isEqualTo(TOO_LITTLE);
+        assertThat(weigh(RESTARTED, RESTARTED, CURRENT, CURRENT, RESTARTED)).isEqualTo(EVERY_VOTER);
+        assertThat(weigh(RESTARTED, RESTARTED, RESTARTED, NEW, LOST)).isEqualTo(EVERY_VOTER);
         assertThat(weigh(NEW, CURRENT, CURRENT, NEW)).isEqualTo(TOO_LITTLE);
         assertThat(weigh(RESTARTED, RESTARTED, NEW, NEW, NEW)).isEqualTo(TOO_LITTLE);
     }
 
     @Test
     void foundingNeedsAllFiveAndNoneThatRemembersALoss() {
-        assertThat(weigh(NEW, NEW, NEW, NEW, NEW)).isEqualTo(ALL_THERE_CAN_BE);
+        assertThat(weigh(NEW, NEW, NEW, NEW, NEW)).isEqualTo(EVERY_VOTER);
         assertThat(weigh(NEW, NEW, NEW, NEW)).isEqualTo(TOO_LITTLE);
         assertThat(weigh(NEW, NEW, NEW, NEW, LOST)).isEqualTo(TOO_LITTLE);
     }
 
     @Test
     void theFreshestLogSaysWhoTheVotersAreAndAChangeNeedsBothGroups() {
-        var changing = new VoterReport(CURRENT, 3, new Position(2, 5), List.of(group(0, 1, 2, 4, 5), FOUNDERS));
+        var changing = new VoterReport(
+                CURRENT, 3, new Position(2, 5), List.of(group(0, 1, 2, 4, 5), FOUNDERS), 0, Committed.NOTHING);
         Map<Integer, VoterReport> reports = new HashMap<>(Map.of(1, changing, 2, report(CURRENT), 3, report(CURRENT)));
-        assertThat(Floor.weigh(0, report(RESTARTED), reports)).isEqualTo(TOO_LITTLE);
+        assertThat(new Reports(0, report(RESTARTED), reports).evidence()).isEqualTo(TOO_LITTLE);
 
         reports.put(5, changing);
-        assertThat(Floor.weigh(0, report(RESTARTED), reports)).isEqualTo(ALL_THERE_CAN_BE);
-        assertThat(Floor.of(report(RESTARTED), reports)).isEqualTo(new Floor(3, new Position(2, 5)));
+        assertThat(new Reports(0, report(RESTARTED), reports).evidence()).isEqualTo(THREE_CURRENT);
+        assertThat(new Reports(0, report(RESTARTED), reports).floor()).isEqualTo(new Floor(3, new Position(2, 5)));
+    }
+
+    @Test
+    void aFormerVoterWithNoLogStillShowsThatTheOthersLogsAreOutOfDate() {
+        VoterReport whole = report(RESTARTED);
+        var later = new Committed(new Position(1, 10), group(4, 5, 6, 7, 8));
+        Reports heard = reports(whole, whole, report(NEW), report(NEW, 0, later), whole);
+        assertThat(heard.evidence()).isEqualTo(TOO_LITTLE);
+        assertThat(heard.silentVoters()).containsOnlyKeys(5, 6, 7, 8);
+        assertThat(heard.selfWasReplaced()).isTrue();
+
+        var reached = new Committed(whole.last(), FOUNDERS);
+        assertThat(reports(whole, whole, report(NEW), report(NEW, 0, reached), whole)
+                        .evidence())
+                .isEqualTo(EVERY_VOTER);
+    }
+
+    @Test
+    void aVoterThatStartsAgainBetweenTwoRoundsConfirmsNothing() {
+        VoterReport whole = report(RESTARTED);
+        Reports first = reports(whole, whole, whole, whole, whole);
+        assertThat(reports(whole, whole, whole, whole, report(CURRENT)).confirm(first))
+                .isTrue();
+        assertThat(reports(whole, whole, whole, whole, report(RESTARTED, 1, Committed.NOTHING))
+                        .confirm(first))
+                .isFalse();
     }
 
     @Test

@@ -21,7 +21,7 @@ class HistoryTest {
     private long clockMillis;
 
     private Outcome apply(List<Entry> entries) {
-        entries.forEach(entry -> history = history.apply(entry.stamped(clockMillis)));
+        entries.forEach(entry -> history = history.apply(entry.stamped(clockMillis, null)));
         return history.outcome(entries.getFirst().id()).orElse(null);
     }
 
@@ -63,7 +63,7 @@ class HistoryTest {
 
     @Test
     void whatWouldTripEveryNodeForEverIsRefused() {
-        assertThatThrownBy(() -> new Entry("id", 0, 0, 1, null, 0)).isInstanceOf(MalformedException.class);
+        assertThatThrownBy(() -> new Entry("id", 0, 0, 1, null, 0, null)).isInstanceOf(MalformedException.class);
         List<Column> columns = table("t").columns();
         for (Command command : List.of(
                 new Command.CreateTable("t", List.of(new Column("id", null, true)), List.of(), 1),
@@ -76,7 +76,7 @@ class HistoryTest {
 
     @Test
     void anUnreadableCommandIsKeptOutOfTheLogAndNeverSkipped() {
-        Entry garbage = new Entry("id", 0, 0, 1, new byte[] {1, 2, 3}, 0);
+        Entry garbage = new Entry("id", 0, 0, 1, new byte[] {1, 2, 3}, 0, null);
         assertThatThrownBy(() -> history.requireReadable(garbage)).isInstanceOf(MalformedException.class);
         assertThatThrownBy(() -> history.apply(garbage)).isInstanceOf(MalformedException.class);
 

@@ -1,0 +1,33 @@
+package dev.tideline.catalog.copy;
+
+import dev.tideline.catalog.fence.Position;
+
+/**
+ * Two histories that cannot both be the catalog's. An operator's override begins a new era, and the history in the
+ * later era is then the right one. Within one era nobody can tell, so every node that hears of the fork stops.
+ *
+ * @param ours how far the history of the node that found the fork had got
+ */
+public record Fork(Position ours, Position theirs) {
+    /** The finder holds commits that an override gave up. */
+    public boolean oursWasGivenUp() {
+        return ours.era() < theirs.era();
+    }
+
+    public boolean theirsWasGivenUp() {
+        return theirs.era() < ours.era();
+    }
+
+    /** Whether a node that hears of this fork, and has itself got so far, must stop too. */
+    public boolean concernsAllAt(Position reached) {
+        return ours.era() == theirs.era() && reached.era() <= ours.era();
+    }
+
+    public String explanation() {
+        return oursWasGivenUp()
+                ? "it holds commits that the cluster has since given up by an operator's override. Start it again."
+                : ("the catalog has FORKED: one history has reached %s and another %s, and neither contains the other."
+                                + " They will not be joined. Keep all the nodes' folders, and see docs/restarts.md.")
+                        .formatted(ours, theirs);
+    }
+}

@@ -1,0 +1,134 @@
+package dev.tideline.catalog.fence;
+
+import dev.tideline.catalog.fence.VoterReport.Standing;
+import dev.tideline.transport.Address;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * What a starting voter has heard, and whether that is enough. Three voters held each commit, and any two disks may be
+ * old or empty, so it must be sure to have heard a holder with a good disk. docs/restarts.md has the argument.
+ */
+public record Reports(int self, VoterReport own, Map<Integer, VoterReport> others) {
+    private static final int MAJORITY = 3;
+
+    /** From the weakest to the strongest. */
+    public enum Evidence {
+        TOO_LITTLE,
+        /** All five have answered, so all three holders have, and one of those has a good disk. */
+        EVERY_VOTER,
+        /** Three have caught up since they started, so their disks are good, and one of them is a holder. */
+        THREE_CURRENT
+    }
+
+    /** During a change of voters, each of the two groups must give evidence. */
+    public Evidence evidence() {
+        Evidence weakest = freshest().groups().stream()
+                .map(group -> evidence(group.keySet()))
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
+        return weakest == Evidence.EVERY_VOTER && logsAreOutOfDate() ? Evidence.TOO_LITTLE : weakest;
+    }
+
+    private Evidence evidence(Set<Integer> group) {
+        List<Standing> heard = standings(group);
+        if (heard.stream().filter(Standing.CURRENT::equals).count() >= MAJORITY) {
+            return Evidence.THREE_CURRENT;
+        }
+        boolean enoughWhole = heard.stream().filter(Standing::looksWhole).count() >= MAJORITY;
+        return heard.size() == group.size() && (enoughWhole || isFounding())
+                ? Evidence.EVERY_VOTER
+                : Evidence.TOO_LITTLE;
+    }
+
+    public Floor floor() {
+        return new Floor(
+                all().mapToLong(VoterReport::term).max().orElseThrow(),
+                freshest().last());
+    }
+
+    /** For an override: a term beyond any that an absent voter knows, so that its log cannot pass for the new one. */
+    public Floor floorInNextEra() {
+        long era = Math.max(freshest().last().era(), committed().position().era()) + 1;
+        return new Floor(
+                Math.max(floor().term(), Position.firstTermOf(era)), freshest().last());
+    }
+
+    /** Whether no log has more in it than the entry with which a first leader begins. */
+    public boolean logsAreEmpty() {
+        return freshest().last().index() <= 0;
+    }
+
+    /** Whether someone knows of a commit that none of these logs holds. */
+    public boolean logsAreOutOfDate() {
+        return !freshest().last().reaches(committed().position());
+    }
+
+    /** Whether this node is known to have been replaced as a voter, later than any of these logs can tell. */
+    public boolean selfWasReplaced() {
+        return logsAreOutOfDate() && !committed().voters().containsKey(self);
+    }
+
+    /** Whether two voters' disks are known to be bad, so that the evidence would not survive one old disk more. */
+    public boolean hasNoDiskToSpare() {
+        return !isFounding()
+                && freshest().groups().stream()
+                        .anyMatch(group -> standings(group.keySet()).stream()
+                                        .filter(Standing::looksWhole)
+                                        .count()
+                                <= MAJORITY);
+    }
+
+    /** Whether every reporter here also gave one of some earlier reports, and has not started again since. */
+    public boolean confirm(Reports earlier) {
+        return voters().keySet().stream()
+                .filter(others::containsKey)
+                .allMatch(node -> earlier.others.get(node) instanceof VoterReport before
+                        && before.start() == others.get(node).start());
+    }
+
+    /** The voters according to the freshest log and, if that is out of date, those that are known to have come later. */
+    public SortedMap<Integer, Address> voters() {
+        SortedMap<Integer, Address> voters = new TreeMap<>();
+        freshest().groups().forEach(voters::putAll);
+        if (logsAreOutOfDate()) {
+            voters.putAll(committed().voters());
+        }
+        return voters;
+    }
+
+    public SortedMap<Integer, Address> silentVoters() {
+        SortedMap<Integer, Address> silent = voters();
+        silent.keySet().removeIf(node -> node == self || others.containsKey(node));
+        return silent;
+    }
+
+    /** Its groups are the ones to ask: had they been replaced, three of their members would have known. */
+    private VoterReport freshest() {
+        return all().max(Comparator.comparing(VoterReport::last)).orElseThrow();
+    }
+
+    private Committed committed() {
+        return all().map(VoterReport::committed).reduce(Committed::orLater).orElseThrow();
+    }
+
+    private boolean isFounding() {
+        return logsAreEmpty() && all().noneMatch(report -> report.standing() == Standing.LOST);
+    }
+
+    private List<Standing> standings(Set<Integer> group) {
+        return group.stream()
+                .filter(node -> node == self || others.containsKey(node))
+                .map(node -> (node == self ? own : others.get(node)).standing())
+                .toList();
+    }
+
+    private Stream<VoterReport> all() {
+        return Stream.concat(Stream.of(own), others.values().stream());
+    }
+}

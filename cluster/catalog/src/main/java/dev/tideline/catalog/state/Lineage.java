@@ -1,0 +1,88 @@
+package dev.tideline.catalog.state;
+
+import dev.tideline.catalog.fence.Position;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Map;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/**
+ * Tells whether another node's version belongs to this history. Versions are chained by hash, which settles it for
+ * equal versions. For an earlier one it is enough to know who logged it, since one leadership writes one sequence.
+ *
+ * @param leaders each leadership, by the first version that it logged
+ */
+public record Lineage(Tip tip, PSortedMap<Long, Long> leaders) {
+    static final Lineage EMPTY = new Lineage(Tip.NONE, TreePMap.empty());
+
+    /** A version from before so many elections is taken on trust. */
+    static final int MOST_LEADERS = 4096;
+
+    /** The form in an {@link Image}. */
+    record Saved(Tip tip, Map<Long, Long> leaders) {}
+
+    /** An image from before versions were chained has none. */
+    static Lineage restore(Saved saved, long version) {
+        return saved == null
+                ? new Lineage(new Tip(version, 0, 0, Position.EMPTY), TreePMap.empty())
+                : new Lineage(saved.tip(), TreePMap.from(saved.leaders()));
+    }
+
+    Saved saved() {
+        return new Saved(tip, leaders);
+    }
+
+    /**
+     * An entry with no stamp is from before versions were chained, and leaves the hash as it was. So the chain begins at
+     * the same version on every node, wherever its snapshot of those entries was taken.
+     */
+    Lineage after(Entry entry) {
+        long version = tip.version() + 1;
+        if (!(entry.stamp() instanceof Entry.Stamp(long leader, Position logged))) {
+            return new Lineage(new Tip(version, tip.hash(), tip.leader(), tip.position()), leaders);
+        }
+        PSortedMap<Long, Long> all = leader == tip.leader() ? leaders : leaders.plus(version, leader);
+        return new Lineage(
+                new Tip(version, chain(entry), leader, logged.reaches(tip.position()) ? logged : tip.position()),
+                all.size() > MOST_LEADERS ? all.minusFirstEntry() : all);
+    }
+
+    /** Whether the two have certainly forked. Of a later version little can be said, but its holder can say it of this one. */
+    public boolean contradicts(Tip other) {
+        if (other.version() > tip.version()) {
+            return !other.position().reaches(tip.position());
+        }
+        if (other.version() == tip.version()) {
+            return other.hash() != tip.hash();
+        }
+        return !wasLoggedBy(other.version(), other.leader()) || !tip.position().reaches(other.position());
+    }
+
+    /** For a version that this history has reached. */
+    public boolean wasLoggedBy(long version, long leader) {
+        Map.Entry<Long, Long> known = leaders.floorEntry(version);
+        return known == null ? leader == 0 || leaders.size() == MOST_LEADERS : known.getValue() == leader;
+    }
+
+    /** Of the entry's fields rather than its encoding, which may change from one build to the next. */
+    private long chain(Entry entry) {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            digest.update(ByteBuffer.allocate(5 * Long.BYTES)
+                    .putLong(tip.hash())
+                    .putLong(entry.stamp().leader())
+                    .putLong(entry.since())
+                    .putLong(entry.clockMillis())
+                    .putInt(entry.part())
+                    .putInt(entry.parts())
+                    .array());
+            digest.update(entry.id().getBytes(StandardCharsets.UTF_8));
+            return ByteBuffer.wrap(digest.digest(entry.bytes())).getLong();
+        } catch (NoSuchAlgorithmException impossible) {
+            throw new IllegalStateException(impossible);
+        }
+    }
+}

@@ -1,0 +1,14 @@
+package dev.tideline.catalog.state;
+
+import dev.tideline.catalog.fence.Position;
+
+/**
+ * Names one version of one history. A version number alone does not, since two histories that have forked count alike.
+ *
+ * @param hash of every entry up to this version
+ * @param leader the {@linkplain Entry.Stamp#leader leadership} that logged the last of them
+ * @param position Raft's log is committed at least this far
+ */
+public record Tip(long version, long hash, long leader, Position position) {
+    public static final Tip NONE = new Tip(0, 0, 0, Position.EMPTY);
+}

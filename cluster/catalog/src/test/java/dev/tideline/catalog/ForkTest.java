@@ -1,0 +1,62 @@
+package dev.tideline.catalog;
+
+import static dev.tideline.catalog.CatalogCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Outcome;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** More disks go bad than the fence can bear, so the catalog forks. A node that saw the other history must notice. */
+class ForkTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void aNodeThatSawALostWriteStopsTheClusterUntilTheOperatorChooses() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
+            cluster.create(0, "before");
+            cluster.stopAll();
+            for (int voter = 0; voter < 5; voter++) {
+                cluster.backUp(voter);
+            }
+            cluster.startAll();
+            cluster.create(5, "lost");
+            cluster.awaitReady(5); // Saves its bookmark now, rather than within two seconds.
+            long lostAt = cluster.node(5).local().version();
+            cluster.stopAll();
+
+            for (int voter = 0; voter < 5; voter++) {
+                cluster.restore(voter);
+            }
+            cluster.start(0, 1, 2, 3, 4);
+            cluster.awaitReady(0, 1, 2, 3, 4);
+            cluster.create(0, "forked");
+            while (cluster.node(0).local().version() < lostAt) {
+                cluster.node(0).submit(new Command.Nothing()).orThrow();
+            }
+
+            cluster.start(5);
+            assertThatThrownBy(() -> cluster.awaitReady(5)).hasMessageContaining("FORKED");
+            for (int voter = 0; voter < 5; voter++) {
+                ReplicatedCatalog node = cluster.node(voter);
+                await(() -> node.whyNotReady().contains("FORKED"));
+                assertThatThrownBy(node::read).hasMessageContaining("FORKED");
+                assertThat(node.submit(CatalogCluster.table("refused"))).isInstanceOf(Outcome.NotSaved.class);
+                assertThat(cluster.disk(voter).resolve("raft-damaged")).doesNotExist();
+            }
+
+            cluster.stopAll();
+            for (int voter = 0; voter < 5; voter++) {
+                cluster.start(voter, true);
+            }
+            cluster.awaitReady(0, 1, 2, 3, 4);
+            cluster.start(5);
+            cluster.awaitReady(5);
+            assertThat(cluster.tables(5)).containsExactlyInAnyOrder("before", "forked");
+        }
+    }
+}
