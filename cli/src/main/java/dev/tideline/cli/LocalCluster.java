@@ -1,5 +1,7 @@
 package dev.tideline.cli;
 
+import dev.tideline.cli.client.StreamingClient;
+import dev.tideline.columns.SqlState;
 import dev.tideline.server.NodeOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,10 +11,13 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -229,22 +234,47 @@ public final class LocalCluster {
                 starting.stream().map(node -> launch(node, trustDisk)).toList();
         BooleanSupplier serving = () -> allAnswer(starting, processes, "ready");
         if (await(() -> allAnswer(starting, processes, "health"), START_LIMIT)) {
-            long voters = IntStream.range(0, VOTERS)
-                    .filter(node -> starting.contains(node) || roster.isRetired(node) || answers(node, "health"))
-                    .count();
-            // A restarted voter waits to hear from three others.
-            if (voters < VOTERS - 1) {
-                return await(serving, voters > VOTERS / 2 ? GRACE : Duration.ZERO);
+            List<Integer> running = nodes().stream()
+                    .filter(node -> starting.contains(node) || answers(node, "health"))
+                    .toList();
+            if (running.size() <= VOTERS / 2) {
+                return serving.getAsBoolean();
             }
-            // Nodes that were waiting for these voters should be serving too when we return.
-            List<Integer> waiting =
-                    nodes().stream().filter(node -> answers(node, "health")).toList();
+            if (!await(serving, GRACE) && lacksVoters(running, trustDisk)) {
+                return false;
+            }
             if (await(serving, START_LIMIT)) {
-                await(() -> waiting.stream().allMatch(node -> answers(node, "ready")), GRACE);
+                // Nodes that were waiting for these voters should be serving too when we return.
+                await(() -> running.stream().allMatch(node -> answers(node, "ready")), GRACE);
                 return true;
             }
         }
         throw new IllegalStateException("The nodes did not become ready. Their logs are in " + directory + ".");
+    }
+
+    /** Whether the running nodes are held up by one that is not running, rather than just slow to start. */
+    private boolean lacksVoters(List<Integer> running, boolean trustDisk) {
+        if (running.containsAll(inService()) || running.stream().anyMatch(node -> answers(node, "ready"))) {
+            return false;
+        }
+        long founders = running.stream().filter(node -> node < VOTERS).count();
+        return founders <= VOTERS / 2
+                || (!trustDisk && waits().values().stream().anyMatch(why -> why.contains("waiting for voters")));
+    }
+
+    /** What each node that is running, but does not answer SQL yet, says that it is waiting for. */
+    SortedMap<Integer, String> waits() {
+        SortedMap<Integer, String> waits = new ConcurrentSkipListMap<>();
+        nodes().parallelStream().filter(node -> process(node).isPresent()).forEach(node -> {
+            try {
+                new StreamingClient(url(node)).close();
+            } catch (SQLException e) {
+                if (SqlState.STARTING_UP.code().equals(e.getSQLState())) {
+                    waits.put(node, e.getMessage());
+                }
+            }
+        });
+        return waits;
     }
 
     /** Stops all nodes. Their data stays. */

@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
         })
 final class NodeCommand implements Callable<Integer> {
     static final String TRUST_DISK =
-            "Vote without hearing from other voters first. If this disk is old, saved writes may be lost.";
+            "Vote without waiting for absent voters. Saved writes that only they hold are lost; see docs/restarts.md.";
 
     @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Holds this node's data.")
     private Path directory;

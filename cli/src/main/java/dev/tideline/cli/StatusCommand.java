@@ -1,11 +1,15 @@
 package dev.tideline.cli;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.client.StreamingClient;
+import dev.tideline.columns.SqlState;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -41,16 +45,40 @@ final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws SQLException {
-        String gateway =
-                directory == null ? url : LocalCluster.existing(directory).urlOfRunningNode(_ -> true);
+        if (directory == null) {
+            show(url);
+        } else {
+            LocalCluster cluster = LocalCluster.existing(directory);
+            SortedMap<Integer, String> waits = cluster.waits();
+            if (waits.isEmpty()
+                    || cluster.nodes().stream()
+                            .anyMatch(node -> !waits.containsKey(node)
+                                    && cluster.process(node).isPresent())) {
+                show(cluster.urlOfRunningNode(node -> !waits.containsKey(node)));
+            }
+            waits.forEach((node, why) -> System.out.printf("node %-3d %s%n", node, why));
+            if (!waits.isEmpty()) {
+                troubles.add("nodes waiting: "
+                        + waits.keySet().stream().map(String::valueOf).collect(joining(", ")));
+            }
+        }
+        System.out.println(troubles.isEmpty() ? "HEALTHY" : "DEGRADED: " + String.join("; ", troubles));
+        return troubles.isEmpty() ? 0 : 1;
+    }
+
+    private void show(String gateway) throws SQLException {
         try (StreamingClient client = new StreamingClient(gateway)) {
             client.run("SET statement_timeout = '5s'");
             showNodes(client);
             showData(client);
             showQueries(client);
+        } catch (SQLException e) {
+            if (!SqlState.STARTING_UP.code().equals(e.getSQLState())) {
+                throw e;
+            }
+            System.out.println(e.getMessage());
+            troubles.add("the node does not answer SQL yet");
         }
-        System.out.println(troubles.isEmpty() ? "HEALTHY" : "DEGRADED: " + String.join("; ", troubles));
-        return troubles.isEmpty() ? 0 : 1;
     }
 
     private void showNodes(StreamingClient client) throws SQLException {

@@ -75,7 +75,9 @@ final class UpCommand implements Runnable {
             System.out.println("The console is at " + (password.isEmpty() ? "http" : "https") + "://127.0.0.1:"
                     + (cluster.sqlPort(chosen.getFirst()) + Ports.HTTP_OFFSET) + "/console");
         } else {
-            System.out.println("Started, but waiting for more of the voters (nodes 0 to 4) before it answers.");
+            System.out.println(
+                    "Started, but waiting for more of the voters before it answers. For which, see: ./tideline status --dir "
+                            + directory);
         }
     }
 

@@ -98,6 +98,8 @@ public final class Node {
                         provenance.holdsSegments(),
                         options.trustDisk()),
                 keys.credentials());
+        listener.explainWait(catalog::whyNotReady);
+        catalog.onFork(() -> Runtime.getRuntime().halt(1));
         Transport transport = catalog.transport();
         Storage storage = new Storage(
                 storageFolder,

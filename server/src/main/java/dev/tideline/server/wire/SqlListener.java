@@ -26,6 +26,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +54,8 @@ public final class SqlListener implements AutoCloseable {
     private final Map<Long, Session> sessionsByKey = new ConcurrentHashMap<>();
     private final CompletableFuture<Database> served = new CompletableFuture<>();
 
+    private volatile Supplier<String> whyNotReady = () -> "This node is starting.";
+
     /** Until {@link #serve}, clients are told that the node is starting. */
     public SqlListener(InetSocketAddress address, Logins logins, Optional<Identity> identity, long heapBytes)
             throws IOException {
@@ -63,6 +66,11 @@ public final class SqlListener implements AutoCloseable {
         listener.setReuseAddress(true);
         listener.bind(address, MAX_SESSIONS);
         Thread.ofPlatform().name("sql-listener").start(this::acceptAll);
+    }
+
+    /** What to tell clients that come before {@link #serve}. */
+    public void explainWait(Supplier<String> whyNotReady) {
+        this.whyNotReady = whyNotReady;
     }
 
     public void serve(Database database) {
@@ -157,7 +165,7 @@ public final class SqlListener implements AutoCloseable {
                 .completeOnTimeout(null, STARTING_MILLIS, TimeUnit.MILLISECONDS)
                 .join();
         if (database == null) {
-            throw new SqlException(SqlState.STARTING_UP, "This node is starting, or catching up with its cluster.");
+            throw new SqlException(SqlState.STARTING_UP, whyNotReady.get());
         }
         if (turnstile.isClosed()) {
             throw new SqlException(SqlState.STARTING_UP, "This node is stopping. Try another.");

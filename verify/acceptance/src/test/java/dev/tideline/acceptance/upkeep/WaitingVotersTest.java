@@ -1,0 +1,35 @@
+package dev.tideline.acceptance.upkeep;
+
+import static dev.tideline.acceptance.Finished.tideline;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.TestCluster;
+import org.junit.jupiter.api.Test;
+
+/** What an operator sees when a voter is missing after a full stop, and the way out. docs/restarts.md tells it too. */
+class WaitingVotersTest {
+    @Test
+    void fourVotersSayWhomTheyWaitForAndGoOnByTheOverride() throws Exception {
+        try (TestCluster cluster = TestCluster.start(5)) {
+            String folder = cluster.directory().toString();
+            cluster.execute(0, "CREATE TABLE t (n BIGINT)", "INSERT INTO t VALUES (1), (2), (3)");
+            cluster.kill(0, 1, 2, 3, 4);
+
+            assertThat(tideline("up", "--dir", folder, "--only", "0,1,2,3").output()).contains("waiting");
+            for (Finished status : new Finished[] {
+                tideline("status", "--dir", folder), tideline("status", "--url", cluster.url(2))
+            }) {
+                assertThat(status.output()).contains("Node 2 is waiting for voters [4]", "--trust-disk", "DEGRADED");
+                assertThat(status.exitCode()).isOne();
+            }
+            assertThat(cluster.local().log(2)).content().contains("is waiting for voters [4]", "--trust-disk");
+
+            cluster.kill(0, 1, 2, 3);
+            assertThat(tideline("up", "--dir", folder, "--only", "0,1,2,3", "--trust-disk").output()).contains("Up.");
+            cluster.execute(1, "INSERT INTO t VALUES (4)");
+            cluster.restart(4);
+            assertThat(cluster.query(4, "SELECT SUM(n) FROM t")).containsExactly("10");
+        }
+    }
+}
