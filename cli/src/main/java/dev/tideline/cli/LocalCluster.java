@@ -217,9 +217,9 @@ public final class LocalCluster {
                 throw new IllegalStateException("Port " + sqlPort(node) + " is in use.");
             }
         }
-        // Newcomers are numbered as they join, so they join one at a time.
+        // Newcomers are numbered as they join, so they join one at a time. One with a log has only lost its disk.
         List<Integer> newcomers = stopped.stream()
-                .filter(node -> node >= seeds && !Files.exists(dataDirectory(node)))
+                .filter(node -> node >= seeds && !Files.exists(dataDirectory(node)) && !Files.exists(log(node)))
                 .toList();
         boolean serving = startTogether(
                 stopped.stream().filter(node -> !newcomers.contains(node)).toList(), trustDisk);

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -51,15 +52,20 @@ final class Joining {
         }
     }
 
-    /** The member's end. */
-    static CompletableFuture<byte[]> admit(Catalog catalog, byte[] question) {
+    /** The member's end. It knows the voters without a catalog, which may be waiting for the very one that asks. */
+    static CompletableFuture<byte[]> admit(Catalog catalog, Map<Integer, Address> voters, byte[] question) {
         Address address = Address.parse(new String(question, StandardCharsets.UTF_8));
         return CompletableFuture.supplyAsync(
-                () -> Long.toString(admit(catalog, address)).getBytes(StandardCharsets.UTF_8),
+                () -> Long.toString(admit(catalog, voters, address)).getBytes(StandardCharsets.UTF_8),
                 Thread.ofPlatform().name("catalog-join").daemon()::start);
     }
 
-    private static long admit(Catalog catalog, Address address) {
+    private static long admit(Catalog catalog, Map<Integer, Address> voters, Address address) {
+        for (var voter : voters.entrySet()) {
+            if (voter.getValue().equals(address)) {
+                return voter.getKey();
+            }
+        }
         for (Member member : catalog.local().members()) {
             if (new Address(member.host(), member.port()).equals(address)) {
                 return member.number();

@@ -92,6 +92,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         }
         bookmarkFile = new BookmarkFile(settings.directory());
         copy = new LocalCatalog(bookmarkFile.load());
+        copy.bookmark().voters().forEach(transport::addPeer);
         copy.forked()
                 .thenRun(() -> LOG.error(
                         "Node {} stops, because {}", self(), copy.fork().explanation()));
@@ -100,6 +101,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         liveness = new Liveness(transport, copy, catchUp, seeds);
         var forVoter = new VoterSettings(
                 settings.directory(),
+                settings.address(),
                 settings.founders(),
                 seeds,
                 settings.holdsData(),
@@ -113,7 +115,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         spread = new Spread(transport, copy, catchUp, liveness::isUp);
         proposals = new Proposals(transport, copy, catchUp, liveness, voter, this::tree);
         succession = new Succession(voter, copy, liveness, settings.replaceVoterAfter(), this::submit);
-        transport.onStranger(question -> Joining.admit(this, question));
+        transport.onStranger(question -> Joining.admit(this, copy.bookmark().voters(), question));
         upkeep.start();
     }
 

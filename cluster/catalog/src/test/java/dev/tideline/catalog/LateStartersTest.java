@@ -83,6 +83,27 @@ class LateStartersTest {
         }
     }
 
+    /** All five are needed, so the two must learn their numbers and each other's addresses with no catalog to ask. */
+    @Test
+    void wipedVotersThatAreNotSeedsFindTheirWayBack() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5)) {
+            cluster.replaceVoterAfter = Duration.ofSeconds(3);
+            cluster.startAll();
+            cluster.start(5, 6);
+            cluster.awaitReady(5, 6);
+            cluster.stopUntilReplaced(0, 1);
+            cluster.create(2, "acknowledged");
+            cluster.awaitReady(2, 3, 4); // Saves their bookmarks now, rather than within two seconds.
+            cluster.stopAll();
+            cluster.wipe(5);
+            cluster.wipe(6);
+
+            cluster.start(2, 3, 4, 5, 6);
+            cluster.awaitReady(2, 3, 4, 5, 6);
+            assertThat(cluster.tables(6)).containsExactly("acknowledged");
+        }
+    }
+
     /** Voters 4 to 8 are running. Node 4 has a backup from the first voters' time, and nodes 2 and 3 are wiped. */
     private CatalogCluster afterFourVotersWereReplaced() throws Exception {
         var cluster = new CatalogCluster(directory, 9);

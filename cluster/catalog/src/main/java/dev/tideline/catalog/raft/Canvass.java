@@ -37,9 +37,11 @@ final class Canvass {
     private final LocalCatalog copy;
     private final OldClusters oldClusters;
     private final OtherSeeds otherSeeds;
+    private final Address address;
     private final Duration patienceForSeeds;
     private final boolean override;
     private final Set<Integer> asking = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, Address> askers = new ConcurrentHashMap<>();
 
     /** Replaced for each round of questions, so that a late answer to an earlier round is not counted. */
     private Map<Integer, VoterReport> round = new ConcurrentHashMap<>();
@@ -62,6 +64,7 @@ final class Canvass {
         this.copy = copy;
         this.oldClusters = new OldClusters(calls, settings);
         this.otherSeeds = new OtherSeeds(calls, settings.seeds());
+        this.address = settings.address();
         this.patienceForSeeds = settings.replaceVoterAfter();
         this.override = override;
     }
@@ -69,6 +72,11 @@ final class Canvass {
     /** For whom this voter waits, and what an operator can do about it. Null if it does not wait. */
     String waiting() {
         return run.fence.hasCaughtUp() ? null : waiting;
+    }
+
+    /** A voter with no log knows only the founders, which may all be gone. Those that ask it know better. */
+    void askedBy(int node, Address at) {
+        askers.put(node, at);
     }
 
     /** Call it again and again until the voter has caught up. */
@@ -176,15 +184,18 @@ final class Canvass {
         Map<Integer, Address> voters = new HashMap<>(copy.bookmark().voters());
         heard.own().groups().forEach(voters::putAll);
         voters.putAll(heard.voters());
+        if (heard.logsAreEmpty()) {
+            voters.putAll(askers);
+        }
         return voters;
     }
 
-    private void ask(int voter, Address address) {
+    private void ask(int voter, Address at) {
         Map<Integer, VoterReport> askedIn = round;
         if (voter != transport.self() && asking.add(voter)) {
-            transport.addPeer(voter, address);
+            transport.addPeer(voter, at);
             run.rpc
-                    .send(voter, new RaftMessage.AskReport(run.start), TIMEOUT)
+                    .send(voter, new RaftMessage.AskReport(run.start, address), TIMEOUT)
                     .thenApply(reply -> RaftMessage.REPORTS.decode(reply.body()))
                     .whenComplete((report, _) -> {
                         askedIn.compute(voter, (_, _) -> report);

@@ -3,6 +3,7 @@ package dev.tideline.catalog.raft;
 import dev.tideline.catalog.fence.Committed;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.columns.wire.Codec;
+import dev.tideline.transport.Address;
 
 /** What voters ask of each other. The arrays hold Ratis's own protocol buffers. */
 sealed interface RaftMessage {
@@ -19,8 +20,11 @@ sealed interface RaftMessage {
 
     record TakeOver(byte[] request) implements RaftMessage {}
 
-    /** The number differs each time that the asker's Raft server starts. */
-    record AskReport(long start) implements RaftMessage {}
+    /**
+     * @param start differs each time that the asker's Raft server starts
+     * @param address the asker's, which a voter that has lost its disk may not know
+     */
+    record AskReport(long start, Address address) implements RaftMessage {}
 
     /** Before founding a cluster: does this node know of one? */
     record AskForCluster() implements RaftMessage {}

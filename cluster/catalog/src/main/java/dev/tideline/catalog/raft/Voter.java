@@ -3,6 +3,7 @@ package dev.tideline.catalog.raft;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.liveness.Liveness;
 import dev.tideline.catalog.raft.RaftMessage.Reply;
+import dev.tideline.transport.Address;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
@@ -96,7 +97,13 @@ public final class Voter implements AutoCloseable {
             case RaftMessage.Append(byte[] request) -> inbox().append(request);
             case RaftMessage.Install(byte[] request) -> inbox().install(request);
             case RaftMessage.TakeOver(byte[] request) -> inbox().takeOver(request);
-            case RaftMessage.AskReport(long start) -> inbox().report(from, start);
+            case RaftMessage.AskReport(long start, Address address) -> {
+                transport.addPeer(from, address);
+                if (canvass instanceof Canvass own) {
+                    own.askedBy(from, address);
+                }
+                yield inbox().report(from, start);
+            }
             case RaftMessage.AskForCluster _ ->
                 oldClusters
                         .oneIsKnownBelow(transport.self())

@@ -18,6 +18,7 @@ import org.apache.ratis.util.TimeDuration;
 /** The part of a node's settings that Raft needs, and how Ratis is set up from it. */
 public record VoterSettings(
         Path directory,
+        Address address,
         List<Address> founders,
         int seeds,
         boolean holdsData,

@@ -16,17 +16,19 @@ class WaitingVotersTest {
             cluster.execute(0, "CREATE TABLE t (n BIGINT)", "INSERT INTO t VALUES (1), (2), (3)");
             cluster.kill(0, 1, 2, 3, 4);
 
-            assertThat(tideline("up", "--dir", folder, "--only", "0,1,2,3").output()).contains("waiting");
-            for (Finished status : new Finished[] {
-                tideline("status", "--dir", folder), tideline("status", "--url", cluster.url(2))
-            }) {
+            assertThat(tideline("up", "--dir", folder, "--only", "0,1,2,3").output())
+                    .contains("waiting");
+            for (Finished status :
+                    new Finished[] {tideline("status", "--dir", folder), tideline("status", "--url", cluster.url(2))}) {
                 assertThat(status.output()).contains("Node 2 is waiting for voters [4]", "--trust-disk", "DEGRADED");
                 assertThat(status.exitCode()).isOne();
             }
             assertThat(cluster.local().log(2)).content().contains("is waiting for voters [4]", "--trust-disk");
 
             cluster.kill(0, 1, 2, 3);
-            assertThat(tideline("up", "--dir", folder, "--only", "0,1,2,3", "--trust-disk").output()).contains("Up.");
+            assertThat(tideline("up", "--dir", folder, "--only", "0,1,2,3", "--trust-disk")
+                            .output())
+                    .contains("Up.");
             cluster.execute(1, "INSERT INTO t VALUES (4)");
             cluster.restart(4);
             assertThat(cluster.query(4, "SELECT SUM(n) FROM t")).containsExactly("10");
