@@ -39,6 +39,12 @@ class DrillTest {
 
     @Test
     @Tag("long")
+    void promisesHoldWhenTheNodesThatKnowMostStartLast() throws Exception {
+        drill(List.of(FaultKind.LATE_HOLDER, FaultKind.FORMER_VOTERS), Duration.ZERO, false);
+    }
+
+    @Test
+    @Tag("long")
     void promisesHoldThroughEveryFault() throws Exception {
         drill(List.of(FaultKind.values()), Duration.ofMinutes(15), true);
     }

@@ -46,7 +46,21 @@ public final class Disks {
         }
     }
 
-    static void copy(Path from, Path to) throws IOException {
+    /** The node must be stopped or paused. */
+    static void backUp(Path folder) throws IOException {
+        copy(folder, backupOf(folder));
+    }
+
+    static void restore(Path folder) throws IOException {
+        wipe(folder);
+        Files.move(backupOf(folder), folder);
+    }
+
+    private static Path backupOf(Path folder) {
+        return folder.resolveSibling("backup-of-" + folder.getFileName());
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
         Files.createDirectories(to);
         for (Path file : files(from)) {
             Path target = to.resolve(from.relativize(file));

@@ -27,5 +27,12 @@ public enum FaultKind {
     /** Two nodes are lost, and the rest must heal without them. Empty machines take their places if the drill goes on. */
     LOSE_TWO,
     /** A node is added and another drained, and two crash while data moves. The drained one is then destroyed. */
-    RESHAPE
+    RESHAPE,
+    /** Two voters miss some writes, and all nodes are killed. Of the three that hold them, one returns old, one empty and one late. */
+    LATE_HOLDER,
+    /**
+     * Four voters are replaced, with nodes added if there are not nine, and two of those four are wiped. Then all nodes are
+     * killed. The first five voters return, the fifth with its disk from their time, and the others are late.
+     */
+    FORMER_VOTERS
 }

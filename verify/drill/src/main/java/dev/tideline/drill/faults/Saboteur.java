@@ -9,8 +9,6 @@ import dev.tideline.drill.history.Event.Demand;
 import dev.tideline.drill.history.Recorder;
 import dev.tideline.drill.model.Load;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,6 +30,7 @@ public final class Saboteur {
     private final Observer observer;
     private final Recorder recorder;
     private final Random random;
+    private final LateStarters lateStarters;
     private List<Integer> lost = List.of();
 
     /** A fault that has been lifted, but not yet healed. */
@@ -44,6 +43,7 @@ public final class Saboteur {
         this.observer = new Observer(gateways);
         this.recorder = recorder;
         this.random = new Random(seed);
+        this.lateStarters = new LateStarters(cluster, workload, gateways, observer, random);
     }
 
     /** The nodes that have not been lost for good. */
@@ -127,7 +127,8 @@ public final class Saboteur {
     private Blow impose(FaultKind kind) throws IOException, InterruptedException {
         List<Integer> nodes = switch (kind) {
             case BLACKOUT, AMBUSH -> holdersOfOnePartition();
-            case FLURRY, RESTART_ALL -> cluster.inService();
+            case FLURRY, RESTART_ALL, LATE_HOLDER -> cluster.inService();
+            case FORMER_VOTERS -> lateStarters.makeUpNineNodes();
             case LOSE_TWO, RESHAPE -> victims(2);
             default -> victims(random.nextInt(4) == 0 ? 1 : 2);
         };
@@ -149,6 +150,8 @@ public final class Saboteur {
             case AMBUSH -> ambush(nodes);
             case FLURRY -> flurry();
             case RESTART_ALL -> cluster.kill(nodes);
+            case LATE_HOLDER -> lateStarters.lateHolder();
+            case FORMER_VOTERS -> lateStarters.formerVoters();
             case LOSE_TWO -> {
                 destroy(nodes);
                 lost = nodes;
@@ -156,7 +159,7 @@ public final class Saboteur {
         }
         Demand demand = switch (kind) {
             case BLACKOUT -> Demand.NAME_THE_PARTITION;
-            case AMBUSH, FLURRY, RESTART_ALL -> Demand.STAY_CORRECT;
+            case AMBUSH, FLURRY, RESTART_ALL, LATE_HOLDER, FORMER_VOTERS -> Demand.STAY_CORRECT;
             default -> Demand.SERVE;
         };
         return new Blow(nodes, demand, start, recorder.now());
@@ -192,15 +195,14 @@ public final class Saboteur {
     private void turnBackDisks(List<Integer> nodes) throws IOException, InterruptedException {
         signal(nodes, Signal.STOP);
         for (int node : nodes) {
-            Disks.copy(cluster.dataDirectory(node), backup(node));
+            Disks.backUp(cluster.dataDirectory(node));
         }
         signal(nodes, Signal.CONTINUE);
         Thread.sleep(HOLD);
         workload.rush();
         cluster.kill(nodes);
-        wipe(nodes);
         for (int node : nodes) {
-            Files.move(backup(node), cluster.dataDirectory(node));
+            Disks.restore(cluster.dataDirectory(node));
         }
     }
 
@@ -280,9 +282,5 @@ public final class Saboteur {
 
     private List<ProcessHandle> processes(List<Integer> nodes) {
         return nodes.stream().flatMap(node -> cluster.process(node).stream()).toList();
-    }
-
-    private Path backup(int node) {
-        return cluster.dataDirectory(node).resolveSibling("backup-" + node);
     }
 }
