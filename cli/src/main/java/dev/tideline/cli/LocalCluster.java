@@ -331,6 +331,7 @@ public final class LocalCluster {
                 sqlPort(node),
                 addresses,
                 resources.cacheBytes(),
+                resources.queryBytes(),
                 secrets.protection(),
                 trustDisk,
                 roster.rack(node))));

@@ -86,7 +86,15 @@ final class NodeCommand implements Callable<Integer> {
         long cacheBytes =
                 Math.min(resources.cacheBytes(), cache == null ? Long.MAX_VALUE : NodeResources.parseBytes(cache));
         List<String> command = resources.command(new NodeOptions(
-                directory.toAbsolutePath(), host, port, addresses, cacheBytes, protection, trustDisk, rack));
+                directory.toAbsolutePath(),
+                host,
+                port,
+                addresses,
+                cacheBytes,
+                resources.queryBytes(),
+                protection,
+                trustDisk,
+                rack));
         Files.writeString(Path.of(System.getProperty("tideline.commandFile")), String.join("\0", command) + "\0");
         return 0;
     }

@@ -41,14 +41,32 @@ record NodeResources(long memoryBytes, int cores) {
         return Math.clamp(memoryBytes - 1024 * MEGABYTE, memoryBytes / 8, memoryBytes / 2);
     }
 
+    /**
+     * Three fifths of the memory, for queries and the cache together. Below about 2 GB the old generation has not that
+     * much to spare beside the catalog, loads and the heap's reserve.
+     */
+    long queryBytes() {
+        long oldBytes = heapBytes() - youngBytes();
+        return Math.min(
+                Math.ceilDiv(memoryBytes * 3, 5), Math.max(oldBytes / 2, oldBytes - oldBytes / 8 - 80 * MEGABYTE));
+    }
+
+    private long heapBytes() {
+        return memoryBytes - JVM_OVERHEAD - memoryBytes / 64;
+    }
+
+    private long youngBytes() {
+        return (heapBytes() - cacheBytes()) / 3;
+    }
+
     List<String> command(NodeOptions options) {
-        long heapBytes = memoryBytes - JVM_OVERHEAD - memoryBytes / 64;
+        long heapBytes = heapBytes();
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 marker(options.directory()),
                 "-Xmx" + heapBytes / MEGABYTE + "m",
                 "-Xms" + heapBytes / MEGABYTE + "m",
-                "-Xmn" + (heapBytes - cacheBytes()) / 3 / MEGABYTE + "m",
+                "-Xmn" + youngBytes() / MEGABYTE + "m",
                 // A query's state should outlast one collection without being promoted; the cache's should not be
                 // copied often.
                 "-XX:SurvivorRatio=4",

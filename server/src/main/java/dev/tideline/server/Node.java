@@ -101,13 +101,9 @@ public final class Node {
         listener.explainWait(catalog::whyNotReady);
         catalog.onFork(() -> Runtime.getRuntime().halt(1));
         Transport transport = catalog.transport();
-        Storage storage = new Storage(
-                storageFolder,
-                transport,
-                catalog,
-                new ChunkCache(options.cacheBytes()),
-                StorageOptions.forHeap(workingBytes));
-        MemoryBudget budget = new MemoryBudget(workingBytes / 2);
+        ChunkCache cache = new ChunkCache(options.cacheBytes());
+        Storage storage = new Storage(storageFolder, transport, catalog, cache, StorageOptions.forHeap(workingBytes));
+        MemoryBudget budget = new MemoryBudget(options.queryBytes(), cache::fitInto);
         Activity activity = new Activity(catalog, transport, budget);
         Engine engine = startEngine(
                 catalog,

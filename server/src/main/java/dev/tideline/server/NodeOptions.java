@@ -12,6 +12,8 @@ import java.util.List;
  *
  * @param port for SQL; the next is for HTTP, and the one after for other nodes
  * @param seeds {@code host:port} of the cluster's first nodes, the same list on every node
+ * @param cacheBytes the most that the cache of chunks may hold, while queries leave it the room
+ * @param queryBytes the pool that queries and the cache share
  * @param trustDisk the operator's override: vote without first hearing from other voters
  * @param rack what this node may fail together with; empty if that has no name
  */
@@ -21,6 +23,7 @@ public record NodeOptions(
         int port,
         List<String> seeds,
         long cacheBytes,
+        long queryBytes,
         Protection protection,
         boolean trustDisk,
         String rack) {
@@ -56,6 +59,7 @@ public record NodeOptions(
                 Integer.toString(port),
                 String.join(",", seeds),
                 Long.toString(cacheBytes),
+                Long.toString(queryBytes),
                 protection.encode(),
                 Boolean.toString(trustDisk),
                 rack);
@@ -68,8 +72,9 @@ public record NodeOptions(
                 Integer.parseInt(arguments[2]),
                 List.of(arguments[3].split(",")),
                 Long.parseLong(arguments[4]),
-                Protection.decode(arguments[5]),
-                Boolean.parseBoolean(arguments[6]),
-                arguments[7]);
+                Long.parseLong(arguments[5]),
+                Protection.decode(arguments[6]),
+                Boolean.parseBoolean(arguments[7]),
+                arguments[8]);
     }
 }

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Some work's account with its node's {@link MemoryPool}, and its way to the disk. Budgets form a tree: node, query,
@@ -31,7 +32,12 @@ public final class MemoryBudget implements AutoCloseable {
 
     /** The whole of a new pool, with no disk. */
     public MemoryBudget(long limitBytes) {
-        this(new MemoryPool(limitBytes), null, SpillSpace.NONE, limitBytes, 0);
+        this(limitBytes, _ -> {});
+    }
+
+    /** @param cache lives in what queries leave of the pool, and is told how much that is; it must not call back */
+    public MemoryBudget(long limitBytes, LongConsumer cache) {
+        this(new MemoryPool(limitBytes, cache), null, SpillSpace.NONE, limitBytes, 0);
     }
 
     private MemoryBudget(

@@ -8,28 +8,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
- * Decides who gets a node's memory for queries. While there is room, whoever asks gets it. Past the high-water mark,
+ * Decides who gets a node's memory for queries. While there is room, whoever asks gets it, and the cache shrinks
+ * to what is left. Past the high-water mark,
  * each holder of revocable memory is due an equal share: those above it are asked to spill, the largest first, and
  * those below it may grow meanwhile into the room above the mark. Nobody blocks, and no clock is read.
  */
 final class MemoryPool {
     private static final long MOST_WORKING_BYTES = 8 << 20;
     private static final int WORKING_SHARES = 128;
+    private static final int CACHE_STEPS = 128;
 
     private final long limitBytes;
     private final long highWaterBytes;
+    private final LongConsumer cache;
 
     // Guarded by this. The collections keep their order, so that a simulation replays exactly.
     private final Set<RevocableMemory> holders = new LinkedHashSet<>();
     private final Map<MemoryBudget, Consumer<MemoryBudget>> waiting = new LinkedHashMap<>();
     private long revocableBytes;
     private long grantedBytes;
+    private long usedWhenCacheWasTold;
     private volatile long usedBytes;
     private volatile boolean anyWaiting;
 
-    MemoryPool(long limitBytes) {
+    MemoryPool(long limitBytes, LongConsumer cache) {
+        this.cache = cache;
         this.limitBytes = limitBytes;
         this.highWaterBytes = limitBytes - limitBytes / 8;
     }
@@ -109,6 +115,10 @@ final class MemoryPool {
     /** Call with this locked. */
     void count(long bytes) {
         usedBytes += bytes;
+        if (Math.abs(usedBytes - usedWhenCacheWasTold) > limitBytes / CACHE_STEPS) {
+            usedWhenCacheWasTold = usedBytes;
+            cache.accept(limitBytes - usedBytes);
+        }
     }
 
     /** After any change, gives the grants and makes the demands that are due. Their callbacks run with no lock held. */

@@ -52,6 +52,7 @@ final class LiveCluster {
                                 sqlPort(node),
                                 seeds,
                                 16 << 20,
+                                Runtime.getRuntime().maxMemory() / 2,
                                 Protection.NONE,
                                 false,
                                 ""),

@@ -20,10 +20,14 @@ public final class ChunkCache {
     /** The victim is the longest unused of this many entries, drawn at random. */
     private static final int DRAWS = 8;
 
-    private final long limitBytes;
+    /** It keeps this fraction of its size whatever queries need, for directories and for the chunks of lookups. */
+    private static final int SMALLEST_SHARE = 16;
+
+    private final long mostBytes;
     private final Map<Key, Shelf> shelves = new ConcurrentHashMap<>();
     private final List<Entry> entries = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(0);
+    private long limitBytes;
     private long usedBytes;
 
     /** Counts misses. */
@@ -94,7 +98,17 @@ public final class ChunkCache {
     }
 
     public ChunkCache(long bytes) {
+        mostBytes = bytes;
         limitBytes = bytes;
+    }
+
+    /** Makes do with the room that queries have left, until it is told of more. */
+    public synchronized void fitInto(long bytes) {
+        limitBytes = Math.clamp(bytes, mostBytes / SMALLEST_SHARE, mostBytes);
+        // A draw may find only directories that are in use, but each of those has a chunk that a later one will find.
+        for (int draws = 4 * entries.size(); usedBytes > limitBytes && draws > 0; draws--) {
+            evictOne(Long.MAX_VALUE);
+        }
     }
 
     public synchronized long usedBytes() {

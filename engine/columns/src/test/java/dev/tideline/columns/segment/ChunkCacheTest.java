@@ -2,6 +2,7 @@ package dev.tideline.columns.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.Selection;
 import dev.tideline.columns.chunk.Slice;
@@ -41,6 +42,25 @@ class ChunkCacheTest {
         Chunk first = chunk(cache, 7);
         Files.delete(folder.resolve("7"));
         assertThat(chunk(cache, 7)).isSameAs(first);
+    }
+
+    @Test
+    void givesWayToQueriesAndGrowsBackAfterThem() {
+        ChunkCache cache = new ChunkCache(1 << 24);
+        hitsInScan(cache, 0, SEGMENTS);
+        long whole = cache.usedBytes();
+        cache = new ChunkCache(whole);
+        MemoryBudget pool = new MemoryBudget(2 * whole, cache::fitInto);
+        hitsInScan(cache, 0, SEGMENTS);
+        try (MemoryBudget query = pool.child()) {
+            query.reserve(whole);
+            assertThat(cache.usedBytes()).isEqualTo(whole);
+            query.reserve(whole / 4 * 3);
+            hitsInScan(cache, 0, SEGMENTS);
+            assertThat(cache.usedBytes()).isBetween(whole / 8, whole / 4 + 4);
+        }
+        hitsInScan(cache, 0, SEGMENTS);
+        assertThat(hitsInScan(cache, 0, SEGMENTS)).isEqualTo(SEGMENTS);
     }
 
     @Test

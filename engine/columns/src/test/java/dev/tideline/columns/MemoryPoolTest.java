@@ -1,0 +1,106 @@
+package dev.tideline.columns;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class MemoryPoolTest {
+    private static final long LIMIT = 128_000;
+
+    private final MemoryBudget root = new MemoryBudget(LIMIT);
+    private final MemoryBudget node = root.spillingTo(
+            () -> {
+                throw new IOException("not needed");
+            },
+            LIMIT);
+
+    @Test
+    void aLatecomerGetsItsShareAndTheLargestHolderIsAskedToSpill() {
+        List<String> asked = new ArrayList<>();
+        RevocableMemory large = node.revocable(() -> asked.add("large"));
+        RevocableMemory small = node.revocable(() -> asked.add("small"));
+        assertThat(large.tryResize(100_000)).isTrue();
+        assertThat(small.tryResize(10_000)).isTrue();
+        assertThat(large.tryResize(110_000)).isFalse();
+        assertThat(asked).isEmpty();
+
+        assertThat(small.tryResize(20_000)).isTrue();
+        assertThat(asked).containsExactly("large");
+        assertThat(large.tryResize(100_000)).isFalse();
+        large.resize(0);
+        assertThat(large.isRevoked()).isFalse();
+        assertThat(small.tryResize(100_000)).isTrue();
+    }
+
+    @Test
+    void aReservationTakesRoomFromStateThatCanSpillAndFailsOnlyWithoutAny() {
+        RevocableMemory state = node.revocable();
+        assertThat(state.tryResize(100_000)).isTrue();
+        node.reserve(LIMIT);
+        assertThat(state.isRevoked()).isTrue();
+        assertThat(node.revocable().tryResize(node.workingBytes())).isTrue();
+        assertThatThrownBy(() -> node.reserve(1)).isInstanceOf(SqlException.class);
+    }
+
+    @Test
+    void grantsComeInTurnAndCannotBeRevoked() {
+        List<MemoryBudget> granted = new ArrayList<>();
+        MemoryBudget cancelled = node.child();
+        node.grant(40_000, granted::add);
+        cancelled.grant(40_000, granted::add);
+        node.grant(40_000, granted::add);
+        node.grant(1, granted::add);
+        cancelled.close();
+        assertThat(granted).hasSize(1);
+
+        RevocableMemory state = granted.getFirst().revocable();
+        node.reserve(80_000);
+        assertThat(state.tryResize(40_000)).isTrue();
+        assertThat(state.isRevoked()).isFalse();
+        assertThat(state.tryResize(50_000)).isFalse();
+
+        granted.getFirst().close();
+        assertThat(granted).as("one is given however full the pool is").hasSize(2);
+        node.reserve(-80_000);
+        assertThat(granted).hasSize(3);
+    }
+
+    @Test
+    void whateverHappensEveryGrantComesAndEveryByteGoesBack() {
+        for (int seed = 0; seed < 300; seed++) {
+            Random random = new Random(seed);
+            List<MemoryBudget> budgets = new ArrayList<>(List.of(node.child()));
+            List<RevocableMemory> holders =
+                    new ArrayList<>(List.of(budgets.getFirst().revocable()));
+            for (int step = 0; step < 100; step++) {
+                MemoryBudget budget = budgets.get(random.nextInt(budgets.size()));
+                switch (random.nextInt(8)) {
+                    case 0 -> budgets.add(budget.child());
+                    case 1 -> budget.grant(random.nextInt(50_000), budgets::add);
+                    case 2 -> holders.add(budget.revocable());
+                    case 3 -> budget.reserve(random.nextInt(500));
+                    case 4 ->
+                        budgets.get(budgets.size() > 1 ? 1 + random.nextInt(budgets.size() - 1) : 0)
+                                .close();
+                    default -> holders.get(random.nextInt(holders.size())).tryResize(random.nextInt(60_000));
+                }
+            }
+            budgets.getFirst().close();
+            assertThat(root.usedBytes()).isZero();
+
+            List<MemoryBudget> granted = new ArrayList<>();
+            try (MemoryBudget next = node.child()) {
+                next.grant(LIMIT / 4, granted::add);
+                next.grant(LIMIT / 4, granted::add);
+                assertThat(granted).hasSize(2);
+                next.reserve(LIMIT / 2);
+                assertThatThrownBy(() -> next.reserve(1)).isInstanceOf(SqlException.class);
+            }
+        }
+    }
+}
