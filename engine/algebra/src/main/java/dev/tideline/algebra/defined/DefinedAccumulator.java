@@ -91,6 +91,15 @@ abstract class DefinedAccumulator<State> implements Accumulator {
         return heldBytes + 8L * states.size();
     }
 
+    static boolean isLong(Ratio[] fields) {
+        for (Ratio field : fields) {
+            if (field != null && field.isLong()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     static String write(Ratio[] numbers) {
         return Arrays.stream(numbers)
                 .map(number -> number == null ? NULL : number.toString())

@@ -47,6 +47,9 @@ public final class MergedInOrder extends DefinedAccumulator<List<Ratio[]>> {
         Ratio[] state = null;
         for (Ratio[] row : rows) {
             state = interpreter.merge(state, interpreter.lift(row));
+            if (isLong(state)) {
+                throw Ratio.tooLong(Ratio.USUAL_DIGITS);
+            }
         }
         return state;
     }

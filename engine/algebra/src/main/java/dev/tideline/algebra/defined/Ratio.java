@@ -14,8 +14,11 @@ public final class Ratio implements Comparable<Ratio> {
     public static final Ratio ZERO = of(BigDecimal.ZERO);
     public static final Ratio ONE = of(BigDecimal.ONE);
 
-    /** Room for the product of any few doubles, but a stop to a state that grows with every row. */
-    private static final int MOST_DIGITS = 2000;
+    /** Room for the product of any few doubles. A state that has passed this is probably growing with every row. */
+    static final int USUAL_DIGITS = 2000;
+
+    /** Reducing a fraction of this size takes a good part of a second, and cannot be interrupted. */
+    private static final int MOST_DIGITS = 40_000;
 
     private final BigDecimal numerator;
     /** Positive. */
@@ -111,6 +114,11 @@ public final class Ratio implements Comparable<Ratio> {
         return 64 + (numerator.precision() > Type.MAX_LONG_PRECISION || !isDecimal() ? 192 + digits() / 2 : 0);
     }
 
+    /** Whether either part of the fraction has more than the usual digits. */
+    boolean isLong() {
+        return exceeds(numerator, USUAL_DIGITS) || exceeds(denominator, USUAL_DIGITS);
+    }
+
     private int digits() {
         return numerator.precision() + denominator.precision();
     }
@@ -146,20 +154,24 @@ public final class Ratio implements Comparable<Ratio> {
     }
 
     private static BigDecimal bounded(BigDecimal number) {
-        if (!isTooLong(number)) {
+        if (!exceeds(number, USUAL_DIGITS)) {
             return number;
         }
         BigDecimal stripped = number.stripTrailingZeros();
-        if (isTooLong(stripped)) {
-            throw new SqlException(
-                    SqlState.RESOURCE_LIMIT,
-                    "An exact number in an aggregate has passed %d digits. A DOUBLE PRECISION state would round it."
-                            .formatted(MOST_DIGITS));
+        if (exceeds(stripped, MOST_DIGITS)) {
+            throw tooLong(MOST_DIGITS);
         }
         return stripped;
     }
 
-    private static boolean isTooLong(BigDecimal number) {
-        return number.precision() > MOST_DIGITS || Math.abs((long) number.scale()) > MOST_DIGITS;
+    static SqlException tooLong(int digits) {
+        return new SqlException(
+                SqlState.RESOURCE_LIMIT,
+                "An exact number in an aggregate has passed %d digits. A DOUBLE PRECISION state would round it."
+                        .formatted(digits));
+    }
+
+    private static boolean exceeds(BigDecimal number, int digits) {
+        return number.precision() > digits || Math.abs((long) number.scale()) > digits;
     }
 }
