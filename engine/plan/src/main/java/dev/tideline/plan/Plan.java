@@ -195,7 +195,10 @@ public sealed interface Plan {
      */
     record Recursion(int id, Plan seed, Plan step, boolean distinct, List<Column> columns, Optional<Best> best)
             implements Plan {
-        /** The column whose least, or greatest, value is wanted. All other columns are the key. */
+        /**
+         * The column whose least, or greatest, value is wanted. All other columns are the key. Arithmetic does not keep
+         * the order of NaN and the infinities, so a row that has one neither replaces a different row nor is replaced.
+         */
         public record Best(int column, boolean least) {}
 
         public Recursion(int id, Plan seed, Plan step, boolean distinct, List<Column> columns) {

@@ -113,6 +113,9 @@ class PlannerTest {
             t.i, v * t.s FROM r JOIN t ON t.k = n
             t.i, v + 1 FROM r JOIN t ON t.k = n WHERE v > 3
             t.i, v + 1 FROM r JOIN t ON t.k = v
+            t.i, v + 1 FROM t JOIN r ON t.k = v
+            n, v + 1 FROM r WHERE v IS NULL
+            n, v * 'Infinity'::float8 FROM r
             v, v + 1 FROM r
             n, v + 1 FROM r WHERE v NOT IN (SELECT i FROM t)
             """)

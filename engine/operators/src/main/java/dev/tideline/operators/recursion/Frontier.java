@@ -2,6 +2,7 @@ package dev.tideline.operators.recursion;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -87,6 +88,9 @@ sealed interface Frontier permits Frontier.NewRows, NewNumbers, Frontier.BetterR
             List<Type> keyTypes = new ArrayList<>(types);
             this.best = best;
             valueType = keyTypes.remove(best.column());
+            if (valueType.layout() == Type.Layout.DOUBLE) {
+                keyTypes.add(Type.DOUBLE);
+            }
             keys = GroupHashTable.of(keyTypes);
         }
 
@@ -94,6 +98,9 @@ sealed interface Frontier permits Frontier.NewRows, NewNumbers, Frontier.BetterR
         public void add(Batch batch) {
             List<Vector> keyColumns = new ArrayList<>(batch.columns());
             Vector offered = keyColumns.remove(best.column());
+            if (offered instanceof DoubleVector doubles) {
+                keyColumns.add(nonFinite(doubles));
+            }
             groups = Room.ensure(groups, batch.size());
             keys.insert(keyColumns, batch.size(), groups);
             queued = Room.ensure(queued, keys.size());
@@ -104,8 +111,7 @@ sealed interface Frontier permits Frontier.NewRows, NewNumbers, Frontier.BetterR
             for (int row = 0; row < batch.size(); row++) {
                 Object value = offered.get(row);
                 Object known = values.get(groups[row]);
-                if (value != null
-                        && (known == null || Integer.signum(Values.compare(value, known)) == (best.least() ? -1 : 1))) {
+                if (value != null && (known == null || isBetter(value, known))) {
                     values.set(groups[row], value);
                     improvements += enqueue(groups[row]) ? 1 : 0;
                 }
@@ -116,6 +122,22 @@ sealed interface Frontier permits Frontier.NewRows, NewNumbers, Frontier.BetterR
                         "The recursion improved its keys more than %,d times. Does going round a cycle make a value better?"
                                 .formatted(MAX_IMPROVEMENTS));
             }
+        }
+
+        /** Zero for an ordinary value. As part of the key, it keeps NaN and each infinity from competing with other values. */
+        private static Vector nonFinite(DoubleVector offered) {
+            double[] kinds = new double[offered.size()];
+            for (int row = 0; row < kinds.length; row++) {
+                kinds[row] = offered.isNull(row) || Double.isFinite(offered.values()[row]) ? 0 : offered.values()[row];
+            }
+            return new DoubleVector(kinds, null, kinds.length);
+        }
+
+        /** As in MIN and MAX, minus zero is below zero, or whichever came first would stay. */
+        private boolean isBetter(Object value, Object known) {
+            int order =
+                    value instanceof Double number ? number.compareTo((Double) known) : Values.compare(value, known);
+            return best.least() ? order < 0 : order > 0;
         }
 
         private boolean enqueue(int key) {
@@ -137,6 +159,9 @@ sealed interface Frontier permits Frontier.NewRows, NewNumbers, Frontier.BetterR
                 bestValues.add(values.get(next[i]));
             }
             List<Vector> columns = keys.keys(next, next.length);
+            if (valueType.layout() == Type.Layout.DOUBLE) {
+                columns.removeLast();
+            }
             columns.add(best.column(), bestValues.build());
             return new Batch(next.length, columns);
         }

@@ -1,5 +1,7 @@
 package dev.tideline.plan.certify;
 
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
@@ -22,6 +24,12 @@ public final class Certifier {
 
     /** With {@code allBarriers}, plans as a conventional engine would: every exchange waits for all its input. */
     public static Certificate certify(Plan plan, Snapshot snapshot, boolean allBarriers) {
+        if (!Checker.dropsOnlyWorseRows(plan)) {
+            LOG.error("The checker rejected a USING KEY that the planner had accepted. This is a bug in the planner.");
+            throw new SqlException(
+                    SqlState.INVALID_RECURSION,
+                    "The checker cannot confirm that this USING KEY drops only worse rows. Use a plain UNION and a GROUP BY.");
+        }
         return allBarriers
                 ? AllBarriers.certify(plan, "tideline.barriers is 'all'")
                 : checked(infer(plan, snapshot), snapshot);

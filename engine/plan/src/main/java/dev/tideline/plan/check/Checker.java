@@ -50,6 +50,16 @@ public final class Checker {
         return Optional.empty();
     }
 
+    /** Whether every recursion that keeps only its best rows may do so. Unlike a claim of timing, no barrier can stand in for this. */
+    public static boolean dropsOnlyWorseRows(Plan plan) {
+        if (plan instanceof Plan.Recursion recursion
+                && recursion.best().isPresent()
+                && !new ImprovementCheck(recursion, recursion.best().get()).holds()) {
+            return false;
+        }
+        return plan.inputs().stream().allMatch(Checker::dropsOnlyWorseRows);
+    }
+
     public static Step step(Plan plan) {
         return switch (plan) {
             case Plan.Leaf _ -> Step.SCAN;

@@ -1,6 +1,7 @@
 package dev.tideline.plan.certify;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.AggregateFunction.Defined;
@@ -295,6 +296,49 @@ class CheckerTest {
         assertThat(Checker.objection(used, SNAPSHOT)).isEmpty();
         assertThat(Explain.text(used).getFirst()).contains("rejected", "ANTI_JOIN");
         assertThat(Explain.json(used)).startsWith("{\"waits\": \"barrier\"").contains("rejected");
+    }
+
+    @Test
+    void aKeyedRecursionMayDropOnlyRowsThatDeriveNothingMore() {
+        Plan found = new Plan.WorkTable(7, SCAN.columns());
+        Expression cheap = Expressions.test(Function.LESS, column(AMOUNT), number(8));
+        assertThat(mayKeepLeastAmount(new Plan.Filter(found, cheap))).isTrue();
+        assertThat(mayKeepLeastAmount(new Plan.Filter(found, Expressions.test(Function.NOT, cheap))))
+                .isFalse();
+        assertThat(mayKeepLeastAmount(derive(found, column(KEY), call(Function.ADD, column(AMOUNT), column(DAY)))))
+                .isTrue();
+        assertThat(mayKeepLeastAmount(derive(found, column(KEY), call(Function.NEGATE, column(AMOUNT)))))
+                .isFalse();
+        assertThat(mayKeepLeastAmount(derive(found, column(AMOUNT), column(AMOUNT))))
+                .isFalse();
+        assertThat(mayKeepLeastAmount(new Plan.Join(JoinKind.SEMI, found, SCAN, List.of(), cheap)))
+                .isTrue();
+        assertThat(mayKeepLeastAmount(new Plan.Join(JoinKind.ANTI, found, SCAN, List.of(), cheap)))
+                .isFalse();
+        List<Plan.Join.Key> onAmount = List.of(new Plan.Join.Key(KEY, AMOUNT, false));
+        assertThat(mayKeepLeastAmount(new Plan.Join(JoinKind.SEMI, found, SCAN, onAmount, Expression.TRUE)))
+                .isTrue();
+        assertThat(mayKeepLeastAmount(new Plan.Join(JoinKind.SEMI, SCAN, found, onAmount, Expression.TRUE)))
+                .isFalse();
+    }
+
+    @Test
+    void aKeyedRecursionThatTheCheckerRejectsDoesNotRunEvenBehindBarriers() {
+        Plan plan = keepingLeastAmount(derive(new Plan.WorkTable(7, SCAN.columns()), column(AMOUNT), column(AMOUNT)));
+        assertThatThrownBy(() -> Certifier.certify(plan, SNAPSHOT, true)).hasMessageContaining("USING KEY");
+    }
+
+    private static boolean mayKeepLeastAmount(Plan step) {
+        return Checker.dropsOnlyWorseRows(keepingLeastAmount(step));
+    }
+
+    private static Plan keepingLeastAmount(Plan step) {
+        return new Plan.Recursion(
+                7, SCAN, step, true, SCAN.columns(), Optional.of(new Plan.Recursion.Best(AMOUNT, true)));
+    }
+
+    private static Plan derive(Plan found, Expression key, Expression amount) {
+        return new Plan.Project(found, List.of(key, column(DAY), amount), SCAN.columns());
     }
 
     /** Reads the class files' constant pools, which name every class that they use. */

@@ -7,6 +7,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.certify.Improvement;
 import dev.tideline.sql.syntax.Respelling;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.TypedExpression;
@@ -152,7 +153,12 @@ final class CommonTables {
                 SetOperations.refuseIntervals(columns, distinct);
                 Plan checked = Linearity.checked(sides.getLast(), id, name, distinct);
                 Plan.Recursion recursion = new Plan.Recursion(id, sides.getFirst(), checked, distinct, columns, best);
-                best.ifPresent(_ -> Improvement.check(recursion));
+                if (!Improvement.holds(recursion)) {
+                    throw new SqlException(
+                            SqlState.INVALID_RECURSION,
+                            "With USING KEY a better value must pass the same conditions, reach the same keys and give a value"
+                                    + " that is no worse. No rule proves that of this recursive term.");
+                }
                 return Result.of(binding, recursion);
             }
             columns = needed;

@@ -243,6 +243,7 @@ class SameAsPostgresTest {
                 "min; 0; cost + e.id; true",
                 "min; 0::numeric; cost + abs(e.d); cost < 3",
                 "max; 30; least(cost, e.id); true",
+                "min; 0::float8; cost * 2 + e.id / 4::float8; 300 - cost > 0",
                 "max; 0; cost - e.id * 2; e.p"
             })
     void keyedRecursionFindsEachKeysBestValue(String best, String start, String cost, String condition) {

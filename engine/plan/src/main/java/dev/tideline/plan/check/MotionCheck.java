@@ -1,0 +1,90 @@
+package dev.tideline.plan.check;
+
+import dev.tideline.algebra.Motion;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.check.RuleTable.Relation;
+import java.util.List;
+
+/**
+ * Works out by the {@link RuleTable} how expressions move, and which conditions keep their truth.
+ *
+ * @param finite whether moving doubles may be taken for ordinary numbers
+ * @param neverNull whether no moving column starts as NULL
+ */
+record MotionCheck(List<Motion> claimed, boolean finite, boolean neverNull) {
+    boolean keeps(boolean truth, Expression condition) {
+        // A boolean value is true when it is above FALSE.
+        if (RuleTable.keeps(Relation.ABOVE, truth, motion(condition), Motion.FIXED)) {
+            return true;
+        }
+        if (!(condition instanceof Call(Function function, List<Expression> arguments, Type _))) {
+            return false;
+        }
+        Motion left = motion(arguments.getFirst());
+        Motion right = motion(arguments.getLast());
+        return switch (function) {
+            case NOT -> keeps(!truth, arguments.getFirst());
+            case AND, OR -> arguments.stream().allMatch(argument -> keeps(truth, argument));
+            case GREATER, GREATER_OR_EQUAL -> RuleTable.keeps(Relation.ABOVE, truth, left, right);
+            case LESS, LESS_OR_EQUAL -> RuleTable.keeps(Relation.BELOW, truth, left, right);
+            case EQUAL -> RuleTable.keeps(Relation.SAME, truth, left, right);
+            case IS_NOT_NULL -> truth && left != Motion.UNKNOWN;
+            default -> false;
+        };
+    }
+
+    Motion motion(Expression expression) {
+        return switch (expression) {
+            case Literal _ -> Motion.FIXED;
+            case Reference reference -> claimed.get(reference.column());
+            case Call call ->
+                motion(call, call.arguments().stream().map(this::motion).toList());
+        };
+    }
+
+    private Motion motion(Call call, List<Motion> arguments) {
+        if (arguments.stream().allMatch(Motion.FIXED::equals)) {
+            return Motion.FIXED;
+        }
+        Motion first = arguments.getFirst();
+        Motion last = arguments.getLast();
+        boolean onNumbers = isNumber(call) && call.arguments().stream().allMatch(this::isNumber);
+        if (call.function() == Function.CAST || call.function() == Function.SATURATING_CAST) {
+            return Checker.orderedCast(call) || onNumbers ? first : Motion.UNKNOWN;
+        }
+        if (call.function() == Function.LEAST || call.function() == Function.GREATEST) {
+            return neverNull ? arguments.stream().reduce(Motion.FIXED, RuleTable::add) : Motion.UNKNOWN;
+        }
+        if (!onNumbers) {
+            return Motion.UNKNOWN;
+        }
+        return switch (call.function()) {
+            case NEGATE -> RuleTable.negate(first);
+            case ADD -> RuleTable.add(first, last);
+            case SUBTRACT -> RuleTable.add(first, RuleTable.negate(last));
+            case MULTIPLY ->
+                call.arguments().getFirst() instanceof Literal
+                        ? scale(last, Checker.signOf(call.arguments().getFirst()))
+                        : scale(first, Checker.signOf(call.arguments().getLast()));
+            default -> Motion.UNKNOWN;
+        };
+    }
+
+    /** Dates and timestamps are counts of days and microseconds. */
+    private boolean isNumber(Expression expression) {
+        return switch (expression.type().kind()) {
+            case SMALLINT, INTEGER, BIGINT, DECIMAL, DATE, TIMESTAMP -> true;
+            case DOUBLE, REAL -> finite;
+            case BOOLEAN, TEXT, INTERVAL -> false;
+        };
+    }
+
+    private static Motion scale(Motion motion, double sign) {
+        return sign >= 0 ? motion : sign < 0 ? RuleTable.negate(motion) : Motion.UNKNOWN;
+    }
+}
