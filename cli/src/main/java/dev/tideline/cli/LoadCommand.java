@@ -1,15 +1,20 @@
 package dev.tideline.cli;
 
 import dev.tideline.cli.files.DataFiles;
+import dev.tideline.cli.files.DataFolders;
 import dev.tideline.cli.output.LiveLine;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
@@ -42,35 +47,43 @@ final class LoadCommand implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "TABLE")
     private String table;
 
-    @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE")
-    private List<Path> files;
+    @Parameters(
+            index = "1..*",
+            arity = "1..*",
+            paramLabel = "FILE",
+            description = "Files, or folders of them. A folder named like day=2026-01-01 gives that column its value.")
+    private List<Path> paths;
+
+    /** Each warning, with the files that it is about. A load that starts again meets the same ones again. */
+    private final Map<String, SequencedSet<Path>> warnings = Collections.synchronizedMap(new LinkedHashMap<>());
 
     private volatile String status = "connecting";
 
     @Override
     public Integer call() throws IOException, SQLException {
-        for (Path file : files) {
-            if (!Files.isRegularFile(file)) {
-                throw new IllegalArgumentException(file + " is not a file.");
-            }
-        }
+        List<Path> files = DataFolders.expand(paths);
         long rows;
         try (LiveLine live = new LiveLine(() -> status)) {
             Loader loader = new Loader(nodes.urls, retry -> live.above(() -> System.err.println(retry))).withPeers();
             List<Column> columns = loader.columns(table);
-            rows = loader.load(table, loadId, out -> send(columns, out));
+            rows = loader.load(table, loadId, out -> send(files, columns, out));
         }
+        warnings.forEach((warning, about) -> System.err.printf(
+                "Warning: %s (%s%s).%n",
+                warning, about.getFirst(), about.size() > 1 ? " and " + (about.size() - 1) + " more" : ""));
         System.out.printf("Saved %d rows in %s.%n", rows, table);
         return 0;
     }
 
-    private void send(List<Column> columns, Consumer<Batch> out) throws IOException {
+    private void send(List<Path> files, List<Column> columns, Consumer<Batch> out) throws IOException {
         AtomicLong sent = new AtomicLong();
         long startNanos = System.nanoTime();
         for (int index = 0; index < files.size(); index++) {
-            String place = "file %d of %d, %s"
-                    .formatted(index + 1, files.size(), files.get(index).getFileName());
-            DataFiles.read(files.get(index), table, columns, Optional.ofNullable(header), batch -> {
+            Path file = files.get(index);
+            Consumer<String> warn = warning -> warnings.computeIfAbsent(warning, _ -> new LinkedHashSet<>())
+                    .add(file);
+            String place = "file %d of %d, %s".formatted(index + 1, files.size(), file.getFileName());
+            DataFiles.read(file, table, columns, Optional.ofNullable(header), warn, batch -> {
                 out.accept(batch);
                 long rows = sent.addAndGet(batch.size());
                 long perSecond = (long) (rows * 1e9 / (System.nanoTime() - startNanos));

@@ -1,9 +1,7 @@
 package dev.tideline.cli.files;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
-import dev.tideline.server.copy.ColumnMapping;
 import dev.tideline.server.copy.RecordBatches;
 import dev.tideline.server.copy.RecordReader;
 import dev.tideline.sql.Statement.CopyFormat;
@@ -26,23 +24,22 @@ final class CsvFiles {
 
     private CsvFiles() {}
 
-    static void read(Path file, String table, List<Column> columns, Optional<Boolean> header, Consumer<Batch> out)
-            throws IOException {
+    static void read(Path file, FileColumns columns, Optional<Boolean> header, Consumer<Batch> out) throws IOException {
         List<String> first = firstLine(file);
         boolean hasHeader = header.orElseGet(() -> namesColumns(first, columns));
-        ColumnMapping mapping = DataFiles.byName(file, table, columns, hasHeader ? first : List.of());
+        if (first.isEmpty()) {
+            return;
+        }
+        FileColumns.Reading reading = hasHeader ? columns.byName(first, out) : columns.byPosition(first.size(), out);
         try (InputStream in = open(file)) {
-            new RecordBatches(new RecordReader(in, FORMAT), mapping, file.toString()).readAll(hasHeader, out);
+            new RecordBatches(new RecordReader(in, FORMAT), reading.mapping(), file.toString())
+                    .readAll(hasHeader, reading.out());
         }
     }
 
     /** More than half is enough: a header with one misspelt name should be an error, not a row of data. */
-    private static boolean namesColumns(List<String> line, List<Column> columns) {
-        return 2
-                        * line.stream()
-                                .filter(name -> DataFiles.match(columns, name).isPresent())
-                                .count()
-                > line.size();
+    private static boolean namesColumns(List<String> line, FileColumns columns) {
+        return 2 * line.stream().filter(name -> columns.find(name).isPresent()).count() > line.size();
     }
 
     private static List<String> firstLine(Path file) throws IOException {

@@ -4,7 +4,6 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.server.copy.ColumnMapping;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,40 +21,29 @@ public final class DataFiles {
 
     private DataFiles() {}
 
-    /** Without {@code csvHeader}, a CSV file's first line decides whether it is a header. */
+    /**
+     * Without {@code csvHeader}, a CSV file's first line decides whether it is a header.
+     *
+     * @param warnings told of each column that the file does not give, and of each folder name that is not used
+     */
     public static void read(
-            Path file, String table, List<Column> columns, Optional<Boolean> csvHeader, Consumer<Batch> out)
+            Path file,
+            String table,
+            List<Column> tableColumns,
+            Optional<Boolean> csvHeader,
+            Consumer<String> warnings,
+            Consumer<Batch> out)
             throws IOException {
+        FileColumns columns = new FileColumns(file, table, tableColumns, warnings);
         if (isParquet(file)) {
-            ParquetFiles.read(file, table, columns, out);
+            ParquetFiles.read(file, columns, out);
             return;
         }
         try {
-            CsvFiles.read(file, table, columns, csvHeader, out);
+            CsvFiles.read(file, columns, csvHeader, out);
         } catch (ZipException | EOFException e) {
             String why = e instanceof ZipException ? e.getMessage() : "it ends too soon";
             throw new SqlException(SqlState.BAD_COPY_FORMAT, file + " is not a sound gzip file: " + why);
-        }
-    }
-
-    /** The table's column of that name: exactly, or else ignoring case. */
-    static Optional<String> match(List<Column> columns, String name) {
-        List<String> names = columns.stream().map(Column::name).toList();
-        return names.contains(name)
-                ? Optional.of(name)
-                : names.stream().filter(name.strip()::equalsIgnoreCase).findFirst();
-    }
-
-    static ColumnMapping byName(Path file, String table, List<Column> columns, List<String> names) {
-        try {
-            return ColumnMapping.of(
-                    table,
-                    columns,
-                    names.stream()
-                            .map(name -> match(columns, name).orElse(name))
-                            .toList());
-        } catch (SqlException e) {
-            throw new SqlException(e.state(), file + ": " + e.getMessage());
         }
     }
 

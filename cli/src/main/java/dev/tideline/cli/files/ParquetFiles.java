@@ -31,18 +31,15 @@ final class ParquetFiles {
         T take() throws IOException;
     }
 
-    static void read(Path file, String table, List<Column> columns, Consumer<Batch> out) throws IOException {
+    static void read(Path file, FileColumns columns, Consumer<Batch> out) throws IOException {
         InputFile input = InputFile.of(file);
         try (ParquetFileReader parquet = reading(file, () -> ParquetFileReader.open(input))) {
             FileSchema schema = parquet.getFileSchema();
             if (!schema.isFlatSchema()) {
                 throw SqlException.notSupported(file + ": a nested column");
             }
-            ColumnMapping mapping = DataFiles.byName(
-                    file,
-                    table,
-                    columns,
-                    schema.getColumns().stream().map(ColumnSchema::name).toList());
+            FileColumns.Reading target = columns.byName(
+                    schema.getColumns().stream().map(ColumnSchema::name).toList(), out);
             try (ColumnReaders readers = reading(file, () -> {
                 ParquetClaims.check(input, parquet.getFileMetaData());
                 return parquet.buildColumnReaders(ColumnProjection.all())
@@ -51,7 +48,7 @@ final class ParquetFiles {
             })) {
                 for (long before = 0; reading(file, readers::nextBatch); before += readers.getRecordCount()) {
                     long rowsBefore = before;
-                    out.accept(reading(file, () -> convert(readers, mapping, file, rowsBefore)));
+                    target.out().accept(reading(file, () -> convert(readers, target.mapping(), file, rowsBefore)));
                 }
             }
         }

@@ -67,6 +67,53 @@ class LoadCommandTest extends SharedCluster {
     }
 
     @Test
+    void foldersNamedAsHiveNamesThemGiveTheirColumns() throws Exception {
+        String rows = """
+                SELECT * FROM (VALUES (1, DATE '2026-01-01', 'a/b=c: 100%+é'), (2, DATE '2026-01-02', 'plain'), (3, NULL, 'plain'))
+                v (id, day, depot)""";
+        Path lake = write(rows, "lake", "FORMAT parquet, PARTITION_BY (day, depot)");
+        Files.createFile(lake.resolve("_SUCCESS"));
+        file("lake/_temporary/day=2026-01-01/depot=x/half.csv", "9\n");
+        file("lake/DAY=__HIVE_DEFAULT_PARTITION__/depot=__HIVE_DEFAULT_PARTITION__/bare.csv", "4\n");
+        Path single = file("other/day=2026-01-05/depot=50% a+b/named.csv", "id\n5\n");
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE lake (day DATE, id INTEGER NOT NULL, depot TEXT) PARTITION BY HASH (day) PARTITIONS 4");
+        Finished load = load("lake", lake, single);
+        assertThat(load.errors()).isEmpty();
+        assertThat(CLUSTER.query(1, "SELECT id, day, depot FROM lake ORDER BY id"))
+                .containsExactly(
+                        "1|2026-01-01|a/b=c: 100%+é",
+                        "2|2026-01-02|plain", "3|NULL|plain", "4|NULL|NULL", "5|2026-01-05|50% a+b");
+    }
+
+    @Test
+    void aFolderThatCannotBeTrustedSavesNothing() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE dated (id INTEGER, day DATE NOT NULL)");
+        assertThat(load("dated", file("a/day=soon/x.csv", "1\n")).errors()).contains("the folder for column day");
+        assertThat(load("dated", file("b/day=__HIVE_DEFAULT_PARTITION__/x.csv", "1\n"))
+                        .errors())
+                .contains("not-null");
+        file("delta/day=2026-01-01/x.csv", "1\n");
+        file("delta/_delta_log/0.json", "{}");
+        assertThat(load("dated", folder.resolve("delta")).errors()).contains("_delta_log");
+        assertThat(CLUSTER.query(1, "SELECT count(*) FROM dated")).containsExactly("0");
+    }
+
+    @Test
+    void aColumnThatNothingGivesIsNamed() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE sparse (id INTEGER, day DATE)");
+        Finished load = load(
+                "sparse",
+                write("SELECT 1 AS id", "one.parquet", "FORMAT parquet"),
+                file("date=2026-01-01/two.csv", "id\n2\n"));
+        assertThat(load.exitCode()).isZero();
+        assertThat(load.errors())
+                .contains("Column \"day\" is not given, so it is NULL", "one.parquet and 1 more", "date=... is ignored")
+                .hasLineCount(2);
+    }
+
+    @Test
     void aRepeatedLoadIdAddsNothing() throws Exception {
         CLUSTER.execute(0, "CREATE TABLE repeated (id INTEGER)");
         String file = csv("1\n2\n").toString();
@@ -89,6 +136,11 @@ class LoadCommandTest extends SharedCluster {
         return Finished.tideline(
                 Stream.concat(command.stream(), Stream.of(files).map(Path::toString))
                         .toArray(String[]::new));
+    }
+
+    private Path file(String name, String content) throws IOException {
+        Files.createDirectories(folder.resolve(name).getParent());
+        return Files.writeString(folder.resolve(name), content);
     }
 
     private Path csv(String content) throws IOException {

@@ -65,7 +65,7 @@ final class Sample {
         Files.write(file, content);
         long[] rows = {0};
         try (var _ = new Allocation()) {
-            DataFiles.read(file, "sample", COLUMNS, Optional.empty(), batch -> {
+            DataFiles.read(file, "sample", COLUMNS, Optional.empty(), _ -> {}, batch -> {
                 for (int column = 0; column < COLUMNS.size(); column++) {
                     for (int row = 0; row < Math.min(batch.size(), 20); row++) {
                         if (!batch.column(column).isNull(row)) {

@@ -1,0 +1,57 @@
+package dev.tideline.cli.files;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.text.ValueText;
+import dev.tideline.server.copy.ColumnMapping;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The values that Hive, Spark and DuckDB keep in the names of a file's folders, as in {@code day=2026-01-01/}. */
+final class FolderColumns {
+    private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
+
+    /** DuckDB's spelling. In a text column it might be the word, so there it is taken as written. */
+    static final String DUCKDB_NULL = "NULL";
+
+    private FolderColumns() {}
+
+    /** Each name with its value, both unescaped. Of two folders with one name, the inner counts. */
+    static Map<String, String> of(Path file) {
+        Map<String, String> values = new LinkedHashMap<>();
+        for (Path folder : file.toAbsolutePath().normalize().getParent()) {
+            String[] parts = folder.toString().split("=", 2);
+            if (parts.length == 2 && !parts[0].isEmpty()) {
+                values.put(unescape(parts[0]), unescape(parts[1]));
+            }
+        }
+        return values;
+    }
+
+    /** Boxed as the column's layout says. */
+    static Object value(Path file, Column column, String text) {
+        try {
+            if (!text.equals(HIVE_NULL)
+                    && (!text.equals(DUCKDB_NULL) || column.type().equals(Type.TEXT))) {
+                return ValueText.parse(column.type(), text);
+            }
+            if (!column.nullable()) {
+                throw ColumnMapping.nullNotAllowed();
+            }
+            return null;
+        } catch (SqlException e) {
+            throw new SqlException(
+                    e.state(), "%s, the folder for column %s: %s".formatted(file, column.name(), e.getMessage()));
+        }
+    }
+
+    /** Unlike in a web form, a plus is a plus, and so is a percent sign that begins no escape. */
+    private static String unescape(String text) {
+        return URLDecoder.decode(
+                text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), StandardCharsets.UTF_8);
+    }
+}
