@@ -24,6 +24,8 @@ public final class Connections {
         Properties properties = new Properties();
         properties.setProperty("user", user(uri));
         properties.setProperty("password", password(uri));
+        // The driver sends this machine's zone, under which now() would be refused.
+        properties.setProperty("options", "-c TimeZone=UTC");
         properties.setProperty("sslmode", sslMode(uri));
         properties.setProperty("channelBinding", needsBinding(uri) ? "require" : "prefer");
         String options = uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery();

@@ -1,6 +1,7 @@
 package dev.tideline.sql;
 
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Tokens;
 import java.util.ArrayList;
@@ -48,17 +49,42 @@ final class CopyStatements {
             if (!OPTIONS.contains(option.name())) {
                 throw SqlException.notSupported("The COPY option " + option.name());
             }
-            options.put(option.name(), option);
+            if (options.put(option.name(), option) != null) {
+                throw new SqlException(SqlState.SYNTAX_ERROR, "conflicting or redundant options");
+            }
         }
         boolean csv = orElse(options, "format", "text").choose("csv", "text");
         Option quote = orElse(options, "quote", "\"");
-        return new Statement.CopyFormat(
+        if (!csv && (options.containsKey("quote") || options.containsKey("escape"))) {
+            throw SqlException.notSupported("QUOTE or ESCAPE in any format but CSV");
+        }
+        return unambiguous(new Statement.CopyFormat(
                 csv,
                 orElse(options, "header", "false").isOn(),
                 orElse(options, "delimiter", csv ? "," : "\t").character(),
                 orElse(options, "null", csv ? "" : "\\N").value(),
                 quote.character(),
-                orElse(options, "escape", quote.value()).character());
+                orElse(options, "escape", quote.value()).character()));
+    }
+
+    /** Refuses a format in which a field's end, a quote or a NULL could be mistaken for another. */
+    private static Statement.CopyFormat unambiguous(Statement.CopyFormat format) {
+        String reserved = format.csv() ? String.valueOf(format.quote()) : "\\.abcdefghijklmnopqrstuvwxyz0123456789";
+        if (reserved.indexOf(format.delimiter()) >= 0) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER, "COPY delimiter cannot be \"" + format.delimiter() + "\"");
+        }
+        if (format.nullText()
+                .chars()
+                .anyMatch(character -> character == format.delimiter()
+                        || character == '\n'
+                        || character == '\r'
+                        || format.csv() && character == format.quote())) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER,
+                    "COPY's NULL text cannot hold the delimiter, the quote or a line break");
+        }
+        return format;
     }
 
     private static List<Option> olderOptions(Tokens tokens) {

@@ -36,6 +36,7 @@ public final class Planner {
     /**
      * @param now the one moment that now() gives, in every attempt at every piece of the query
      * @param seed likewise decides every value of random()
+     * @param timeZone the session's, as the client spelled it
      */
     public record Context(
             java.util.function.Function<String, Optional<Table>> tables,
@@ -44,11 +45,20 @@ public final class Planner {
             List<Parameter> parameters,
             String user,
             Instant now,
-            long seed) {
+            long seed,
+            String timeZone) {
         /** Where no views or aggregates have been created. */
         public Context(
                 java.util.function.Function<String, Optional<Table>> tables, List<Parameter> parameters, Instant now) {
-            this(tables, _ -> Optional.empty(), _ -> Optional.empty(), parameters, "tideline", now, now.toEpochMilli());
+            this(
+                    tables,
+                    _ -> Optional.empty(),
+                    _ -> Optional.empty(),
+                    parameters,
+                    "tideline",
+                    now,
+                    now.toEpochMilli(),
+                    "UTC");
         }
     }
 
@@ -136,7 +146,7 @@ public final class Planner {
                 lookups,
                 parameters::term,
                 parameters.lackValues(),
-                new Library(context.user(), context.now(), folder),
+                new Library(context.user(), context.now(), context.timeZone(), folder),
                 context.seed(),
                 folder);
     }

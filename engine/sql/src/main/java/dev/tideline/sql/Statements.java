@@ -179,8 +179,13 @@ public final class Statements {
         if (!tokens.accept("=") && !tokens.accept("to") && !name.equals("timezone")) {
             throw tokens.peek().syntaxError();
         }
-        if (tokens.accept("default")) {
+        if (tokens.accept("default") || name.equals("timezone") && tokens.accept("local")) {
             return new Statement.ResetSetting(name, local);
+        }
+        if (name.equals("timezone") && tokens.accept("interval")) {
+            String offset = tokens.string();
+            tokens.accept("hour", "to", "minute");
+            return new Statement.SetSetting(name, offset, local);
         }
         List<String> values = new ArrayList<>();
         do {
@@ -216,6 +221,9 @@ public final class Statements {
             count = Statement.Fetch.ALL;
         } else if (tokens.peek().kind() == Token.Kind.NUMBER) {
             count = tokens.integer();
+            if (count == 0) {
+                throw SqlException.notSupported("Fetching the current row again");
+            }
         } else if (Stream.of("prior", "first", "last", "absolute", "relative", "backward", "-")
                 .anyMatch(tokens::sees)) {
             throw SqlException.notSupported("Fetching in any direction but forward");

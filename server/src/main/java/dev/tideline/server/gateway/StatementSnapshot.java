@@ -39,6 +39,7 @@ final class StatementSnapshot implements AutoCloseable {
     private final Interruption interruption;
     private final String user;
     private final WriteSet changes;
+    private final String timeZone;
     private PinnedSnapshot pinned;
     private CatalogState committed;
 
@@ -50,6 +51,7 @@ final class StatementSnapshot implements AutoCloseable {
         this.storage = storage;
         this.interruption = caller.interruption();
         this.user = caller.account().name();
+        this.timeZone = caller.settings().timeZone();
     }
 
     Planner.Context context(Request request) {
@@ -62,7 +64,8 @@ final class StatementSnapshot implements AutoCloseable {
                 request.parameters(),
                 user,
                 Instant.now(),
-                ThreadLocalRandom.current().nextLong());
+                ThreadLocalRandom.current().nextLong(),
+                timeZone);
     }
 
     Optional<Table> table(String name) {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Every setting, with its first value, and a check that returns a new value's proper form or refuses it. */
 enum Setting {
@@ -33,7 +34,7 @@ enum Setting {
     // Drivers set or read these. Each either changes nothing here, or is held to the one value that is true.
     CLIENT_MIN_MESSAGES("client_min_messages", "notice", UnaryOperator.identity()),
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", oneOf("1", "2", "3")),
-    SEARCH_PATH("search_path", "public", UnaryOperator.identity()),
+    SEARCH_PATH("search_path", "public", Setting::checkSearchPath),
     LOCK_TIMEOUT("lock_timeout", "0", Setting::checkDuration),
     PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256", oneOf("scram-sha-256")),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", oneOf("63")),
@@ -42,8 +43,9 @@ enum Setting {
     SERVER_ENCODING("server_encoding", "UTF8", oneOf("UTF8")),
     CLIENT_ENCODING("client_encoding", "UTF8", Setting::checkEncoding),
     DATE_STYLE("DateStyle", "ISO, MDY", Setting::checkDateStyle),
-    INTERVAL_STYLE("IntervalStyle", "postgres", UnaryOperator.identity()),
-    TIME_ZONE("TimeZone", "UTC", _ -> "UTC"),
+    INTERVAL_STYLE("IntervalStyle", "postgres", Setting::checkIntervalStyle),
+    /** Drivers send their machine's, and must get in. The planner refuses what a zone other than UTC would change. */
+    TIME_ZONE("TimeZone", "UTC", Setting::checkTimeZone),
     INTEGER_DATETIMES("integer_datetimes", "on", oneOf("on")),
     STANDARD_STRINGS("standard_conforming_strings", "on", oneOf("on")),
     APPLICATION_NAME("application_name", "", UnaryOperator.identity());
@@ -58,6 +60,8 @@ enum Setting {
 
     private static final int MAX_LOAD_ID_LENGTH = 256;
     private static final Pattern DURATION = Pattern.compile("\\s*(\\d+(?:\\.\\d*)?|\\.\\d+)\\s*(us|ms|s|min|h|d|)\\s*");
+    private static final Pattern ISO_STYLE = Pattern.compile("\\s*ISO\\s*(?:[,\\s]\\s*(MDY|DMY|YMD)\\s*)?");
+    private static final Pattern ZONE = Pattern.compile("[\\w/+:.,<>-]{1,255}");
     private static final Map<String, Double> MILLIS_PER_UNIT =
             Map.of("us", 1e-3, "", 1.0, "ms", 1.0, "s", 1e3, "min", 6e4, "h", 3.6e6, "d", 8.64e7);
 
@@ -139,9 +143,36 @@ enum Setting {
         return "UTF8";
     }
 
+    /** The order of day and month matters only to dates that are not written the ISO way, and those are refused. */
     private static String checkDateStyle(String value) {
-        require(value.toUpperCase(Locale.ROOT).startsWith("ISO"), "only ISO is supported");
-        return "ISO, MDY";
+        Matcher style = ISO_STYLE.matcher(value.toUpperCase(Locale.ROOT));
+        if (!style.matches()) {
+            throw SqlException.notSupported("A DateStyle other than ISO");
+        }
+        return "ISO, " + (style.group(1) == null ? "MDY" : style.group(1));
+    }
+
+    private static String checkIntervalStyle(String value) {
+        if (!value.equalsIgnoreCase("postgres")) {
+            throw SqlException.notSupported("An IntervalStyle other than postgres");
+        }
+        return "postgres";
+    }
+
+    /** A bare name always means a table in public. As in PostgreSQL, a schema that does not exist is passed over. */
+    private static String checkSearchPath(String value) {
+        List<String> schemas = Stream.of(value.split(","))
+                .map(schema -> schema.strip().replace("\"", "").toLowerCase(Locale.ROOT))
+                .toList();
+        if (!schemas.contains("public") || schemas.contains("system") || schemas.contains("information_schema")) {
+            throw SqlException.notSupported("A search_path without public, or with system or information_schema,");
+        }
+        return value;
+    }
+
+    private static String checkTimeZone(String value) {
+        require(ZONE.matcher(value).matches(), "expected a zone such as UTC or Europe/Berlin");
+        return value;
     }
 
     private static void require(boolean condition, String otherwise) {

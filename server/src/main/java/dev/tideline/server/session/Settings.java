@@ -36,6 +36,9 @@ public final class Settings {
                 for (Matcher option = OPTION.matcher(value); option.find(); ) {
                     startWith(option.group(1).replace('-', '_'), option.group(2).replaceAll("\\\\(.)", "$1"));
                 }
+                if (!OPTION.matcher(value).replaceAll("").isBlank()) {
+                    throw SqlException.notSupported("A start-up option other than -c name=value");
+                }
             } else {
                 startWith(name, value);
             }
@@ -59,6 +62,10 @@ public final class Settings {
 
     public double taskFailureRate() {
         return Double.parseDouble(values.get(Setting.TASK_FAILURE_RATE));
+    }
+
+    public String timeZone() {
+        return values.get(Setting.TIME_ZONE);
     }
 
     /** Zero if the client wants no reports. */

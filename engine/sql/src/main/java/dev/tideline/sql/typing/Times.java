@@ -40,10 +40,12 @@ final class Times {
             .toList();
 
     private final Literal now;
+    private final SessionZone zone;
     private final UnaryOperator<Expression> folder;
 
     /** Every clock stands still at one moment, which travels in the plan as a literal. */
-    Times(Instant now, UnaryOperator<Expression> folder) {
+    Times(Instant now, SessionZone zone, UnaryOperator<Expression> folder) {
+        this.zone = zone;
         this.now = new Literal(ChronoUnit.MICROS.between(Instant.EPOCH, now), Type.TIMESTAMP);
         this.folder = folder;
     }
@@ -56,6 +58,7 @@ final class Times {
         TypedExpression first = arguments.isEmpty() ? null : arguments.getFirst();
         TypedExpression last = arguments.isEmpty() ? null : arguments.getLast();
         if (CLOCKS.contains(name) && first == null) {
+            zone.requireUtc(name);
             return TypedExpression.of(now);
         }
         if (name.equals("make_interval") && arguments.size() <= UNITS.size()) {
@@ -75,14 +78,16 @@ final class Times {
                 yield TypedExpression.of(
                         new Call(Function.TO_CHAR, List.of(time(name, first), literal(last, name)), Type.TEXT));
             }
-            case "to_date/2" -> call("to_timestamp", arguments).map(time -> Coercions.cast(time, Type.DATE));
-            case "to_timestamp/2" ->
-                TypedExpression.of(new Call(
-                        Function.TO_TIMESTAMP,
-                        List.of(as(Type.TEXT, name, first), literal(last, name)),
-                        Type.TIMESTAMP));
-            case "to_timestamp/1" ->
-                plusUnits(TypedExpression.of(new Literal(0L, Type.TIMESTAMP)), arguments, List.of(UNITS.getLast()));
+            case "to_date/2" -> read(name, first, last).map(time -> Coercions.cast(time, Type.DATE));
+            case "to_timestamp/2" -> {
+                zone.requireUtc(name);
+                yield read(name, first, last);
+            }
+            case "to_timestamp/1" -> {
+                zone.requireUtc(name);
+                yield plusUnits(
+                        TypedExpression.of(new Literal(0L, Type.TIMESTAMP)), arguments, List.of(UNITS.getLast()));
+            }
             case "make_timestamp/6" -> makeTimestamp(arguments);
             case "date_bin/3" -> bin(first, time(name, arguments.get(1)), time(name, last));
             case "justify_hours/1" -> TypedExpression.of(Intervals.justifyHours(Intervals.of(first)));
@@ -92,7 +97,15 @@ final class Times {
         };
     }
 
+    private TypedExpression read(String function, TypedExpression text, TypedExpression pattern) {
+        return TypedExpression.of(new Call(
+                Function.TO_TIMESTAMP,
+                List.of(as(Type.TEXT, function, text), literal(pattern, function)),
+                Type.TIMESTAMP));
+    }
+
     private TypedExpression today() {
+        zone.requireUtc("Today's date");
         return TypedExpression.of(new Literal(Math.floorDiv((long) now.value(), Interval.DAY), Type.DATE));
     }
 
@@ -161,7 +174,22 @@ final class Times {
         if (Intervals.is(source)) {
             return unit == null ? TypedExpression.of(new Literal(null, type)) : Intervals.extract(unit, source.value());
         }
+        if ("epoch".equals(unit) && truncatesDate(source.value())) {
+            zone.requireUtc("The epoch of a truncated date");
+        }
         return TypedExpression.of(byUnit(Function.EXTRACT, unit, time("extract", source), type));
+    }
+
+    /** PostgreSQL takes such a date as midnight in the session's zone. The clock reads the same in any, but not the epoch. */
+    private static boolean truncatesDate(Expression expression) {
+        if (!(expression instanceof Call call)) {
+            return false;
+        }
+        boolean truncates = call.function() == Function.DATE_TRUNC
+                && call.arguments().getLast() instanceof Call cast
+                && cast.function() == Function.CAST
+                && cast.arguments().getFirst().type().equals(Type.DATE);
+        return truncates || call.arguments().stream().anyMatch(Times::truncatesDate);
     }
 
     private static Expression byUnit(Function function, String unit, Expression time, Type type) {

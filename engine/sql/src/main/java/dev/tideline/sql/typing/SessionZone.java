@@ -1,0 +1,20 @@
+package dev.tideline.sql.typing;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import java.util.regex.Pattern;
+
+/** The session's time zone. Only UTC exists here, so under any other, whatever the zone would change is refused. */
+record SessionZone(String name) {
+    private static final Pattern UTC =
+            Pattern.compile("(?i)(etc/)?(utc|uct|gmt|z|zulu|universal|greenwich)?([+-]?0{1,2}(:?00){0,2})?");
+
+    void requireUtc(String feature) {
+        if (!UTC.matcher(name).matches()) {
+            throw new SqlException(
+                    SqlState.NOT_SUPPORTED,
+                    "%s depends on the session's time zone, which is %s, and only UTC is supported. Run SET TIME ZONE 'UTC' first."
+                            .formatted(feature, name));
+        }
+    }
+}

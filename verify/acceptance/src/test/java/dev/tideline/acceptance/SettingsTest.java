@@ -1,0 +1,92 @@
+package dev.tideline.acceptance;
+
+import static dev.tideline.acceptance.TestCluster.assertFails;
+import static dev.tideline.acceptance.TestCluster.query;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.cli.client.Connections;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A setting or an option that could change an answer is obeyed or refused, never ignored. */
+class SettingsTest extends SharedCluster {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "now()",
+                "current_timestamp",
+                "localtimestamp",
+                "clock_timestamp()",
+                "current_date",
+                "age(DATE '2026-01-01')",
+                "to_timestamp(0)",
+                "to_timestamp('2026-03-29 02:30', 'YYYY-MM-DD HH24:MI')",
+                "extract(epoch FROM date_trunc('month', DATE '2026-01-02'))"
+            })
+    void whatAZoneWouldChangeIsRefusedUnderAnyButUtc(String value) throws SQLException {
+        try (Connection connection = connectWith("-c TimeZone=Europe/Berlin")) {
+            assertFails("0A000", () -> query(connection, "SELECT " + value));
+            for (String zone : new String[] {"'Etc/UTC'", "'GMT-00:00'", "0", "INTERVAL '+00:00' HOUR TO MINUTE"}) {
+                connection.createStatement().execute("SET TIME ZONE " + zone);
+                assertThat(query(connection, "SELECT " + value)).hasSize(1);
+            }
+            for (String zone : new String[] {"'Asia/Tokyo'", "'GMT+00:30'", "-10", "LOCAL"}) {
+                connection.createStatement().execute("SET TIME ZONE " + zone);
+                assertFails("0A000", () -> query(connection, "SELECT " + value));
+            }
+        }
+    }
+
+    @Test
+    void aClientInAnotherZoneCanDoAllElse() throws SQLException {
+        try (Connection connection = connectWith("-c TimeZone=Asia/Tokyo")) {
+            assertThat(query(connection, "SHOW timezone")).containsExactly("Asia/Tokyo");
+            assertThat(query(connection, """
+                    SELECT extract(epoch FROM TIMESTAMP '1970-01-02'), date_trunc('month', DATE '2026-01-02')::date,
+                        to_date('2026-01-02', 'YYYY-MM-DD')""")).containsExactly("86400.000000|2026-01-01|2026-01-02");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            0A000; SET search_path = archive
+            0A000; SET search_path = system, public
+            0A000; SET search_path = ''
+            0A000; SET IntervalStyle = iso_8601
+            0A000; SET DateStyle = 'ISO, German'
+            0A000; SELECT set_config('search_path', 'archive', false)
+            0A000; FETCH 0 FROM c
+            0A000; COPY (SELECT 1) TO STDOUT (QUOTE '|')
+            42601; COPY (SELECT 1) TO STDOUT (FORMAT csv, FORMAT text)
+            22023; COPY (SELECT 1) TO STDOUT (FORMAT csv, DELIMITER '"')
+            22023; COPY (SELECT 1) TO STDOUT (DELIMITER 'n')
+            22023; COPY (SELECT 1) TO STDOUT (FORMAT csv, NULL 'a,b')
+            """)
+    void whatCannotBeObeyedIsRefused(String state, String statement) {
+        assertFails(state, () -> CLUSTER.execute(0, statement));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-c search_path=archive", "-c IntervalStyle=sql_standard", "-e"})
+    void soIsItOnConnecting(String options) {
+        assertFails("0A000", () -> connectWith(options).close());
+    }
+
+    @Test
+    void whatChangesNothingIsKept() throws SQLException {
+        try (Connection connection = connectWith("-c DateStyle=ISO,DMY")) {
+            connection.createStatement().execute("SET search_path = \"$user\", archive, public, pg_catalog");
+            assertThat(query(connection, "SHOW DateStyle")).containsExactly("ISO, DMY");
+        }
+    }
+
+    private static Connection connectWith(String options) throws SQLException {
+        return Connections.open(CLUSTER.url(0) + "?options=" + URLEncoder.encode(options, StandardCharsets.UTF_8));
+    }
+}
