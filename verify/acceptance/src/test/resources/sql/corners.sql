@@ -101,3 +101,7 @@ SELECT id, (SELECT count(*) FROM c i WHERE atan2(o.z, -1) < i.id) FROM (SELECT i
 SELECT id, (SELECT min(i.id || ' ' || o.z::text) FROM c i) FROM (SELECT id, ((id % 3 - 1)::float8 * (id % 2))::real AS z FROM c) o
 SELECT id, (SELECT count(*) FROM c i WHERE i.id = o.z + 1) FROM (SELECT id, nullif(id % 4 - 1, 2)::float8 * 0 AS z FROM c) o
 SELECT id, (SELECT max((SELECT min(j.id || o.z::text) FROM c j WHERE j.id > i.id)) FROM c i) FROM (SELECT id, (id % 3 - 1)::float8 * 0 AS z FROM c) o
+
+-- Clauses that would be ignored, if they were accepted.
+SELECT lag(DISTINCT id) OVER (ORDER BY id) FROM a
+SELECT 1 FROM a NATURAL JOIN a other USING (id)

@@ -63,6 +63,7 @@ class SettingsTest extends SharedCluster {
             0A000; SELECT set_config('search_path', 'archive', false)
             0A000; FETCH 0 FROM c
             0A000; COPY (SELECT 1) TO STDOUT (QUOTE '|')
+            0A000; COPY (SELECT 1) TO STDOUT (FORMAT csv, FORCE_QUOTE *)
             42601; COPY (SELECT 1) TO STDOUT (FORMAT csv, FORMAT text)
             22023; COPY (SELECT 1) TO STDOUT (FORMAT csv, DELIMITER '"')
             22023; COPY (SELECT 1) TO STDOUT (DELIMITER 'n')

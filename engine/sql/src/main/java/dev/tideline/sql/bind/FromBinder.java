@@ -149,6 +149,9 @@ final class FromBinder {
     private Source join(SqlJoin join, Block left, Names leftNames, Source right) {
         Names both = leftNames.plus(right.names());
         JoinType type = join.getJoinType();
+        if (join.isNatural() && join.getCondition() != null) {
+            throw Syntax.syntaxError("a NATURAL join cannot have ON or USING");
+        }
         if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {
             return joinUsing(join, left, leftNames, right);
         }

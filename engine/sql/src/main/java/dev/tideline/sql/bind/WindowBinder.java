@@ -59,6 +59,9 @@ final class WindowBinder {
         Frame frame = frames.frame(step);
         SqlCall call = over.operand(0);
         if (!AggregateCalls.isAggregate(call, scope.binding())) {
+            if (call.getFunctionQuantifier() != null) {
+                throw SqlException.notSupported("DISTINCT or ALL in a call of " + Syntax.functionName(call));
+            }
             return function(
                     Syntax.functionName(call),
                     call.getOperandList().stream().map(binder::term).toList(),

@@ -50,6 +50,7 @@ public final class RareForms {
                     "This form of CREATE TABLE",
                     "\\^ create table .*(\\) (with|inherits|using|tablespace|as)|\\( \\)|collate|with (no )?data|partition of|hash \\( [^()]*\\) \\$)"),
             new Form("WITH CHECK OPTION", "check option"),
+            new Form("A COPY option that lists columns", "\\^ copy .*(force_\\w+|force (quote|null|not))"),
             new Form("An alias in INSERT", "\\^ insert into \\S+ (as|overriding)"),
             new Form("This command", "\\^ (analyse|load|import|reassign|security|discard (plans|temp\\w*|sequences))"),
             new Form("This form of SET", "\\^ set (session |local )?(role|authorization|schema|names|constraints)"),

@@ -21,7 +21,8 @@ final class Vocabulary {
             unbounded preceding,unbounded following""");
 
     private static final List<String[]> UNSUPPORTED_PHRASES = phrases("""
-            from only,join only,at time zone,with ties,with ordinality,on conflict,limit null,using <,using >,\
+            from only,join only,fetch first row with,fetch next row with,overriding system,overriding user,\
+            at time zone,with ties,with ordinality,on conflict,limit null,using <,using >,\
             groups between,groups unbounded,exclude current,exclude group,exclude ties""");
     static final Set<String> UNSUPPORTED_WORDS =
             Set.of("array", "collate", "for", "into", "overlaps", "tablesample", "default", "returning");
@@ -54,6 +55,9 @@ final class Vocabulary {
                         || tokens.peek(2).kind() == Kind.SYMBOL
                                 && !tokens.peek(2).is(")"))) {
             throw SqlException.notSupported("A LIMIT or OFFSET that is not a plain number or parameter");
+        }
+        if (word.equals("only") && tokens.peek(-1).is(",")) {
+            throw SqlException.notSupported("ONLY");
         }
         for (String[] phrase : UNSUPPORTED_PHRASES) {
             if (tokens.sees(phrase)) {
