@@ -67,6 +67,9 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Fuzzing queries](fuzzing-queries.md): an exact reference, shrunken nodes, five bugs, and the planted ones that it missed.
 - [The corners of the grammar](corners-of-the-grammar.md): where queries were misread without an error.
 - [Views, intervals and chance](views-intervals-and-chance.md): `random()` that survives retries, and four more features that needed no new operator.
+- [The types of sums](the-types-of-sums.md): PostgreSQL's types in 38 digits, and comparisons that cannot overflow.
+- [Two answers that depended on timing](answers-that-depended-on-timing.md): NaN under `USING KEY`, and a product that met its zero too late.
+- [Obeyed or refused](obeyed-or-refused.md): time zones, ignored settings, and columns in folder names.
 - [The wire protocol](wire-protocol.md): speaking PostgreSQL without losing "early" or "final".
 - [A catalog of views](a-catalog-of-views.md): what tools ask of `pg_catalog`, and how the shell hears of progress.
 - [Measuring each step](measuring-each-step.md): counts that pass through the ledger, hints that are certified, and a console without libraries.

@@ -1,5 +1,7 @@
 # Windows, percentiles and best-per-key recursion, from what was there
 
+How `USING KEY` is checked has since been replaced: see [Two answers that depended on timing](answers-that-depended-on-timing.md).
+
 ## The problem
 Analysts write "the latest event of each shipment", running totals and medians. Each could be an operator with its own rules for waiting, its own
 proofs and its own state. We wanted as few new things as possible beneath the certifier.
