@@ -4,12 +4,12 @@ import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.dataflow.execution.GatewayOperators;
+import dev.tideline.dataflow.execution.Replanning;
 import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.host.Host;
-import dev.tideline.dataflow.layout.Layout;
-import dev.tideline.dataflow.layout.Surprises;
 import dev.tideline.dataflow.measure.Analysis;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
@@ -17,15 +17,18 @@ import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.schedule.FailureDetector;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.worker.Worker;
-import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.physical.PhysicalPlan;
+import dev.tideline.plan.placement.Capacity;
+import dev.tideline.plan.placement.LargeSteps;
+import dev.tideline.plan.placement.PhysicalPlanner;
 import java.util.HashSet;
 import java.util.Set;
 
 /**
  * One node's part in running queries. Start reading here.
  *
- * <p>On a client's gateway, {@code layout} cuts a certified plan into stages, and {@code gateway} runs
+ * <p>On a client's gateway, a certified plan becomes a physical one, {@code execution} cuts that into stages, and {@code gateway} runs
  * each stage as jobs and feeds their results through the last operators. For each job, {@code schedule}
  * hands splits to replicas, retries and hedges them, and counts each once in a ledger. On every
  * node, {@code worker} does those splits. The packages speak {@code protocol}, and reach the world only
@@ -57,7 +60,7 @@ public final class Engine {
     /** Likewise, under a number by which the nodes' logs name it. */
     public RunningQuery start(long number, Certificate certificate, Snapshot snapshot, QueryOptions options) {
         RunningQuery results = new RunningQuery(budget.child());
-        run(number, certificate, snapshot, options, results, Set.of());
+        run(number, certificate, snapshot, options, results, Replanning.Past.none());
         return results;
     }
 
@@ -68,7 +71,7 @@ public final class Engine {
             Snapshot snapshot,
             QueryOptions options,
             RunningQuery results,
-            Set<Plan> large) {
+            Replanning.Past past) {
         QueryId id = new QueryId(host.self(), number, host.random());
         host.control(() -> {
             running.add(id);
@@ -80,9 +83,20 @@ public final class Engine {
             running.remove(id);
             forget(id);
         });
-        Surprises surprises =
-                new Surprises(query, large, more -> run(number, certificate, snapshot, options, results, more));
-        query.start(() -> new Layout(query, snapshot, surprises).connect(certificate));
+        Replanning replanning =
+                new Replanning(query, past, more -> run(number, certificate, snapshot, options, results, more));
+        query.start(() -> GatewayOperators.run(
+                query, plan(certificate, snapshot, options.allBarriers(), past.large()), replanning));
+    }
+
+    /** How a query would run, unless one of its steps proved larger than was thought. */
+    public PhysicalPlan plan(Certificate certificate, Snapshot snapshot, boolean allBarriers) {
+        return plan(certificate, snapshot, allBarriers, LargeSteps.NONE);
+    }
+
+    private PhysicalPlan plan(Certificate certificate, Snapshot snapshot, boolean allBarriers, LargeSteps large) {
+        Capacity capacity = host.sizes().capacity(host.nodeCount());
+        return PhysicalPlanner.plan(certificate, snapshot, capacity, allBarriers, large);
     }
 
     /** Call on the control thread. */

@@ -73,6 +73,8 @@ public enum Function {
     INTERVAL_FIELD,
     /** A seed, then values that identify a row. Gives a double in [0, 1) that depends on nothing else. */
     RANDOM,
+    /** A literal number of partitions, then the values of a partition key. Gives the partition that they belong to. */
+    PARTITION_OF,
     /** A value, then whether it sorts descending and whether NULLs come first. Such texts, joined, sort as the rows do. */
     SORT_KEY,
 

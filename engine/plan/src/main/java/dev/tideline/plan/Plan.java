@@ -121,6 +121,12 @@ public sealed interface Plan {
             return columns;
         }
 
+        /** Whether its rows are the same in whatever order its input arrives. */
+        public boolean isRepeatable() {
+            return tieBreakers.size() == input.columns().size()
+                    || calls.stream().noneMatch(WindowCall::tellsPeersApart);
+        }
+
         /** The same window over an input whose columns are numbered differently. */
         public Window remap(Plan newInput, IntUnaryOperator newColumn) {
             return new Window(

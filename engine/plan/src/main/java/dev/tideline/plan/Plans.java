@@ -35,6 +35,21 @@ public final class Plans {
         };
     }
 
+    /** The same step, with only the columns of its inputs left beneath it. */
+    @SuppressWarnings("unchecked")
+    public static <T extends Plan> T detached(T step) {
+        List<Plan> inputs = new ArrayList<>(2);
+        for (Plan input : step.inputs()) {
+            inputs.add(new Plan.RemoteSource(inputs.size(), input.columns()));
+        }
+        return (T) withInputs(step, inputs);
+    }
+
+    /** Whether a step treats each row by itself. */
+    public static boolean isRowByRow(Plan step) {
+        return step instanceof Plan.Filter || step instanceof Plan.Project;
+    }
+
     /** Changes each direct input. Returns the very same plan if none changed. */
     public static Plan mapInputs(Plan plan, UnaryOperator<Plan> change) {
         List<Plan> inputs = new ArrayList<>(2);

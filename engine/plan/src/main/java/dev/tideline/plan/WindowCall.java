@@ -28,6 +28,16 @@ public sealed interface WindowCall {
         }
     }
 
+    /** Whether its values can depend on the order among rows that sort the same. */
+    default boolean tellsPeersApart() {
+        return switch (this) {
+            case Position position -> position.kind() == Position.Kind.ROW_NUMBER;
+            case Pick _ -> true;
+            case Total total ->
+                total.frame.start() instanceof Frame.Edge.Rows || total.frame.end() instanceof Frame.Edge.Rows;
+        };
+    }
+
     /** Renumbers the input columns. */
     default WindowCall remap(IntUnaryOperator newColumn) {
         return switch (this) {

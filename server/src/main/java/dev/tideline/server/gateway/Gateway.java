@@ -140,11 +140,13 @@ public final class Gateway implements Database {
         List<String> hints = Hints.of(plan, certifier);
         List<String> lines = explain.analyze()
                 ? analyze(queries.measure(request.text(), plan, view, caller), hints, explain.json())
-                : lines(
-                        new Explain(certifier.apply(plan), hints, _ -> Optional.empty()),
-                        Optional.empty(),
-                        explain.json());
+                : lines(unrun(certifier.apply(plan), hints, view, caller), Optional.empty(), explain.json());
         return Rows.of(PLAN_COLUMNS, lines.stream().map(List::of).toList());
+    }
+
+    private Explain unrun(Certificate certificate, List<String> hints, StatementSnapshot view, Caller caller) {
+        return new Explain(
+                certificate, Optional.of(queries.place(certificate, view, caller)), hints, _ -> Optional.empty());
     }
 
     private static List<String> analyze(Execution execution, List<String> hints, boolean json) {
@@ -153,7 +155,11 @@ public final class Gateway implements Database {
                 // Only the figures are wanted.
             }
             Rows.Running run = rows.running().orElseThrow();
-            Explain explain = new Explain(run.certificate(), hints, run.query().analysis()::figures);
+            Explain explain = new Explain(
+                    run.certificate(),
+                    Optional.of(run.query().plan()),
+                    hints,
+                    run.query().analysis()::figures);
             return lines(explain, Optional.of(execution.summary()), json);
         }
     }

@@ -6,6 +6,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.physical.PhysicalPlan;
 import dev.tideline.plan.rewrite.Rewriter;
 import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.queue.QuerySize;
@@ -37,6 +38,10 @@ final class Queries {
 
     Certificate certify(Plan plan, StatementSnapshot view, Caller caller) {
         return certify(plan, view, caller, false);
+    }
+
+    PhysicalPlan place(Certificate certificate, StatementSnapshot view, Caller caller) {
+        return engine.plan(certificate, view.taken(), caller.settings().allBarriers());
     }
 
     /** The execution takes over the view, and closes it however the query ends. */

@@ -71,7 +71,7 @@ public record Fold(
             case Term.Right(int word) -> text.append('r').append(word);
             case Term.Input(int word, boolean isDouble) ->
                 text.append(isDouble ? 'd' : 'i').append(word);
-            case Term.Apply(Operator operator, Term left, Term right) -> {
+            case Term.Apply(Opcode operator, Term left, Term right) -> {
                 text.append(operator);
                 write(left, text);
                 write(right, text);

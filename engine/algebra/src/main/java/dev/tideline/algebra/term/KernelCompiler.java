@@ -162,7 +162,7 @@ final class KernelCompiler {
                     code.checkcast((isDouble ? CD_double : CD_long).arrayType()).astore(slot);
                     return slot;
                 });
-            case Term.Apply(Operator _, Term left, Term right) ->
+            case Term.Apply(Opcode _, Term left, Term right) ->
                 List.of(left, right).forEach(this::unpackInputs);
             case Term.IfLess(Term left, Term right, Term then, Term otherwise) ->
                 List.of(left, right, then, otherwise).forEach(this::unpackInputs);
@@ -194,7 +194,7 @@ final class KernelCompiler {
                     code.laload();
                 }
             }
-            case Term.Apply(Operator operator, Term left, Term right) -> {
+            case Term.Apply(Opcode operator, Term left, Term right) -> {
                 int first = slotOf(left);
                 int second = slotOf(right);
                 code.lload(first).lload(second);
@@ -218,7 +218,7 @@ final class KernelCompiler {
         }
     }
 
-    private CodeBuilder apply(Operator operator) {
+    private CodeBuilder apply(Opcode operator) {
         return switch (operator) {
             case ADD -> code.ladd();
             case SUBTRACT -> code.lsub();

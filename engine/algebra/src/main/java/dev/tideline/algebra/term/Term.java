@@ -19,7 +19,7 @@ public sealed interface Term {
     /** A word of the row being lifted. Doubles are read as their bits. */
     record Input(int word, boolean isDouble) implements Term {}
 
-    record Apply(Operator operator, Term left, Term right) implements Term {}
+    record Apply(Opcode operator, Term left, Term right) implements Term {}
 
     /** {@code left < right ? then : otherwise}, comparing as signed numbers. */
     record IfLess(Term left, Term right, Term then, Term otherwise) implements Term {}
@@ -52,23 +52,23 @@ public sealed interface Term {
     }
 
     default Term plus(Term other) {
-        return new Apply(Operator.ADD, this, other);
+        return new Apply(Opcode.ADD, this, other);
     }
 
     default Term minus(Term other) {
-        return new Apply(Operator.SUBTRACT, this, other);
+        return new Apply(Opcode.SUBTRACT, this, other);
     }
 
     default Term times(Term other) {
-        return new Apply(Operator.MULTIPLY, this, other);
+        return new Apply(Opcode.MULTIPLY, this, other);
     }
 
     default Term timesHigh(Term other) {
-        return new Apply(Operator.MULTIPLY_HIGH, this, other);
+        return new Apply(Opcode.MULTIPLY_HIGH, this, other);
     }
 
     default Term and(Term other) {
-        return new Apply(Operator.AND, this, other);
+        return new Apply(Opcode.AND, this, other);
     }
 
     default Term and(long mask) {
@@ -76,11 +76,11 @@ public sealed interface Term {
     }
 
     default Term or(Term other) {
-        return new Apply(Operator.OR, this, other);
+        return new Apply(Opcode.OR, this, other);
     }
 
     default Term xor(Term other) {
-        return new Apply(Operator.XOR, this, other);
+        return new Apply(Opcode.XOR, this, other);
     }
 
     default Term not() {
@@ -88,15 +88,15 @@ public sealed interface Term {
     }
 
     default Term shiftLeft(Term bits) {
-        return new Apply(Operator.SHIFT_LEFT, this, bits);
+        return new Apply(Opcode.SHIFT_LEFT, this, bits);
     }
 
     default Term shiftRight(Term bits) {
-        return new Apply(Operator.SHIFT_RIGHT, this, bits);
+        return new Apply(Opcode.SHIFT_RIGHT, this, bits);
     }
 
     default Term shiftRightUnsigned(int bits) {
-        return new Apply(Operator.SHIFT_RIGHT_UNSIGNED, this, of(bits));
+        return new Apply(Opcode.SHIFT_RIGHT_UNSIGNED, this, of(bits));
     }
 
     /** All ones if this word is negative, else zero. */
@@ -105,6 +105,6 @@ public sealed interface Term {
     }
 
     default Term max(Term other) {
-        return new Apply(Operator.MAX, this, other);
+        return new Apply(Opcode.MAX, this, other);
     }
 }

@@ -6,7 +6,10 @@ import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
-import dev.tideline.plan.Plan;
+import dev.tideline.plan.physical.Distribution;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.OutputForm;
+import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +30,7 @@ record Combiners(List<Split> splits, int stripes, int cellsPerDistrict) {
     private static final long MOST_SLICE_BYTES = 64 << 10;
 
     /** Empty if reducers are better off fetching these pieces as they are. */
-    static Optional<Combiners> of(Query query, List<MapOutput> holdings, OutputSpec.Form form) {
+    static Optional<Combiners> of(Query query, List<MapOutput> holdings, OutputForm form) {
         long holders = holdings.stream()
                 .mapToInt(holding -> holding.held().node())
                 .distinct()
@@ -41,7 +44,7 @@ record Combiners(List<Split> splits, int stripes, int cellsPerDistrict) {
                 .computeIfAbsent(districtOf(holding, query, cellsPerDistrict), _ -> new ArrayList<>())
                 .add(holding));
         Volume whole = Volume.of(holdings);
-        if (!(form instanceof OutputSpec.Form.Partials) && whole.bytes() / holders / holders > MOST_SLICE_BYTES) {
+        if (!(form instanceof OutputForm.Partials) && whole.bytes() / holders / holders > MOST_SLICE_BYTES) {
             return Optional.empty();
         }
         long mostBytes = query.sizes().memory().mostReducerBytes();
@@ -57,7 +60,7 @@ record Combiners(List<Split> splits, int stripes, int cellsPerDistrict) {
             Volume volume = Volume.of(district.getValue());
             ReducerPlacement nodes =
                     ReducerPlacement.inCells(query, district.getKey() * cellsPerDistrict, cellsPerDistrict);
-            SplitData.Share share = new SplitData.Share(Job.SOURCE, district.getKey(), query.nodeCount());
+            SplitData.Share share = new SplitData.Share(Job.UNPLANNED, district.getKey(), query.nodeCount());
             for (int stripe = 0; stripe < stripes; stripe++) {
                 int from = Math.ceilDiv(stripe * Buckets.COUNT, stripes);
                 int to = Math.ceilDiv((stripe + 1) * Buckets.COUNT, stripes);
@@ -75,12 +78,12 @@ record Combiners(List<Split> splits, int stripes, int cellsPerDistrict) {
 
     /** What combiners do with pieces that were made in this way. */
     static Job job(OutputSpec madeAs, Job.Policy policy) {
-        OutputSpec.Form form = madeAs.form() instanceof OutputSpec.Form.Partials(var grouping)
-                ? new OutputSpec.Form.States(grouping)
+        OutputForm form = madeAs.form() instanceof OutputForm.Partials(var grouping)
+                ? new OutputForm.States(grouping)
                 : madeAs.form();
-        Plan unchanged = new Plan.RemoteSource(Job.SOURCE, List.of());
-        return new Job(
-                new Job.Source.Shuffle(false), unchanged, Map.of(), new OutputSpec(form, madeAs.route()), policy);
+        Operation rows = new Operation.Exchange(Distribution.ARBITRARY, form, false, List.of());
+        PlanFragment unchanged = new PlanFragment(Job.UNPLANNED, rows, List.of());
+        return new Job(unchanged, Job.Increment.PLAIN, Map.of(), new OutputSpec(form, madeAs.route()), policy);
     }
 
     /** Which combiners take a piece: it is their lot. */

@@ -31,7 +31,10 @@ public final class EdgeGathering {
     private StreamingJoin table;
     private Sink probe;
 
-    /** @param joined is never finished from here */
+    /**
+     * @param join has the edges on its left
+     * @param joined is never finished from here
+     */
     public EdgeGathering(Query query, Pipeline edges, Plan.Join join, Sink joined) {
         this.query = query;
         this.edges = edges;
@@ -75,8 +78,8 @@ public final class EdgeGathering {
         if (isHopeless() || !keep(batches)) {
             close();
         } else if (counted == edges.scanSplits().size()) {
-            table.right().finish();
-            probe = table.left();
+            table.left().finish();
+            probe = table.right();
         }
     }
 
@@ -89,7 +92,7 @@ public final class EdgeGathering {
     /** False unless the edges leave as much room again, for pieces on their way and rows still to be found. */
     private boolean keep(List<Batch> batches) {
         try (MemoryBudget spare = query.budget().child()) {
-            batches.forEach(table.right()::accept);
+            batches.forEach(table.left()::accept);
             spare.reserve(budget.usedBytes());
             return true;
         } catch (SqlException error) {

@@ -11,7 +11,8 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.Split;
-import dev.tideline.plan.Plan;
+import dev.tideline.plan.physical.OutputForm;
+import dev.tideline.plan.physical.PlanFragment;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -31,10 +32,10 @@ public final class Lookup implements Sink {
 
     /**
      * @param edges yields the table's side of the join, with a split for each site
-     * @param fragment joins those to input {@link Job#PARTNERS}, and makes the rows to pass on
+     * @param fragment joins those to the found rows, and makes the rows to pass on
      * @param partitionKey the found rows' columns that equal the table's partition key, if any do
      */
-    public record Route(Pipeline edges, Plan fragment, Optional<List<Integer>> partitionKey, int partitions) {}
+    public record Route(Pipeline edges, PlanFragment fragment, Optional<List<Integer>> partitionKey, int partitions) {}
 
     /** Each wave scans its sites anew, so a small one does not follow on the heels of one much larger than this. */
     private static final int FEW_SPLITS = 8;
@@ -179,10 +180,10 @@ public final class Lookup implements Sink {
         List<Split> splits =
                 Arrays.stream(numbers).mapToObj(flight.load.splits()::get).toList();
         Job job = new Job(
-                route.edges().source(),
                 route.fragment(),
+                Job.Increment.PLAIN,
                 flight.load.broadcasts(),
-                new OutputSpec(OutputSpec.Form.Rows.ALL, new OutputSpec.Route.Send(true)),
+                new OutputSpec(OutputForm.Rows.ALL, new OutputSpec.Route.Send(true)),
                 query.policy().forBriefJob());
         flight.wave = new Wave(query, job, splits, (rows, counted) -> land(flight, numbers, rows, counted), error -> {
             failed(error);

@@ -1,14 +1,13 @@
 package dev.tideline.dataflow.gateway;
 
 import dev.tideline.dataflow.protocol.TaskOutput;
-import dev.tideline.plan.Expression;
 
 /** Where a stage's accepted pieces go. Called on the control thread. */
 public interface OutputConsumer {
     void accept(Pass pass, TaskOutput piece, int[] counted);
 
-    /** The passes so far have given all the rows of the groups that meet this condition. */
-    default void settled(Expression condition) {}
+    /** Every row that these scanned splits add has been accepted. Only a stage that a seal follows says so. */
+    void merged(int[] scanSplits);
 
     /** Every split of every pass has been counted. */
     void finish();

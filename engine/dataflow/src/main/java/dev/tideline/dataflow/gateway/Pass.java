@@ -12,7 +12,7 @@ import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.schedule.StageScheduler;
-import dev.tideline.plan.Plan;
+import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -29,6 +29,11 @@ import java.util.stream.Stream;
 
 /** A pipeline over fixed ranges of its inputs. Nothing about it can change, so any of its splits can be done again. */
 public final class Pass {
+    /** Takes the pieces that the ledger accepts, with the splits that each counts for the first time. */
+    interface Pieces {
+        void accept(Pass pass, TaskOutput piece, int[] counted);
+    }
+
     private final Query query;
     private final Job job;
     private final JobMeter meter;
@@ -46,18 +51,26 @@ public final class Pass {
 
     Pass(Query query, Pipeline pipeline, OutputSpec output, int[] from, int[] to) {
         Map<Integer, List<Batch>> broadcasts = new HashMap<>();
-        Plan fragment = pipeline.fragment();
+        PlanFragment fragment = pipeline.fragment();
+        int source = fragment.source().id();
         for (int i = 0; i < from.length; i++) {
             Pipeline.Input input = pipeline.inputs().get(i);
-            take(input.id(), input.side(), from[i], Math.min(to[i], input.side().entries()), broadcasts);
+            if (input.id() != source || input.side() instanceof Shuffle) {
+                take(
+                        input.id(),
+                        input.side(),
+                        from[i],
+                        Math.min(to[i], input.side().entries()),
+                        broadcasts);
+            }
             fragment = pipeline.forParts(fragment, input, from[i], to[i]);
             if (pipeline.needsEarlier(input, from[i], to[i])) {
                 take(Job.earlier(input.id()), input.side(), 0, from[i], broadcasts);
             }
         }
         this.query = query;
-        this.job = new Job(pipeline.sourceOfParts(from, to), fragment, broadcasts, output, query.policy());
-        this.meter = query.analysis().meter(pipeline.source(), pipeline.fragment(), output.form());
+        this.job = new Job(fragment, pipeline.increment(from, to), broadcasts, output, query.policy());
+        this.meter = query.analysis().meter(pipeline.fragment(), output.form());
         // Each redo is a job, with a copy of the broadcasts on every node that it uses.
         long broadcastBytes = broadcasts.values().stream()
                 .flatMap(List::stream)
@@ -65,9 +78,11 @@ public final class Pass {
                 .sum();
         this.freeRedos = 1 + query.sizes().mostBytesUnasked() / (1 + broadcastBytes);
         this.lotOf = index -> index;
-        this.chooseSplits = () -> pipeline.source() instanceof Job.Source.Table
+        this.chooseSplits = () -> pipeline.scansTable()
                 ? pipeline.scanSplits()
-                : new Reducers(query, shuffled, pipeline.divisibleInputs()).splits(output, stripes);
+                : pipeline.inputs().getFirst().side() instanceof GatewayRows rows
+                        ? rows.scattered(from[0], to[0])
+                        : new Reducers(query, shuffled, pipeline.divisibleInputs()).splits(output, stripes);
     }
 
     /** A pass that only combines another's input. */
@@ -75,18 +90,18 @@ public final class Pass {
         this.query = query;
         this.job = Combiners.job(madeAs, query.policy().unmeasured());
         this.meter = meter;
-        this.shuffled.put(Job.SOURCE, holdings);
+        this.shuffled.put(Job.UNPLANNED, holdings);
         this.freeRedos = Integer.MAX_VALUE;
         this.lotOf = index -> combiners.districtOf(holdings.get(index), query);
         this.chooseSplits = combiners::splits;
     }
 
-    void start(OutputConsumer outputConsumer, boolean asRollCall, Runnable whenDone) {
+    void start(Pieces pieces, boolean asRollCall, Runnable whenDone) {
         rollCall |= asRollCall;
         meter.started();
         Runnable oneLess = () -> {
             if (--beingCombined == 0) {
-                run(outputConsumer, whenDone);
+                run(pieces, whenDone);
             }
         };
         beingCombined = madeAs.size() + 1;
@@ -126,17 +141,17 @@ public final class Pass {
         }
         stripes = Math.max(stripes, combiners.get().stripes());
         Shuffle combined = new Shuffle(1, madeAs.get(input), Optional.empty());
-        new Pass(query, holdings, madeAs.get(input), combiners.get(), meter).run(combined, () -> {
+        new Pass(query, holdings, madeAs.get(input), combiners.get(), meter).run(combined::accept, () -> {
             shuffled.put(input, combined.holdings(0, combined.entries()));
             whenDone.run();
         });
     }
 
-    private void run(OutputConsumer outputConsumer, Runnable whenDone) {
+    private void run(Pieces pieces, Runnable whenDone) {
         splits = chooseSplits.get();
         BiConsumer<TaskOutput, int[]> onPiece = (piece, counted) -> {
             meter.accepted(piece.readings());
-            outputConsumer.accept(this, piece, counted);
+            pieces.accept(this, piece, counted);
         };
         main = new Attempt(splits, Set.of(), onPiece, whenDone);
         query.results().follow(main.tally);
@@ -160,7 +175,7 @@ public final class Pass {
 
     private void take(int input, Side side, int from, int to, Map<Integer, List<Batch>> broadcasts) {
         switch (side) {
-            case Broadcast broadcast -> broadcasts.put(input, broadcast.batches(from, to));
+            case GatewayRows rows -> broadcasts.put(input, rows.batches(from, to));
             case Shuffle shuffle -> {
                 shuffled.put(input, shuffle.holdings(from, to));
                 madeAs.put(input, shuffle.output());

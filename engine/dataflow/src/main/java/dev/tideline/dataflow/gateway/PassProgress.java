@@ -19,8 +19,7 @@ final class PassProgress {
     private List<Delay> delays = List.of();
 
     PassProgress(Job job, List<Split> splits) {
-        this.table =
-                job.source() instanceof Job.Source.Table source ? source.scan().table() : null;
+        this.table = job.fragment().table().orElse(null);
         this.splits = splits;
     }
 

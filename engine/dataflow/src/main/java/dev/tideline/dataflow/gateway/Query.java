@@ -79,20 +79,13 @@ public final class Query {
         });
     }
 
-    /** Like {@link #start}, for stages that turn out to be needed while others run. The wiring may only add stages. */
-    public void extend(Runnable wiring) {
-        decide(() -> wire(wiring).forEach(Stage::start));
-    }
-
-    /** On the strand: if the client has had no row, ends this query in favour of another, and does not return. */
-    public void startOverIfUnseen(Runnable startOther) {
-        if (!results.hasGivenRows()) {
-            note(Tactic.START_OVER);
-            superseded = true;
-            end();
-            startOther.run();
-            throw new Superseded();
-        }
+    /** On the strand: ends this run of the query in favour of another, and does not return. */
+    public void startOver(Runnable startOther) {
+        note(Tactic.START_OVER);
+        superseded = true;
+        end();
+        startOther.run();
+        throw new Superseded();
     }
 
     /** Call while wiring. If some node finds no room for the query, this may start it over before it fails. */

@@ -6,6 +6,7 @@ import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
+import dev.tideline.plan.physical.OutputForm;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,8 +44,7 @@ final class Reducers {
         ReducerPlacement seats = ReducerPlacement.inCluster(query);
         long mostBytes = query.sizes().memory().mostReducerBytes();
         // Every node's result may reach the gateway at the same moment.
-        boolean sendsRows =
-                output.route() instanceof OutputSpec.Route.Send && output.form() instanceof OutputSpec.Form.Rows;
+        boolean sendsRows = output.route() instanceof OutputSpec.Route.Send && output.form() instanceof OutputForm.Rows;
         List<Buckets> work = cut(seats.size() * query.host().cores(), stripes, sendsRows ? mostBytes / 3 : mostBytes);
         int count = work.size();
         List<Split> splits = new ArrayList<>();
@@ -108,7 +108,7 @@ final class Reducers {
         int input = inputs.keySet().stream()
                 .filter(divisible::contains)
                 .max(Comparator.comparingDouble(candidate -> bytesByBucket.get(candidate)[bucket]))
-                .orElse(Job.SOURCE);
+                .orElse(Job.UNPLANNED);
         double excess = divisible.isEmpty() ? 0 : bytesByBucket.get(input)[bucket] - usualBytes;
         if (excess <= fairBytes) {
             return List.of(SplitData.Share.WHOLE);

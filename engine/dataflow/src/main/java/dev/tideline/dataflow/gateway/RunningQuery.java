@@ -7,6 +7,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.measure.Analysis;
 import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.plan.physical.PhysicalPlan;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -26,8 +27,9 @@ public final class RunningQuery implements AutoCloseable {
     private final List<PassProgress> passes = new CopyOnWriteArrayList<>();
     private final Set<Tactic> tactics = new ConcurrentSkipListSet<>();
     private volatile Analysis analysis = Analysis.OFF;
+    private volatile PhysicalPlan plan;
     private Runnable stopWork;
-    private boolean anyRow;
+
     private boolean complete;
     private volatile SqlException error;
 
@@ -85,6 +87,15 @@ public final class RunningQuery implements AutoCloseable {
         return new Progress(passes.stream().map(PassProgress::read).toList());
     }
 
+    /** How it runs, or ran. Null until it has been planned, and another if it has started over. */
+    public PhysicalPlan plan() {
+        return plan;
+    }
+
+    public void follow(PhysicalPlan latest) {
+        plan = latest;
+    }
+
     /** Knows nothing unless the query is measured. */
     public Analysis analysis() {
         return analysis;
@@ -133,10 +144,6 @@ public final class RunningQuery implements AutoCloseable {
         passes.add(pass);
     }
 
-    synchronized boolean hasGivenRows() {
-        return anyRow;
-    }
-
     long waitingBytes() {
         return waitingBytes;
     }
@@ -150,7 +157,7 @@ public final class RunningQuery implements AutoCloseable {
         if (error == null && batch.size() > 0) {
             charge(Batches.bytes(batch));
             waiting.add(batch);
-            anyRow = true;
+
             notifyAll();
         }
     }

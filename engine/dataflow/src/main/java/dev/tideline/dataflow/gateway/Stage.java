@@ -3,11 +3,12 @@ package dev.tideline.dataflow.gateway;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
-import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.protocol.TaskOutput;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Runs a pipeline, in one pass if its other inputs arrive promptly. A join never waits for the last of
@@ -38,6 +39,12 @@ public final class Stage {
     private boolean rollCall;
     private Turns turns;
 
+    /** The number by which seals know the first of this stage's scanned splits, or -1 if none follows them. */
+    private int firstScanSplit = -1;
+
+    /** How many entries of a sealed source have had their scanned splits reported. */
+    private int reported;
+
     public Stage(Query query, Pipeline pipeline, OutputSpec output, OutputConsumer outputConsumer) {
         this.query = query;
         this.pipeline = pipeline;
@@ -51,6 +58,11 @@ public final class Stage {
     /** Call while wiring. */
     public void takeTurns(Turns shared) {
         turns = shared;
+    }
+
+    /** Call while wiring, if a seal follows the scan beneath this stage. */
+    public void reportScannedSplits(int firstNumber) {
+        firstScanSplit = firstNumber;
     }
 
     /** No more of this stage's rows are needed. */
@@ -71,7 +83,7 @@ public final class Stage {
                 && pipeline.inputs().stream().allMatch(input -> input.side().isComplete())) {
             allLaunched = true;
             launch();
-            if (!anyLaunched && pipeline.source() instanceof Job.Source.Table) {
+            if (!anyLaunched && pipeline.scansTable()) {
                 // An empty side leaves nothing to match, but final still means that every partition has answered.
                 rollCall = true;
                 launch(new int[covered.length], new int[covered.length]);
@@ -158,7 +170,7 @@ public final class Stage {
 
     private void start(Pass pass) {
         running.add(pass);
-        Runnable start = () -> pass.start(outputConsumer, rollCall, () -> {
+        Runnable start = () -> pass.start(this::accept, rollCall, () -> {
             running.remove(pass);
             if (turns != null) {
                 turns.giveBack();
@@ -166,8 +178,9 @@ public final class Stage {
             if (running.isEmpty() && !waiting.isEmpty()) {
                 start(waiting.remove());
             }
-            if (running.isEmpty() && pipeline.source() instanceof Job.Source.Settling) {
-                outputConsumer.settled(((Shuffle) pipeline.inputs().getFirst().side()).settledBy(covered[0]));
+            if (running.isEmpty() && firstScanSplit >= 0 && !pipeline.scansTable()) {
+                outputConsumer.merged(((Shuffle) pipeline.inputs().getFirst().side()).scanSplits(reported, covered[0]));
+                reported = covered[0];
             }
             finishIfDone();
         });
@@ -176,6 +189,14 @@ public final class Stage {
             query.decide(start);
         } else {
             turns.take(start);
+        }
+    }
+
+    private void accept(Pass pass, TaskOutput piece, int[] counted) {
+        outputConsumer.accept(pass, piece, counted);
+        if (firstScanSplit >= 0 && pipeline.scansTable()) {
+            outputConsumer.merged(
+                    IntStream.of(counted).map(split -> firstScanSplit + split).toArray());
         }
     }
 

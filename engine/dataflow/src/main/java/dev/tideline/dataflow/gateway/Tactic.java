@@ -1,6 +1,12 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.plan.physical.Distribution;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.PhysicalNode;
+import dev.tideline.plan.physical.PhysicalPlan;
+import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Set;
 
 /** The ways of running a query that depend on the size and the place of its data, which {@code system.queries} lists. */
 public enum Tactic {
@@ -14,6 +20,24 @@ public enum Tactic {
     /** The gateway wrote to its disk. */
     SPILL,
     START_OVER;
+
+    /** Those that the plan itself shows. */
+    public static Set<Tactic> of(PhysicalPlan plan) {
+        Set<Tactic> tactics = EnumSet.noneOf(Tactic.class);
+        for (PhysicalNode node : plan.root().subtree()) {
+            switch (node.operation()) {
+                case Operation.Exchange exchange
+                when exchange.to() instanceof Distribution.Replicated -> tactics.add(BROADCAST);
+                case Operation.Exchange exchange
+                when exchange.to() instanceof Distribution.Hashed -> tactics.add(SHUFFLE);
+                case Operation.Join join when join.method().isCoLocated() -> tactics.add(CO_PARTITIONED_JOIN);
+                case Operation.Sealable step when step.seal().isPresent() -> tactics.add(SEAL);
+                case Operation.Lookup _ -> tactics.add(LOOKUP);
+                default -> {}
+            }
+        }
+        return tactics;
+    }
 
     @Override
     public String toString() {

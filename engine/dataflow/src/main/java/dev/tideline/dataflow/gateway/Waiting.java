@@ -156,7 +156,7 @@ sealed interface Waiting {
         public Load take(BitSet busy, MemoryBudget waveBudget) {
             Batch rows = line.take(mostBytes);
             waveBudget.reserve(Batches.bytes(rows));
-            return new Load(IntStream.range(0, sites.size()).toArray(), sites, Map.of(Job.PARTNERS, List.of(rows)));
+            return new Load(IntStream.range(0, sites.size()).toArray(), sites, Map.of(Job.UNPLANNED, List.of(rows)));
         }
     }
 

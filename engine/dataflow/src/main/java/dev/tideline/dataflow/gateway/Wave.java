@@ -9,6 +9,7 @@ import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.schedule.StageScheduler;
+import dev.tideline.plan.physical.OutputForm;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,8 +36,7 @@ final class Wave implements StageScheduler.Client {
             Consumer<SqlException> onFailure) {
         this.query = query;
         this.job = job;
-        this.meter = query.analysis()
-                .meter(job.source(), job.fragment(), job.output().form());
+        this.meter = query.analysis().meter(job.fragment(), job.output().form());
         this.splits = splits;
         this.onPiece = onPiece;
         this.onFailure = onFailure;
@@ -45,10 +45,10 @@ final class Wave implements StageScheduler.Client {
     /** A wave that reads the pipeline's rows as they are. */
     static Wave over(
             Query query, Pipeline pipeline, BiConsumer<List<Batch>, int[]> onPiece, Consumer<SqlException> onFailure) {
-        OutputSpec output = new OutputSpec(OutputSpec.Form.Rows.ALL, new OutputSpec.Route.Send(false));
+        OutputSpec output = new OutputSpec(OutputForm.Rows.ALL, new OutputSpec.Route.Send(false));
         Job job = new Job(
-                pipeline.source(),
                 pipeline.fragment(),
+                Job.Increment.PLAIN,
                 Map.of(),
                 output,
                 query.policy().forBriefJob());

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.host;
 
+import dev.tideline.plan.placement.Capacity;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -29,9 +30,18 @@ public record Sizes(
     public static final Sizes USUAL =
             new Sizes(1 << 18, 1 << 22, 1 << 22, 8192, 20_000, 500_000, 40_000, 4 << 20, Memory.USUAL);
 
-    /** A recursion over more edges goes to them. Edges are gathered to one node, so more may be than are broadcast. */
-    public long mostGatheredEdges() {
-        return 8 * mostBroadcastRows;
+    /** What the planner needs to know of these. */
+    public Capacity capacity(int nodes) {
+        // Edges are gathered to one node, so more may be than are broadcast.
+        long mostGatheredEdges = 8 * mostBroadcastRows;
+        return new Capacity(
+                nodes,
+                mostSplitRows,
+                memory.mostDraftBytes(),
+                mostGatewayGroups,
+                mostGatewayJoinRows,
+                mostBroadcastRows,
+                mostGatheredEdges);
     }
 
     /** What a recursion that has proved deep will try to gather after all. */

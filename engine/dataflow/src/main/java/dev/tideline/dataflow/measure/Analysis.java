@@ -1,11 +1,14 @@
 package dev.tideline.dataflow.measure;
 
 import dev.tideline.columns.Sink;
-import dev.tideline.dataflow.protocol.Job;
-import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.explain.Figures;
-import java.util.ArrayList;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.OutputForm;
+import dev.tideline.plan.physical.PhysicalNode;
+import dev.tideline.plan.physical.PhysicalPlan;
+import dev.tideline.plan.physical.PlanFragment;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,16 +17,15 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * EXPLAIN ANALYZE's figures for each step of one query. A step's rows arise on the gateway, where its sink is
- * wrapped, or on workers, where the layout says which operator of a fragment gives them. Steps and operators are
- * known by identity, so the plan must not hold one object twice.
+ * EXPLAIN ANALYZE's figures for each step of one query. A step's rows are counted at the physical nodes that give them, on the
+ * gateway or on workers. Steps are known by identity, so the plan must not hold one object twice.
  */
 public final class Analysis {
     /** Knows no step, and so wraps and notes nothing. */
     public static final Analysis OFF = new Analysis();
 
     private final Map<Plan, StepAccount> accounts = new IdentityHashMap<>();
-    private final Map<Plan, List<StepAccount>> givenBy = new IdentityHashMap<>();
+    private final Map<Gauges.Place, StepAccount> givenAt = new HashMap<>();
     private final LongSupplier clock;
     private final Stopwatch onGateway;
 
@@ -39,38 +41,28 @@ public final class Analysis {
         this.onGateway = null;
     }
 
-    /** Notes that an operator of a fragment gives a step's rows, and returns the operator. */
-    public Plan giving(Plan step, Plan operator) {
-        // A scan is in its job's source as it is, and needs no note.
-        if (accounts.get(step) instanceof StepAccount account && !(step instanceof Plan.Scan)) {
-            synchronized (this) {
-                List<StepAccount> steps = givenBy.computeIfAbsent(operator, _ -> new ArrayList<>());
-                account.seen = true;
-                if (!steps.contains(account)) {
-                    steps.add(account);
+    /** Notes which nodes give each step's rows. */
+    public void follow(PhysicalPlan plan) {
+        if (this == OFF) {
+            return;
+        }
+        synchronized (this) {
+            for (PhysicalNode node : plan.root().subtree()) {
+                // A scan's own figure is the rows that it read. Those that it gives are its filter's.
+                node.origin()
+                        .step()
+                        .filter(step -> !(step instanceof Plan.Scan))
+                        .ifPresent(step -> note(node, false, step));
+                if (node.operation() instanceof Operation.Scan read) {
+                    note(node, true, read.scan());
                 }
             }
         }
-        return operator;
     }
 
-    /** Notes that a fragment stands in for another of the same shape, and returns it. */
-    public Plan copying(Plan original, Plan copy) {
-        if (this != OFF) {
-            List<Plan> from = Gauges.chain(original);
-            List<Plan> to = Gauges.chain(copy);
-            synchronized (this) {
-                for (int depth = 0; depth < from.size(); depth++) {
-                    givenBy.put(to.get(depth), givenBy.getOrDefault(from.get(depth), new ArrayList<>()));
-                }
-            }
-        }
-        return copy;
-    }
-
-    /** Where a step's rows go on the gateway. They are counted, and the time from there on is its consumer's. */
-    public Sink leaving(Plan step, Sink sink) {
-        if (!(accounts.get(step) instanceof StepAccount account)) {
+    /** Where a node's rows go on the gateway. They are counted, and the time from there on is its consumer's. */
+    public Sink leaving(PhysicalNode node, Sink sink) {
+        if (!(givenAt.get(new Gauges.Place(node.id(), false)) instanceof StepAccount account)) {
             return sink;
         }
         Sink timed = onGateway.charging(numberOf(account.consumer), sink);
@@ -86,24 +78,24 @@ public final class Analysis {
     }
 
     /** Where a job's pieces go on the gateway. */
-    public Sink receiving(Job.Source source, Plan fragment, Sink sink) {
-        return this == OFF ? sink : onGateway.charging(numberOf(consumerOf(source, fragment)), sink);
+    public Sink receiving(PlanFragment fragment, Sink sink) {
+        return this == OFF ? sink : onGateway.charging(numberOf(consumerOf(fragment)), sink);
     }
 
-    public <T> Consumer<T> receiving(Job.Source source, Plan fragment, Consumer<T> news) {
+    public <T> Consumer<T> receiving(PlanFragment fragment, Consumer<T> news) {
         if (this == OFF) {
             return news;
         }
-        int consumer = numberOf(consumerOf(source, fragment));
+        int consumer = numberOf(consumerOf(fragment));
         return each -> onGateway.charge(consumer, () -> news.accept(each));
     }
 
-    public JobMeter meter(Job.Source source, Plan fragment, OutputSpec.Form form) {
+    public JobMeter meter(PlanFragment fragment, OutputForm form) {
         if (this == OFF) {
             return JobMeter.OFF;
         }
-        StepAccount consumer = form instanceof OutputSpec.Form.Rows ? null : consumerOf(source, fragment);
-        return new JobMeter(this, stepsOfOperators(source, fragment), consumer);
+        StepAccount consumer = form instanceof OutputForm.Rows ? null : consumerOf(fragment);
+        return new JobMeter(this, stepsOfOperators(fragment), consumer);
     }
 
     /** Empty if the step never ran by itself. */
@@ -142,19 +134,24 @@ public final class Analysis {
         account.gave(rows, now());
     }
 
-    private synchronized List<List<StepAccount>> stepsOfOperators(Job.Source source, Plan fragment) {
-        return Gauges.operators(source, fragment).stream()
-                .map(operator -> operator instanceof Plan.Scan && accounts.containsKey(operator)
-                        ? List.of(accounts.get(operator))
-                        : List.copyOf(givenBy.getOrDefault(operator, List.of())))
+    private void note(PhysicalNode node, boolean stored, Plan step) {
+        if (accounts.get(step) instanceof StepAccount account) {
+            account.seen = true;
+            givenAt.put(new Gauges.Place(node.id(), stored), account);
+        }
+    }
+
+    private synchronized List<Optional<StepAccount>> stepsOfOperators(PlanFragment fragment) {
+        return Gauges.places(fragment).stream()
+                .map(place -> Optional.ofNullable(givenAt.get(place)))
                 .toList();
     }
 
-    private StepAccount consumerOf(Job.Source source, Plan fragment) {
-        return stepsOfOperators(source, fragment).stream()
-                .filter(steps -> !steps.isEmpty())
+    private StepAccount consumerOf(PlanFragment fragment) {
+        return stepsOfOperators(fragment).stream()
+                .flatMap(Optional::stream)
                 .findFirst()
-                .map(steps -> steps.getLast().consumer)
+                .map(step -> step.consumer)
                 .orElse(null);
     }
 

@@ -4,87 +4,80 @@ import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Readings;
 import dev.tideline.dataflow.protocol.SplitData;
-import dev.tideline.plan.Plan;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.function.UnaryOperator;
 
 /**
  * Measures one attempt at a split on a worker. Its readings travel inside the piece, so they count only if the
  * ledger accepts that. In a job that is not measured, every method hands back what it was given.
  */
 public final class Gauges {
+    /**
+     * One reading: the rows that a node gave, or those that a scan read before its condition dropped any.
+     */
+    record Place(int node, boolean stored) {}
+
     private static final Gauges OFF = new Gauges(List.of(), () -> 0);
 
-    private final Map<Plan, Integer> places = new IdentityHashMap<>();
+    private final List<Place> places;
     private final long[] rows;
     private final Stopwatch stopwatch;
-    /** After the operators' places comes one for what the output's form does with their rows. */
+
+    /** After the nodes' places comes one for what the output's form does with their rows. */
     private final int exit;
 
-    private Gauges(List<Plan> operators, LongSupplier clock) {
-        operators.forEach(operator -> places.put(operator, places.size()));
-        this.exit = operators.size();
+    private Gauges(List<Place> places, LongSupplier clock) {
+        this.places = places;
+        this.exit = places.size();
         this.rows = new long[exit + 1];
         this.stopwatch = new Stopwatch(clock, exit + 1);
     }
 
     public static Gauges of(Job job, LongSupplier clock) {
-        return job.policy().measured() ? new Gauges(operators(job.source(), job.fragment()), clock) : OFF;
+        return job.policy().measured() ? new Gauges(places(job.fragment()), clock) : OFF;
     }
 
-    /** In an order on which the gateway and the workers agree: each chain from its top down. */
-    static List<Plan> operators(Job.Source source, Plan fragment) {
-        List<Plan> operators = chain(fragment);
-        if (source instanceof Job.Source.Table table) {
-            operators.add(table.scan());
-            for (Job.Neighbour neighbour : new TreeMap<>(table.neighbours()).values()) {
-                operators.addAll(chain(neighbour.fragment()));
-                operators.add(neighbour.table().scan());
+    /** In an order on which the gateway and the workers agree. The nodes that a later pass adds have none. */
+    static List<Place> places(PlanFragment fragment) {
+        List<Place> places = new ArrayList<>();
+        for (PlanFragment node : fragment.subtree()) {
+            if (node.id() > 0) {
+                places.add(new Place(node.id(), false));
+            }
+            if (node.operation() instanceof Operation.Scan) {
+                places.add(new Place(node.id(), true));
             }
         }
-        return operators;
+        return places;
     }
 
-    /** Leaves out the joins that a later pass adds, to drop what earlier passes gave. */
-    static List<Plan> chain(Plan fragment) {
-        List<Plan> chain = new ArrayList<>();
-        for (Plan step = fragment;
-                step != null;
-                step = step.inputs().isEmpty() ? null : step.inputs().getFirst()) {
-            if (!(step instanceof Plan.Join join && ((Plan.RemoteSource) join.right()).id() < 0)) {
-                chain.add(step);
-            }
-        }
-        return chain;
+    /** Where a node's rows go. They are counted. */
+    public Sink giving(PlanFragment node, Sink out) {
+        int place = places.indexOf(new Place(node.id(), false));
+        return place < 0
+                ? out
+                : Sink.of(
+                        batch -> {
+                            rows[place] += batch.size();
+                            out.accept(batch);
+                        },
+                        out::finish);
     }
 
-    /** Makes an operator, and counts the rows that it gives and the time that it takes. */
-    public Sink around(Plan operator, Sink out, UnaryOperator<Sink> make) {
-        if (!(places.get(operator) instanceof Integer place)) {
-            return make.apply(out);
-        }
-        Sink counted = Sink.of(
-                batch -> {
-                    rows[place] += batch.size();
-                    out.accept(batch);
-                },
-                out::finish);
-        int outer = stopwatch.switchTo(place);
-        Sink in = make.apply(counted);
-        stopwatch.switchTo(outer);
-        return stopwatch.charging(place, in);
+    /** An input of a node. The time from there on is the node's. */
+    public Sink taking(PlanFragment node, Sink in) {
+        int place = places.indexOf(new Place(node.id(), false));
+        return place < 0 ? in : stopwatch.charging(place, in);
     }
 
-    public void scanning(Job job, SplitData.Morsel morsel, Runnable scan) {
+    public void scanning(PlanFragment node, SplitData.Morsel morsel, Runnable scan) {
         if (this == OFF) {
             scan.run();
         } else {
-            int place = places.get(((Job.Source.Table) job.source()).scan());
+            int place = places.indexOf(new Place(node.id(), true));
             rows[place] += morsel.toRow() - morsel.fromRow();
             stopwatch.charge(place, scan);
         }

@@ -4,25 +4,26 @@ import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Readings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Books one job's news to the steps that it runs. Called on the control thread. */
 public final class JobMeter {
     static final JobMeter OFF = new JobMeter(null, List.of(), null);
 
     private final Analysis analysis;
-    /** For each of {@link Gauges#operators}, the steps whose rows it gives, lowest first. */
-    private final List<List<StepAccount>> operators;
+    /** For each of {@link Gauges#places}, the step whose rows it counts, if any. */
+    private final List<Optional<StepAccount>> operators;
 
     private final List<StepAccount> steps = new ArrayList<>();
     private final StepAccount consumer;
     private long lateSince = StepAccount.NEVER;
 
     /** @param consumer the step for which workers merge or sort the job's rows, or null */
-    JobMeter(Analysis analysis, List<List<StepAccount>> operators, StepAccount consumer) {
+    JobMeter(Analysis analysis, List<Optional<StepAccount>> operators, StepAccount consumer) {
         this.analysis = analysis;
         this.operators = operators;
         this.consumer = consumer;
-        operators.forEach(steps::addAll);
+        operators.forEach(step -> step.ifPresent(steps::add));
     }
 
     public void started() {
@@ -61,12 +62,9 @@ public final class JobMeter {
 
     private void book(Readings.Taken readings, long now) {
         for (int place = 0; place < operators.size(); place++) {
-            List<StepAccount> given = operators.get(place);
-            for (StepAccount step : given) {
+            if (operators.get(place).orElse(null) instanceof StepAccount step) {
                 step.gave(readings.rows()[place], now);
-            }
-            if (!given.isEmpty()) {
-                given.getFirst().workerNanos += readings.nanos()[place];
+                step.workerNanos += readings.nanos()[place];
             }
         }
         if (consumer != null) {

@@ -16,8 +16,8 @@ public sealed interface SplitData {
     /**
      * One morsel, or all those of a partition whose groups are finalized where they lie.
      *
-     * @param partners rows for input {@link Job#PARTNERS} that only this split needs, if there are any
-     * @param neighbours the same partition of each of the job's {@link Job.Neighbour}s
+     * @param partners rows of a recursion that only this split needs, if there are any
+     * @param neighbours the same partition of each of the fragment's other scans, by their ids
      */
     record Scan(int partition, List<Morsel> morsels, List<Batch> partners, Map<Integer, List<Morsel>> neighbours)
             implements SplitData {
@@ -55,6 +55,17 @@ public sealed interface SplitData {
         }
     }
 
+    /** Rows from the gateway, which the split carries with it. */
+    record Inline(List<Batch> rows) implements SplitData {
+        /** Sending a row costs about as much as scanning this many. */
+        private static final int ROW_WEIGHT = 8;
+
+        @Override
+        public long weight() {
+            return ROW_WEIGHT * rows.stream().mapToLong(Batch::size).sum();
+        }
+    }
+
     /** The shuffled rows whose hashes begin with a number in this range. */
     record Buckets(int from, int to, Share share, long weight) implements SplitData {
         /** A piece is held in this many buckets. A range may also be a part of one. */
@@ -74,7 +85,7 @@ public sealed interface SplitData {
 
     /** No hash can split a hot key, so several reducers each take some lots of one input, and all of the others. */
     record Share(int input, int number, int outOf) {
-        public static final Share WHOLE = new Share(Job.SOURCE, 0, 1);
+        public static final Share WHOLE = new Share(Job.UNPLANNED, 0, 1);
 
         public boolean includes(int ofInput, TaskOutput.Location piece) {
             return ofInput != input || piece.lot() % outOf == number;

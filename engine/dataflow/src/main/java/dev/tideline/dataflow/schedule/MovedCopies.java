@@ -5,25 +5,23 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Repair may have copied a segment elsewhere since the query took its snapshot. */
 final class MovedCopies {
     private final List<TableSnapshot> tables = new ArrayList<>();
 
     MovedCopies(Job job, Snapshot latest) {
-        if (job.source() instanceof Job.Source.Table source) {
-            Stream.concat(
-                            Stream.of(source),
-                            source.neighbours().values().stream().map(Job.Neighbour::table))
-                    .map(read -> latest.tables().get(read.scan().table().name()))
-                    .filter(Objects::nonNull)
-                    .forEach(tables::add);
+        for (PlanFragment node : job.fragment().subtree()) {
+            if (node.operation() instanceof Operation.Scan read
+                    && latest.tables().get(read.scan().table().name()) instanceof TableSnapshot table) {
+                tables.add(table);
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
@@ -85,12 +86,9 @@ final class Reachability {
                 .limit(MOST_PARTITIONS_NAMED)
                 .map(String::valueOf)
                 .collect(Collectors.joining(", "));
-        String subject = job.source() instanceof Job.Source.Table table
+        String subject = job.fragment().table().orElse(null) instanceof Table table
                 ? "Table %s, partition_id %s%s"
-                        .formatted(
-                                table.scan().table().name(),
-                                named,
-                                partitions.size() > MOST_PARTITIONS_NAMED ? " and more" : "")
+                        .formatted(table.name(), named, partitions.size() > MOST_PARTITIONS_NAMED ? " and more" : "")
                 : "A shuffle";
         return new SqlException(
                 SqlState.UNREACHABLE,

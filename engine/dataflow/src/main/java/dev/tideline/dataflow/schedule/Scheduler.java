@@ -82,7 +82,7 @@ public final class Scheduler implements StageScheduler {
         this.stragglers = new Stragglers(jobRegistry);
         this.sparesCoordinators = id.coordinator() != query.gateway()
                 && jobRegistry.host().cores() <= 2
-                && job.source() instanceof Job.Source.Table;
+                && job.fragment().table().isPresent();
         this.stalls = new Stalls(suspicion, job.policy().hedging(), client);
         this.clock = new AwakeClock(jobRegistry.host());
     }

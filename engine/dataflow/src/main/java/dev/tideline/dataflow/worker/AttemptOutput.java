@@ -4,7 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.dataflow.measure.Gauges;
-import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.plan.physical.OutputForm;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,7 +13,7 @@ import java.util.List;
  * morsel, so beyond a size they are combined as they come, if the output's form makes that worthwhile.
  */
 final class AttemptOutput {
-    private final OutputSpec.Form form;
+    private final OutputForm form;
     private final MemoryBudget budget;
     private final Gauges gauges;
     private final long mostLooseBytes;
@@ -21,11 +21,11 @@ final class AttemptOutput {
     private long looseBytes;
     private Collector combined;
 
-    AttemptOutput(OutputSpec.Form form, MemoryBudget budget, Gauges gauges, long mostLooseBytes) {
+    AttemptOutput(OutputForm form, MemoryBudget budget, Gauges gauges, long mostLooseBytes) {
         this.gauges = gauges;
         this.form = form;
         this.budget = budget;
-        boolean shrinks = !(form instanceof OutputSpec.Form.Rows(long limit) && limit > Batch.USUAL_ROWS);
+        boolean shrinks = !(form instanceof OutputForm.Rows(long limit) && limit > Batch.USUAL_ROWS);
         this.mostLooseBytes = shrinks ? mostLooseBytes : Long.MAX_VALUE;
     }
 
@@ -39,7 +39,7 @@ final class AttemptOutput {
         loose.add(rows);
         looseBytes += bytes;
         long copyBytes = Collector.Rows.COPIES * looseBytes;
-        if (looseBytes + copyBytes > budget.limitBytes() && form.equals(OutputSpec.Form.Rows.ALL)) {
+        if (looseBytes + copyBytes > budget.limitBytes() && form.equals(OutputForm.Rows.ALL)) {
             // These rows can never leave. Failing now spares the queries that would meanwhile find the budget empty.
             budget.reserve(copyBytes);
         }

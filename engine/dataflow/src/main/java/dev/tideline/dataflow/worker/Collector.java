@@ -8,6 +8,7 @@ import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.operators.group.PartialGrouping;
 import dev.tideline.operators.sort.Sorter;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.physical.OutputForm;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,22 +27,21 @@ sealed interface Collector {
     List<Batch> drain();
 
     static Collector of(OutputSpec output, MemoryBudget budget) {
-        if (output.form() instanceof OutputSpec.Form.Rows(long limit)
-                && output.route() instanceof OutputSpec.Route.Hold) {
+        if (output.form() instanceof OutputForm.Rows(long limit) && output.route() instanceof OutputSpec.Route.Hold) {
             return new Rows(limit, Rows.HELD_COPIES, budget);
         }
-        return output.form() instanceof OutputSpec.Form.Partials(var grouping)
+        return output.form() instanceof OutputForm.Partials(var grouping)
                         && output.route() instanceof OutputSpec.Route.Hold
                 ? new Partials(PartialGrouping.beforeShuffle(grouping, budget), false)
                 : of(output.form(), budget);
     }
 
-    static Collector of(OutputSpec.Form form, MemoryBudget budget) {
+    static Collector of(OutputForm form, MemoryBudget budget) {
         return switch (form) {
-            case OutputSpec.Form.Rows(long limit) -> new Rows(limit, Rows.COPIES, budget);
-            case OutputSpec.Form.Partials(var grouping) -> new Partials(new PartialGrouping(grouping, budget), false);
-            case OutputSpec.Form.States(var grouping) -> new Partials(new PartialGrouping(grouping, budget), true);
-            case OutputSpec.Form.Top(var sort) -> new Top(sort, budget);
+            case OutputForm.Rows(long limit) -> new Rows(limit, Rows.COPIES, budget);
+            case OutputForm.Partials(var grouping) -> new Partials(new PartialGrouping(grouping, budget), false);
+            case OutputForm.States(var grouping) -> new Partials(new PartialGrouping(grouping, budget), true);
+            case OutputForm.Top(var sort) -> new Top(sort, budget);
         };
     }
 

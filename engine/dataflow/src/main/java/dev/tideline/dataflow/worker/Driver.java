@@ -2,7 +2,6 @@ package dev.tideline.dataflow.worker;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
-import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.segment.SegmentReader;
@@ -15,8 +14,8 @@ import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.operators.scan.Scanner;
 import dev.tideline.operators.state.Reservation;
-import java.util.List;
-import java.util.Map;
+import dev.tideline.plan.physical.OutputForm;
+import java.util.function.Supplier;
 
 /**
  * One core's part in a job. It runs a task to the end before adding its rows to the draft, so a
@@ -114,7 +113,7 @@ final class Driver {
     private AttemptOutput attempt(Task task, InjectedFailure injectedFailure, MemoryBudget scratch) {
         injectedFailure.failAt(InjectedFailure.BEFORE_READING);
         // Earlier splits' rows have been merged into groups, which keep none of the scanned arrays.
-        if (scanner != null && taskQueue.fragment().job().output().form() instanceof OutputSpec.Form.Partials) {
+        if (scanner != null && taskQueue.fragment().job().output().form() instanceof OutputForm.Partials) {
             scanner.recycle();
         }
         Gauges gauges = Gauges.of(taskQueue.fragment().job(), host::nanos);
@@ -133,48 +132,57 @@ final class Driver {
         Fragment fragment = taskQueue.fragment();
         if (task.work() instanceof SplitData.Scan scan && !scan.partners().isEmpty()) {
             fragment = fragment.with(scan.partners(), scratch);
-            scanner = fragment.newScanner();
         }
-        Runnable finish = feed(fragment, task, scratch, gauges, gauges.leaving(out));
-        injectedFailure.failAt(InjectedFailure.MIDWAY);
-        // A roll call that began midway has left the split's groups incomplete.
+        if (task.work() instanceof SplitData.Scan scan && !scan.neighbours().isEmpty()) {
+            // A join may skip one side, but a split counts only where all its data is.
+            scan.allMorsels().forEach(taskQueue.readAhead()::open);
+        }
+        new FragmentRun(fragment, task.work(), task.shuffled(), scratch, gauges, new Reading(injectedFailure))
+                .run(gauges.leaving(out));
         if (taskQueue.isRollCall()) {
             result.discard();
             return result;
         }
-        finish.run();
         injectedFailure.failAt(InjectedFailure.BEFORE_DELIVERY);
         return result;
     }
 
-    /** Puts the split's rows through the chain, and returns what is left to do. */
-    private Runnable feed(Fragment fragment, Task task, MemoryBudget scratch, Gauges gauges, Sink out) {
-        if (fragment.hasNeighbours()) {
-            new PartitionJoins(taskQueue, (SplitData.Scan) task.work(), scratch, gauges).run(out);
-            return () -> {};
-        }
-        Map<Integer, List<Batch>> shuffled = fragment.job().source() instanceof Job.Source.Closing closing
-                ? NewlyClosed.pick(closing, task.shuffled())
-                : task.shuffled();
-        Sink in = fragment.open(shuffled, scratch, gauges, out);
-        switch (task.work()) {
-            case SplitData.Scan scan ->
-                scan.morsels().forEach(morsel -> gauges.scanning(fragment.job(), morsel, () -> scan(morsel, in)));
-            case SplitData.Buckets _ -> shuffled.get(Job.SOURCE).forEach(in::accept);
-        }
-        return in::finish;
-    }
+    /** Reads an attempt's morsels. */
+    private final class Reading implements FragmentRun.Context {
+        private final InjectedFailure injectedFailure;
 
-    private void scan(SplitData.Morsel morsel, Sink in) {
-        SegmentReader reader = taskQueue.readAhead().open(morsel);
-        if (taskQueue.isRollCall()) {
-            return;
+        Reading(InjectedFailure injectedFailure) {
+            this.injectedFailure = injectedFailure;
         }
-        scanner = scanner == null ? taskQueue.fragment().newScanner() : scanner;
-        Sink next = taskQueue.fragment().hasGrouping() ? scanner.recycling(in) : in;
-        scanner.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), taskQueue.untilStopped(next));
-        if (reader.hasReadDisk()) {
-            taskQueue.readAhead().neededDisk(scanner.fetchedOrdinals());
+
+        @Override
+        public boolean isRollCall() {
+            return taskQueue.isRollCall();
+        }
+
+        @Override
+        public void scan(SplitData.Morsel morsel, Supplier<Scanner> scanners, boolean keepsRows, Sink sink) {
+            SegmentReader reader = taskQueue.readAhead().open(morsel);
+            if (isRollCall()) {
+                return;
+            }
+            Scanner used = scanners.get();
+            Sink next = taskQueue.untilStopped(keepsRows ? sink : used.recycling(sink));
+            used.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), next);
+            if (used == scanner && reader.hasReadDisk()) {
+                taskQueue.readAhead().neededDisk(used.fetchedOrdinals());
+            }
+        }
+
+        @Override
+        public Scanner keptScanner(Supplier<Scanner> fresh) {
+            scanner = scanner == null ? fresh.get() : scanner;
+            return scanner;
+        }
+
+        @Override
+        public void beforeFinishing() {
+            injectedFailure.failAt(InjectedFailure.MIDWAY);
         }
     }
 

@@ -73,10 +73,8 @@ final class Relay implements StageScheduler.Client {
     static Optional<Relay> of(JobRegistry jobRegistry, Message.Delegate delegate, MemoryBudget budget) {
         Job job = Outbox.JOBS.decode(delegate.definition());
         Snapshot snapshot = jobRegistry.host().latestSnapshot();
-        Optional<TableSnapshot> table = job.source() instanceof Job.Source.Table source
-                ? Optional.ofNullable(
-                        snapshot.tables().get(source.scan().table().name()))
-                : Optional.empty();
+        Optional<TableSnapshot> table =
+                job.fragment().table().map(read -> snapshot.tables().get(read.name()));
         IntStream.Builder lacking = IntStream.builder();
         Optional<SplitSource> splits = SplitSource.read(delegate.splits(), table, lacking);
         if (splits.isEmpty()) {

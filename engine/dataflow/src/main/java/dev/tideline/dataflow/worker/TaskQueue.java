@@ -75,7 +75,8 @@ final class TaskQueue {
         for (int i = 0; i < assign.splits().length; i++) {
             int split = assign.splits()[i];
             switch (assign.work().get(i)) {
-                case SplitData.Scan scan -> enqueue(new Task(split, scan, assign.apart(), Map.of()));
+                case SplitData.Scan _, SplitData.Inline _ ->
+                    enqueue(new Task(split, assign.work().get(i), assign.apart(), Map.of()));
                 case SplitData.Buckets buckets -> fetches.add(split, buckets, assign.apart());
             }
         }

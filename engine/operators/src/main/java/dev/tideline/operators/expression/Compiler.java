@@ -81,6 +81,7 @@ final class Compiler {
                     INTERVAL_DIVIDE,
                     INTERVAL_FIELD -> new RowByRow(call.type(), arguments, IntervalFunctions.of(call.function()));
             case RANDOM -> new Chance(arguments);
+            case PARTITION_OF -> new PartitionOf(call, arguments);
             case SORT_KEY -> new SortKeyText(call, arguments.getFirst());
             case REGEXP_EXTRACT -> new RowByRow(Type.TEXT, arguments, new RegularExpressions()::extract);
             case LIKE -> new Like(arguments);

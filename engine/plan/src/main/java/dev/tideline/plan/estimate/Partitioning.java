@@ -4,36 +4,51 @@ import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Where a plan's rows lie if each is made beside the row of its leftmost table that it comes from.
+ * How rows are spread by the hash of a key: over a table's partitions, or over a shuffle's buckets.
  *
- * @param key for each column of that table's partition key, the plan's columns that equal it
+ * @param partitions how many the table has, or zero for a shuffle
+ * @param key for each part of the hashed key, the columns that equal it
  */
 public record Partitioning(int partitions, List<BitSet> key) {
-    /** Empty if the table has no partition key, or the plan has lost a part of it. */
+    public static Partitioning ofShuffle(List<Integer> columns) {
+        return new Partitioning(
+                0,
+                columns.stream()
+                        .map(column -> where(Plans.positions(0, column + 1), column::equals))
+                        .toList());
+    }
+
+    /**
+     * Where a plan's rows lie if each is made beside the row of its leftmost table that it comes from. Empty if that
+     * table has no partition key, or the plan has lost a part of it.
+     */
     public static Optional<Partitioning> of(Plan plan) {
-        Plan leaf = plan;
-        while (!leaf.inputs().isEmpty()) {
-            leaf = leaf.inputs().getFirst();
+        if (plan instanceof Plan.Scan scan && !scan.table().partitionKey().isEmpty()) {
+            return whole(
+                    scan.table().partitions(),
+                    scan.table().partitionKey().stream().map(ordinal -> where(scan.ordinals(), ordinal::equals)));
         }
-        if (!(leaf instanceof Plan.Scan scan) || scan.table().partitionKey().isEmpty()) {
-            return Optional.empty();
-        }
-        List<BitSet> key = new ArrayList<>();
-        for (int ordinal : scan.table().partitionKey()) {
-            key.add(copies(plan, ordinal));
-            if (key.getLast().isEmpty()) {
-                return Optional.empty();
-            }
-        }
-        return Optional.of(new Partitioning(scan.table().partitions(), key));
+        return plan.inputs().isEmpty()
+                ? Optional.empty()
+                : of(plan.inputs().getFirst()).flatMap(below -> below.through(plan));
+    }
+
+    /** The same for the rows of a step whose first input lies like this. Empty if it loses a part of the key. */
+    public Optional<Partitioning> through(Plan step) {
+        return whole(partitions, key.stream().map(part -> copies(step, part)));
+    }
+
+    /** One column for each part of the key. */
+    public List<Integer> columns() {
+        return key.stream().map(part -> part.nextSetBit(0)).toList();
     }
 
     /** Whether rows that agree on these columns are always in one partition. */
@@ -51,21 +66,25 @@ public record Partitioning(int partitions, List<BitSet> key) {
                                         && right.key.get(part).get(pair.right())));
     }
 
-    private static BitSet copies(Plan plan, int ordinal) {
-        return switch (plan) {
-            case Plan.Scan scan -> where(scan.ordinals(), read -> read == ordinal);
-            case Plan.Filter filter -> copies(filter.input(), ordinal);
-            case Plan.Project project -> {
-                BitSet below = copies(project.input(), ordinal);
-                yield where(
-                        project.expressions(), value -> value instanceof Reference copy && below.get(copy.column()));
-            }
-            case Plan.Grouped grouped -> where(grouped.keys(), copies(grouped.input(), ordinal)::get);
+    private static Optional<Partitioning> whole(int partitions, Stream<BitSet> parts) {
+        List<BitSet> key = parts.toList();
+        return key.stream().anyMatch(BitSet::isEmpty)
+                ? Optional.empty()
+                : Optional.of(new Partitioning(partitions, key));
+    }
+
+    /** The step's columns that equal these columns of its first input. */
+    private static BitSet copies(Plan step, BitSet below) {
+        return switch (step) {
+            case Plan.Filter _ -> below;
+            case Plan.Project project ->
+                where(project.expressions(), value -> value instanceof Reference copy && below.get(copy.column()));
+            case Plan.Grouped grouped -> where(grouped.keys(), below::get);
             case Plan.Join join
             when join.kind() != JoinKind.FULL -> {
-                BitSet columns = copies(join.left(), ordinal);
+                BitSet columns = (BitSet) below.clone();
                 for (Plan.Join.Key key : join.keys()) {
-                    if (join.kind() == JoinKind.INNER && columns.get(key.left())) {
+                    if (join.kind() == JoinKind.INNER && below.get(key.left())) {
                         columns.set(Plans.width(join.left()) + key.right());
                     }
                 }

@@ -6,13 +6,14 @@ import dev.tideline.plan.certificate.EdgeType;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.check.Checker;
+import dev.tideline.plan.physical.PhysicalPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** Shows a certified plan: what each step does, whether it waits, and why. */
+/** Shows a certified plan: what each step does, whether it waits, and why; and then the stages that run it. */
 public final class Explain {
     /** Reasons line up, but not behind a step so long that they would leave the screen. */
     private static final int WIDEST_ALIGNED_STEP = 60;
@@ -20,22 +21,32 @@ public final class Explain {
     private record Line(String indent, String step, String verdict, Optional<Figures> figures) {}
 
     private final Certificate certificate;
+    private final Optional<PhysicalPlan> physical;
     private final List<String> hints;
     private final Function<Plan, Optional<Figures>> figures;
 
     /** @param figures what each step did, if the query has run */
-    public Explain(Certificate certificate, List<String> hints, Function<Plan, Optional<Figures>> figures) {
+    public Explain(
+            Certificate certificate,
+            Optional<PhysicalPlan> physical,
+            List<String> hints,
+            Function<Plan, Optional<Figures>> figures) {
         this.certificate = certificate;
+        this.physical = physical;
         this.hints = hints;
         this.figures = figures;
     }
 
     public static List<String> text(Certificate certificate) {
-        return new Explain(certificate, List.of(), _ -> Optional.empty()).text();
+        return new Explain(certificate, Optional.empty(), List.of(), _ -> Optional.empty()).text();
+    }
+
+    public static List<String> stages(PhysicalPlan plan) {
+        return StageText.lines(plan);
     }
 
     public static String json(Certificate certificate) {
-        return new Explain(certificate, List.of(), _ -> Optional.empty()).json(Optional.empty());
+        return new Explain(certificate, Optional.empty(), List.of(), _ -> Optional.empty()).json(Optional.empty());
     }
 
     public List<String> text() {
@@ -51,6 +62,7 @@ public final class Explain {
             text.add(line.step() + " ".repeat(Math.max(0, width - line.step().length()) + 2) + line.verdict());
             line.figures().ifPresent(actual -> text.add(line.indent() + "  = " + actual.text()));
         }
+        physical.ifPresent(plan -> text.addAll(stages(plan)));
         text.add("Waits: " + certificate.waits().label() + ". Barriers: " + certificate.barriers() + ".");
         hints.forEach(hint -> text.add("Hint: " + hint));
         return text;
@@ -76,7 +88,26 @@ public final class Explain {
                 + ", \"barriers\": " + certificate.barriers()
                 + ", \"hints\": " + hints.stream().map(Explain::quote).toList()
                 + actual.map(run -> ", \"actual\": " + run).orElse("")
+                + physical.map(plan -> ", \"stages\": "
+                                + StageText.of(plan).stream()
+                                        .map(Explain::stage)
+                                        .toList())
+                        .orElse("")
                 + ", \"plan\": " + step(certificate) + "}";
+    }
+
+    private static String stage(StageText.Stage stage) {
+        List<String> steps = stage.steps().stream()
+                .map(line -> "{\"depth\": %s, \"step\": %s, \"estimated_rows\": %s}"
+                        .formatted(line.depth(), quote(line.step()), Math.round(line.rows())))
+                .toList();
+        return "{\"stage\": %s, \"runs\": %s, \"sends\": %s, \"read_by\": %s, \"steps\": %s}"
+                .formatted(
+                        stage.number(),
+                        quote(stage.runs()),
+                        quote(stage.sends()),
+                        stage.readBy() == 0 ? "null" : stage.readBy(),
+                        steps);
     }
 
     private String step(Certificate step) {

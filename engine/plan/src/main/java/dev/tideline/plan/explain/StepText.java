@@ -122,7 +122,7 @@ final class StepText {
         return kind + " join" + (conditions.isEmpty() ? "" : " on " + String.join(" AND ", conditions));
     }
 
-    private static String names(List<Column> columns) {
+    static String names(List<Column> columns) {
         return columns.stream().map(Column::name).collect(Collectors.joining(", "));
     }
 }

@@ -2,7 +2,7 @@ package dev.tideline.proofs.merge;
 
 import com.microsoft.z3.BitVecExpr;
 import com.microsoft.z3.Context;
-import dev.tideline.algebra.term.Operator;
+import dev.tideline.algebra.term.Opcode;
 import dev.tideline.algebra.term.Term;
 import java.util.List;
 
@@ -21,7 +21,7 @@ record Translation(Context z3, List<BitVecExpr> left, List<BitVecExpr> right, Li
         };
     }
 
-    private BitVecExpr apply(Operator operator, BitVecExpr a, BitVecExpr b) {
+    private BitVecExpr apply(Opcode operator, BitVecExpr a, BitVecExpr b) {
         return switch (operator) {
             case ADD -> z3.mkBVAdd(a, b);
             case SUBTRACT -> z3.mkBVSub(a, b);

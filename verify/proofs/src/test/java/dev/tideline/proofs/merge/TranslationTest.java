@@ -7,7 +7,7 @@ import com.microsoft.z3.BitVecNum;
 import com.microsoft.z3.Context;
 import dev.tideline.algebra.term.Fold;
 import dev.tideline.algebra.term.Kernel;
-import dev.tideline.algebra.term.Operator;
+import dev.tideline.algebra.term.Opcode;
 import dev.tideline.algebra.term.Term;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,10 +63,10 @@ class TranslationTest {
         for (int left = 6; left > 0; left--) {
             List<Term> parts =
                     random.ints(4, 0, terms.size()).mapToObj(terms::get).toList();
-            int choice = random.nextInt(Operator.values().length + 2);
+            int choice = random.nextInt(Opcode.values().length + 2);
             terms.add(
-                    choice < Operator.values().length
-                            ? new Term.Apply(Operator.values()[choice], parts.get(0), parts.get(1))
+                    choice < Opcode.values().length
+                            ? new Term.Apply(Opcode.values()[choice], parts.get(0), parts.get(1))
                             : new Term.IfLess(parts.get(0), parts.get(1), parts.get(2), parts.get(3)));
         }
         return terms.reversed();

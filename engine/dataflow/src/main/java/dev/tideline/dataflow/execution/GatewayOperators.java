@@ -1,0 +1,127 @@
+package dev.tideline.dataflow.execution;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.dataflow.gateway.Stage;
+import dev.tideline.dataflow.gateway.Tactic;
+import dev.tideline.dataflow.seal.Seal;
+import dev.tideline.operators.Limiter;
+import dev.tideline.operators.Operator;
+import dev.tideline.operators.Operators;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.PhysicalNode;
+import dev.tideline.plan.physical.PhysicalPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/** Makes the operators of the part of a physical plan that runs on the gateway, and connects them. */
+public final class GatewayOperators {
+    /**
+     * Where a node's rows go.
+     *
+     * @param whenMerged tells the seals above, lowest first, of scanned splits whose rows have all gone there
+     * @param stoppers gathers, for a LIMIT just above, the ways to say that no more rows are needed
+     */
+    record Downstream(Sink sink, Optional<Consumer<int[]>> whenMerged, List<Runnable> stoppers) {
+        static Downstream to(Sink sink) {
+            return new Downstream(sink, Optional.empty(), new ArrayList<>());
+        }
+
+        Downstream through(Sink other) {
+            return new Downstream(other, whenMerged, stoppers);
+        }
+    }
+
+    private final Query query;
+    private final Replanning replanning;
+    private final WorkerStages workers;
+    private final RecursionLoops recursions;
+
+    private GatewayOperators(Query query, PhysicalPlan plan, Replanning replanning) {
+        TableSplits tables = new TableSplits(plan, query.nodeCount());
+        this.query = query;
+        this.replanning = replanning;
+        this.workers = new WorkerStages(query, tables, this);
+        this.recursions = new RecursionLoops(query, tables, this);
+    }
+
+    /** Call while the query is wiring. */
+    public static void run(Query query, PhysicalPlan plan, Replanning replanning) {
+        Tactic.of(plan).forEach(query::note);
+        query.results().follow(plan);
+        query.analysis().follow(plan);
+        replanning.follow(plan);
+        new GatewayOperators(query, plan, replanning).connect(plan.root(), Downstream.to(query.client()));
+    }
+
+    void connectToWorkers(PhysicalNode exchange, Sink workersSide) {
+        connect(exchange.input(), Downstream.to(replanning.watchRows(exchange, workersSide)));
+    }
+
+    void connect(PhysicalNode node, Downstream downstream) {
+        if (recursions.connectIfFixedInput(node, downstream)) {
+            return;
+        }
+        Downstream out =
+                downstream.through(query.analysis().leaving(node, replanning.resuming(node, downstream.sink())));
+        switch (node.operation()) {
+            case Operation.Exchange _ -> {
+                List<Stage> stages = workers.gather(node, out.sink(), out.whenMerged());
+                out.stoppers().add(() -> query.decide(() -> stages.forEach(Stage::rollCall)));
+            }
+            case Operation.Values(var rows) -> query.later(() -> emit(rows, out.sink()));
+            case Operation.Union _ -> {
+                Sink each =
+                        Sink.of(out.sink()::accept, new Countdown(node.inputs().size(), out.sink()::finish));
+                node.inputs().forEach(input -> connect(input, out.through(each)));
+            }
+            case Operation.Filter _, Operation.Project _, Operation.Barrier _ -> {
+                Operator operator = Operators.of((Operation.Local) node.operation(), query.budget(), out.sink());
+                connect(node.input(), out.through(operator.input(0)));
+            }
+            case Operation.Local local ->
+                connectStateful(node, out, (budget, sink) -> Operators.of(local, budget, sink));
+            case Operation.Sort sort ->
+                connectStateful(node, out, (budget, sink) -> new GatewaySort(query, sort, replanning, budget, sink));
+            case Operation.Limit(var limit) -> {
+                List<Runnable> stoppers = new ArrayList<>();
+                Sink limiter =
+                        new Limiter(replanning.rest(node, limit), () -> stoppers.forEach(Runnable::run), out.sink());
+                connect(node.input(), new Downstream(limiter, Optional.empty(), stoppers));
+            }
+            case Operation.Recursion _ -> recursions.connect(node, out);
+            case Operation.WorkTable _ -> recursions.connectWorkTable(out.sink());
+            case Operation.Lookup _ -> recursions.connectLookup(node, out.sink());
+            case Operation.Scan _, Operation.KeysSoFar _, Operation.Partners _ ->
+                throw new IllegalArgumentException("Only workers run " + node.operation());
+        }
+    }
+
+    private void connectStateful(PhysicalNode node, Downstream out, BiFunction<MemoryBudget, Sink, Operator> make) {
+        MemoryBudget kept = query.budget().child();
+        Operator operator = make.apply(kept, replanning.untilFinished(node, out.sink()));
+        Optional<Consumer<int[]>> whenMerged = Optional.empty();
+        if (node.operation() instanceof Operation.Sealable step && step.seal().isPresent()) {
+            Seal seal = workers.seal(node);
+            Consumer<int[]> own = splits -> seal.after(splits).ifPresent(operator::seal);
+            whenMerged = Optional.of(out.whenMerged().map(own::andThen).orElse(own));
+        }
+        for (int index = 0; index < node.inputs().size(); index++) {
+            Sink input = replanning.watchMemory(node, kept, operator.input(index));
+            connect(node.inputs().get(index), new Downstream(input, whenMerged, new ArrayList<>()));
+        }
+    }
+
+    private static void emit(Plan.Rows rows, Sink sink) {
+        if (!rows.rows().isEmpty()) {
+            sink.accept(Batch.ofRows(rows.types(), rows.rows()));
+        }
+        sink.finish();
+    }
+}

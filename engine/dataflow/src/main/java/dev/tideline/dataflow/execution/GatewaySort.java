@@ -1,0 +1,108 @@
+package dev.tideline.dataflow.execution;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.dataflow.spill.ExternalSort;
+import dev.tideline.operators.Operator;
+import dev.tideline.operators.WaitingRows;
+import dev.tideline.operators.sort.Sorter;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.physical.Operation;
+import java.util.Optional;
+
+/** A sort on the gateway. Under a seal it sends the rows that precede everything in the unmerged segments. */
+final class GatewaySort implements Operator, Sink {
+    /** A generous guess, used only to tell a top few rows from a sort that may need the disk. */
+    private static final int BYTES_PER_TOP_ROW = 256;
+
+    private final Query query;
+    private final Plan.Sort sort;
+    private final Replanning replanning;
+    private final MemoryBudget budget;
+    private final Sink out;
+    private final WaitingRows waiting;
+    private Expression certain = Expression.FALSE;
+    private long rowsWanted;
+
+    /** Takes all further rows, once there is no seal, or so many rows are waiting that the scan's order is no help. */
+    private Sink rest;
+
+    GatewaySort(Query query, Operation.Sort operation, Replanning replanning, MemoryBudget budget, Sink out) {
+        this.query = query;
+        this.sort = operation.step();
+        this.replanning = replanning;
+        this.budget = budget;
+        this.out = out;
+        this.waiting = new WaitingRows(budget);
+        this.rowsWanted = sort.limit();
+        if (operation.seal().isEmpty()) {
+            handOver();
+        }
+    }
+
+    @Override
+    public Sink input(int index) {
+        return this;
+    }
+
+    @Override
+    public void accept(Batch batch) {
+        if (rest != null) {
+            rest.accept(batch);
+            return;
+        }
+        waiting.add(batch);
+        if (waiting.bytes() > mostBytes()) {
+            handOver();
+        }
+    }
+
+    /** @param leading a condition met only by rows that precede all the others, and that have all been accepted */
+    @Override
+    public void seal(Expression leading) {
+        if (rest == null && !leading.equals(certain)) {
+            certain = leading;
+            Sorter prefix = new Sorter(remaining(), budget, Sink.of(this::send, () -> {}));
+            waiting.take(certain, prefix::accept);
+            prefix.finish();
+        }
+    }
+
+    @Override
+    public void finish() {
+        if (rest == null) {
+            handOver();
+        }
+        rest.finish();
+    }
+
+    private void handOver() {
+        rest = rowsWanted < Math.max(1, mostBytes() / BYTES_PER_TOP_ROW)
+                ? new Sorter(remaining(), budget, out)
+                : new ExternalSort(
+                        remaining(),
+                        mostBytes(),
+                        () -> replanning.trustsDisk() ? Optional.of(query.newSpill()) : Optional.empty(),
+                        budget.child(),
+                        query::whenThereIsRoom,
+                        replanning::spillWasLost,
+                        out);
+        waiting.take(Expression.TRUE, rest::accept);
+    }
+
+    private long mostBytes() {
+        return query.sizes().memory().mostGatewayBytes();
+    }
+
+    private Plan.Sort remaining() {
+        return new Plan.Sort(sort.input(), sort.keys(), rowsWanted);
+    }
+
+    private void send(Batch sorted) {
+        rowsWanted -= sorted.size();
+        out.accept(sorted);
+    }
+}

@@ -1,0 +1,172 @@
+package dev.tideline.dataflow.execution;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.PhysicalNode;
+import dev.tideline.plan.physical.PhysicalPlan;
+import dev.tideline.plan.placement.LargeSteps;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Starts a query over when a step outgrows the place that it was given, or the gateway loses what it spilled. The new
+ * plan knows which steps are large, and {@link SentRows} keeps it from repeating what the client already has. One of
+ * these serves one run of the query, on its strand.
+ */
+public final class Replanning {
+    /** What the earlier runs of a query have learnt, and sent. */
+    public record Past(LargeSteps large, SentRows sent, int lostSpills) {
+        public static Past none() {
+            return new Past(LargeSteps.NONE, new SentRows(), 0);
+        }
+    }
+
+    /** After this many losses the disk is not trusted again, and the rows must fit in memory. */
+    private static final int MOST_LOST_SPILLS = 3;
+
+    private final Query query;
+    private final Past past;
+    private final Consumer<Past> runAgain;
+
+    /** The nodes that may still outgrow the gateway, by id. While there are any, sent rows are remembered. */
+    private final Map<Integer, PhysicalNode> growing = new TreeMap<>();
+
+    private ResumePoint point;
+
+    public Replanning(Query query, Past past, Consumer<Past> runAgain) {
+        this.query = query;
+        this.past = past;
+        this.runAgain = runAgain;
+    }
+
+    void follow(PhysicalPlan plan) {
+        point = ResumePoint.of(plan);
+        // The gateway cannot watch what workers keep, so if one has no room, every hope about them is given up.
+        query.ifOutOfRoom(() -> startOverIfNews(plan.root().subtree().stream().filter(node -> !node.isOnGateway())));
+    }
+
+    /** The node's output, which ends any worry about its size when it finishes. */
+    Sink untilFinished(PhysicalNode node, Sink out) {
+        if (node.origin().thoughtSmall().isEmpty() && !(node.operation() instanceof Operation.Sort)) {
+            return out;
+        }
+        growing.put(node.id(), node);
+        return Sink.of(out::accept, () -> {
+            growing.remove(node.id());
+            out.finish();
+        });
+    }
+
+    /** An operator's input, with a look at what it keeps after each batch. */
+    Sink watchMemory(PhysicalNode node, MemoryBudget kept, Sink input) {
+        return node.origin().thoughtSmall().isEmpty()
+                ? input
+                : Sink.of(
+                        batch -> {
+                            input.accept(batch);
+                            check(node, kept.usedBytes());
+                        },
+                        input::finish);
+    }
+
+    /** The rows of an exchange that leaves the gateway, all of which are kept there. */
+    Sink watchRows(PhysicalNode exchange, Sink workersSide) {
+        AtomicLong bytes = new AtomicLong();
+        Sink out = untilFinished(exchange, workersSide);
+        return Sink.of(
+                batch -> {
+                    check(exchange, bytes.addAndGet(Batches.bytes(batch)));
+                    out.accept(batch);
+                },
+                out::finish);
+    }
+
+    /** Where the node's rows go. If it is the {@link ResumePoint}, those that an earlier run sent are dropped first. */
+    Sink resuming(PhysicalNode node, Sink out) {
+        if (node != point.node()) {
+            return out;
+        }
+        MemoryBudget remembered = query.budget().child();
+        Sink recording = Sink.of(
+                batch -> {
+                    if (!point.isOrdered()) {
+                        keepOrForgetSentRows(remembered, batch);
+                    }
+                    past.sent().add(batch, point.isOrdered());
+                    out.accept(batch);
+                },
+                out::finish);
+        return point.isOrdered()
+                ? past.sent().skipInOrder(recording)
+                : past.sent().subtract(node.columns(), query.budget(), recording);
+    }
+
+    /** What is left of a LIMIT, once the rows that earlier runs gave it are taken into account. */
+    Plan.Limit rest(PhysicalNode node, Plan.Limit limit) {
+        long seen = node.input() == point.node() ? past.sent().count() : 0;
+        long skipped = Math.min(seen, limit.offset());
+        return new Plan.Limit(limit.input(), limit.offset() - skipped, Math.max(0, limit.count() - (seen - skipped)));
+    }
+
+    boolean trustsDisk() {
+        return past.lostSpills() < MOST_LOST_SPILLS;
+    }
+
+    /** Does not return. */
+    void spillWasLost() {
+        if (!canStartOver()) {
+            throw SentRows.cannotResume();
+        }
+        query.startOver(() -> runAgain.accept(new Past(past.large(), past.sent(), past.lostSpills() + 1)));
+    }
+
+    /** A client that gets this many rows loses little by a safer plan, and without one they could not be remembered. */
+    private void keepOrForgetSentRows(MemoryBudget remembered, Batch next) {
+        if (!past.sent().areRemembered()) {
+            return;
+        }
+        long bytes = past.sent().bytes() + Batches.bytes(next);
+        if (isTooMuch(bytes)) {
+            startOverIfNews(growing.values().stream());
+        }
+        if (growing.isEmpty() || !point.isRepeatable() || isTooMuch(bytes)) {
+            past.sent().forget();
+            remembered.close();
+        } else {
+            remembered.reserve(bytes - remembered.usedBytes());
+        }
+    }
+
+    private void check(PhysicalNode node, long bytes) {
+        if (isTooMuch(bytes)) {
+            startOverIfNews(Stream.of(node));
+        }
+    }
+
+    private boolean isTooMuch(long bytes) {
+        return bytes > query.sizes().memory().mostGatewayBytes();
+    }
+
+    /** If it is news that the steps behind these nodes are large, starts over if it can, and then does not return. */
+    private void startOverIfNews(Stream<PhysicalNode> nodes) {
+        List<Plan> steps =
+                nodes.flatMap(node -> node.origin().thoughtSmall().stream()).toList();
+        if (!steps.stream().allMatch(past.large()::contains) && canStartOver()) {
+            query.startOver(() -> runAgain.accept(new Past(past.large().plus(steps), past.sent(), past.lostSpills())));
+        }
+    }
+
+    private boolean canStartOver() {
+        return past.sent().count() == 0
+                || point.isRepeatable() && (point.isOrdered() || past.sent().areRemembered());
+    }
+}

@@ -1,0 +1,102 @@
+package dev.tideline.dataflow.execution;
+
+import dev.tideline.columns.table.SegmentList;
+import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.dataflow.protocol.SplitListing;
+import dev.tideline.dataflow.roster.ScanSplits;
+import dev.tideline.dataflow.seal.ScannedSplits;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.PhysicalNode;
+import dev.tideline.plan.physical.PhysicalPlan;
+import dev.tideline.plan.physical.PlanFragment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Cuts the tables that a plan scans into splits. */
+record TableSplits(PhysicalPlan plan, int nodeCount) {
+    /** The splits of a fragment whose source is a table. */
+    List<Split> of(PlanFragment fragment) {
+        PlanFragment source = fragment.source();
+        Operation.Scan scan = (Operation.Scan) source.operation();
+        if (!(scan.cut() instanceof Operation.Scan.WholePartitions)) {
+            return rowRanges(source.id(), scan);
+        }
+        List<PlanFragment> scans = fragment.subtree().stream()
+                .filter(node -> node.operation() instanceof Operation.Scan)
+                .toList();
+        return scans.size() == 1 ? partitions(source.id()) : partitionsOfAll(scans);
+    }
+
+    ScannedSplits scanned(PhysicalNode node) {
+        Operation.Scan scan = (Operation.Scan) node.operation();
+        return new ScannedSplits(scan.scan(), rowRanges(node.id(), scan));
+    }
+
+    /** For a recursion's edges. Row ranges of one partition on the same nodes make one split, and share its found rows. */
+    List<Split> sites(PlanFragment fragment, long mostRows) {
+        record Home(int partition, List<Integer> replicas) {}
+        Map<Home, SplitData.Scan> open = new HashMap<>();
+        List<Split> sites = new ArrayList<>();
+        for (Split split : of(fragment)) {
+            SplitData.Scan morsel = (SplitData.Scan) split.work();
+            Home home = new Home(morsel.partition(), split.replicas());
+            SplitData.Scan site = open.get(home);
+            if (site == null || site.weight() + morsel.weight() > mostRows) {
+                site = new SplitData.Scan(morsel.partition(), new ArrayList<>());
+                open.put(home, site);
+                sites.add(new Split(site, split.replicas()));
+            }
+            site.morsels().addAll(morsel.morsels());
+        }
+        return sites;
+    }
+
+    private ScanSplits rowRanges(int id, Operation.Scan scan) {
+        record Cutting(int order, int nodeCount) {}
+        int order =
+                scan.cut() instanceof Operation.Scan.LowestFirst(int ordinal) ? ordinal : SplitListing.Cut.AS_ARRIVED;
+        SegmentList segments = plan.segments().get(id);
+        return segments.derived(
+                new Cutting(order, nodeCount),
+                ScanSplits.class,
+                () -> ScanSplits.byMorsel(segments.slices(), order, nodeCount));
+    }
+
+    private List<Split> partitions(int id) {
+        Map<Integer, List<SegmentList.Slice>> partitions = new TreeMap<>();
+        for (SegmentList.Slice slice : plan.segments().get(id).slices()) {
+            partitions
+                    .computeIfAbsent(slice.page().partition(), _ -> new ArrayList<>())
+                    .add(slice);
+        }
+        return ScanSplits.byPartition(List.copyOf(partitions.values()));
+    }
+
+    /** One split for each partition, with what every scan reads of it. The largest come first. */
+    private List<Split> partitionsOfAll(List<PlanFragment> scans) {
+        Map<Integer, Split> whole = new TreeMap<>();
+        for (PlanFragment scan : scans) {
+            for (Split part : rowRanges(scan.id(), (Operation.Scan) scan.operation())) {
+                SplitData.Scan more = (SplitData.Scan) part.work();
+                Split split = whole.computeIfAbsent(
+                        more.partition(),
+                        partition -> new Split(
+                                new SplitData.Scan(partition, new ArrayList<>(), List.of(), new TreeMap<>()),
+                                part.replicas()));
+                SplitData.Scan all = (SplitData.Scan) split.work();
+                (scan == scans.getFirst()
+                                ? all.morsels()
+                                : all.neighbours().computeIfAbsent(scan.id(), _ -> new ArrayList<>()))
+                        .addAll(more.morsels());
+            }
+        }
+        return whole.values().stream()
+                .sorted(Comparator.comparingLong(split -> -split.work().weight()))
+                .toList();
+    }
+}

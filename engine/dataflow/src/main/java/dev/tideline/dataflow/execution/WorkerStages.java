@@ -1,0 +1,159 @@
+package dev.tideline.dataflow.execution;
+
+import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.gateway.Delivery;
+import dev.tideline.dataflow.gateway.GatewayRows;
+import dev.tideline.dataflow.gateway.OutputConsumer;
+import dev.tideline.dataflow.gateway.Pipeline;
+import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.dataflow.gateway.Shuffle;
+import dev.tideline.dataflow.gateway.Side;
+import dev.tideline.dataflow.gateway.Stage;
+import dev.tideline.dataflow.gateway.Turns;
+import dev.tideline.dataflow.measure.Analysis;
+import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.seal.Seal;
+import dev.tideline.dataflow.seal.SealFactory;
+import dev.tideline.plan.physical.Distribution;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.OutputForm;
+import dev.tideline.plan.physical.PhysicalNode;
+import dev.tideline.plan.physical.PlanFragment;
+import dev.tideline.plan.physical.ScanProgress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Cuts the part of a physical plan that runs on workers at its exchanges, and makes a stage of each piece. */
+final class WorkerStages {
+    private final Query query;
+    private final TableSplits tables;
+    private final GatewayOperators gateway;
+
+    WorkerStages(Query query, TableSplits tables, GatewayOperators gateway) {
+        this.query = query;
+        this.tables = tables;
+        this.gateway = gateway;
+    }
+
+    /** The stages whose rows come to the gateway through this exchange. Their sink finishes when they all have. */
+    List<Stage> gather(PhysicalNode exchange, Sink sink, Optional<Consumer<int[]>> whenMerged) {
+        Operation.Exchange how = (Operation.Exchange) exchange.operation();
+        OutputSpec output = new OutputSpec(how.form(), new OutputSpec.Route.Send(how.eager()));
+        List<Pipeline> pipelines = pipelines(exchange.input());
+        Sink each = Sink.of(sink::accept, new Countdown(pipelines.size(), sink::finish));
+        Analysis analysis = query.analysis();
+        List<Stage> stages = stages(
+                pipelines,
+                output,
+                whenMerged.isPresent(),
+                pipeline -> new Delivery(
+                        query,
+                        analysis.receiving(pipeline.fragment(), each),
+                        analysis.receiving(pipeline.fragment(), whenMerged.orElse(_ -> {}))));
+        if (how.form() instanceof OutputForm.Rows && pipelines.size() > Turns.AT_ONCE) {
+            Turns turns = new Turns(query);
+            for (int index = 0; index < stages.size(); index++) {
+                if (pipelines.get(index).scanSplits().size() > query.nodeCount()) {
+                    stages.get(index).takeTurns(turns);
+                }
+            }
+        }
+        return stages;
+    }
+
+    Seal seal(PhysicalNode node) {
+        return SealFactory.of(
+                (Operation.Sealable) node.operation(),
+                ScanProgress.scansOf(node).stream().map(tables::scanned).toList());
+    }
+
+    /** The fragment of a node that has neither unions nor exchanges beneath it. */
+    static PlanFragment fragment(PhysicalNode node) {
+        return new PlanFragment(
+                node.id(),
+                node.operation(),
+                node.inputs().stream().map(WorkerStages::fragment).toList());
+    }
+
+    /** @param followed whether a seal needs to hear of each scanned split once its rows have arrived */
+    private List<Stage> stages(
+            List<Pipeline> pipelines,
+            OutputSpec output,
+            boolean followed,
+            Function<Pipeline, OutputConsumer> consumers) {
+        List<Stage> stages = new ArrayList<>();
+        int splitsSoFar = 0;
+        for (Pipeline pipeline : pipelines) {
+            stages.add(new Stage(query, pipeline, output, consumers.apply(pipeline)));
+            if (followed) {
+                stages.getLast().reportScannedSplits(splitsSoFar);
+                splitsSoFar += pipeline.scanSplits().size();
+            }
+        }
+        return stages;
+    }
+
+    private List<Pipeline> pipelines(PhysicalNode top) {
+        return branches(top, null).stream()
+                .map(branch -> branch.fragment().table().isPresent()
+                        ? new Pipeline(branch.fragment(), tables.of(branch.fragment()), branch.inputs())
+                        : branch)
+                .toList();
+    }
+
+    /** A split has one source, so the steps above a union run apart for each of its inputs. */
+    private List<Pipeline> branches(PhysicalNode node, PhysicalNode reader) {
+        if (node.inputs().isEmpty() || node.operation() instanceof Operation.Exchange) {
+            List<Pipeline.Input> inputs = node.operation() instanceof Operation.Exchange exchange
+                    ? List.of(new Pipeline.Input(node.id(), side(node, reader), exchange.eager()))
+                    : List.of();
+            return List.of(new Pipeline(new PlanFragment(node.id(), node.operation(), List.of()), List.of(), inputs));
+        }
+        if (node.operation() instanceof Operation.Union) {
+            return node.inputs().stream()
+                    .flatMap(input -> branches(input, node).stream())
+                    .map(branch -> above(node, List.of(branch)))
+                    .toList();
+        }
+        List<Pipeline> lefts = branches(node.input(), node);
+        List<Pipeline> rights =
+                node.inputs().size() == 1 ? List.of() : branches(node.inputs().getLast(), node);
+        return lefts.stream()
+                .map(left -> above(
+                        node, Stream.concat(Stream.of(left), rights.stream()).toList()))
+                .toList();
+    }
+
+    private static Pipeline above(PhysicalNode node, List<Pipeline> inputs) {
+        return new Pipeline(
+                new PlanFragment(
+                        node.id(),
+                        node.operation(),
+                        inputs.stream().map(Pipeline::fragment).toList()),
+                List.of(),
+                inputs.stream().flatMap(input -> input.inputs().stream()).toList());
+    }
+
+    private Side side(PhysicalNode exchange, PhysicalNode reader) {
+        Operation.Exchange how = (Operation.Exchange) exchange.operation();
+        if (!(how.to() instanceof Distribution.Hashed hashed)) {
+            GatewayRows rows = new GatewayRows(query, how.to() instanceof Distribution.Replicated);
+            gateway.connectToWorkers(exchange, rows.inlet());
+            return rows;
+        }
+        OutputSpec output = new OutputSpec(
+                how.form(), new OutputSpec.Route.Hold(hashed.partitioning().columns()));
+        Optional<Seal> seal = reader.operation() instanceof Operation.Sealable step
+                        && step.seal().isPresent()
+                ? Optional.of(seal(reader))
+                : Optional.empty();
+        List<Pipeline> pipelines = pipelines(exchange.input());
+        Shuffle shuffle = new Shuffle(pipelines.size(), output, seal);
+        stages(pipelines, output, seal.isPresent(), _ -> shuffle);
+        return shuffle;
+    }
+}

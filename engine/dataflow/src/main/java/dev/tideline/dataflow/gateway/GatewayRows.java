@@ -1,0 +1,63 @@
+package dev.tideline.dataflow.gateway;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.protocol.SplitData;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Rows that the gateway keeps for workers: to broadcast as one side of a join, or to scatter as a stage's source. */
+public final class GatewayRows extends Side {
+    /** The rows, the job that holds them encoded, the message that holds that, and a buffer on the way. */
+    private static final int BROADCAST_COPIES = 4;
+
+    private final Query query;
+    private final int copies;
+    private final List<Batch> batches = new ArrayList<>();
+
+    public GatewayRows(Query query, boolean broadcast) {
+        this.query = query;
+        this.copies = broadcast ? BROADCAST_COPIES : 1;
+    }
+
+    public Sink inlet() {
+        return Sink.of(
+                batch -> {
+                    query.budget().reserve(copies * Batches.bytes(batch));
+                    query.decide(() -> batches.add(batch));
+                },
+                () -> query.decide(this::markComplete));
+    }
+
+    @Override
+    int entries() {
+        return batches.size();
+    }
+
+    List<Batch> batches(int from, int to) {
+        return List.copyOf(batches.subList(from, to));
+    }
+
+    /** Splits that carry these rows with them. A lone one is best done here, where its rows are. */
+    List<Split> scattered(int from, int to) {
+        List<List<Batch>> chunks = new ArrayList<>();
+        long rowsInLast = Long.MAX_VALUE;
+        for (Batch batch : batches.subList(from, to)) {
+            if (rowsInLast >= query.sizes().leastReducerRows()) {
+                chunks.add(new ArrayList<>());
+                rowsInLast = 0;
+            }
+            chunks.getLast().add(batch);
+            rowsInLast += batch.size();
+        }
+        ReducerPlacement placement = ReducerPlacement.inCluster(query);
+        return IntStream.range(0, chunks.size())
+                .mapToObj(chunk -> new Split(
+                        new SplitData.Inline(chunks.get(chunk)),
+                        chunks.size() == 1 ? List.of(query.host().self()) : placement.replicas(chunk, chunks.size())))
+                .toList();
+    }
+}

@@ -1,0 +1,164 @@
+package dev.tideline.dataflow.worker;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.measure.Gauges;
+import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.operators.Operator;
+import dev.tideline.operators.Operators;
+import dev.tideline.operators.join.JoinTable;
+import dev.tideline.operators.scan.RuntimeFilter;
+import dev.tideline.operators.scan.Scanner;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.PlanFragment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One attempt at one split: makes the fragment's operators from the top down, and pushes each leaf's rows through. */
+final class FragmentRun {
+    /** What the attempt needs of the task that it is part of. */
+    interface Context {
+        /** Enough rows have been found, so the split's data is only confirmed to be there, and nothing is finished. */
+        boolean isRollCall();
+
+        /** Reads one morsel into the sink. */
+        void scan(SplitData.Morsel morsel, Supplier<Scanner> scanner, boolean keepsRows, Sink sink);
+
+        /** The scanner that earlier splits left, or else a new one that later splits may use. */
+        Scanner keptScanner(Supplier<Scanner> fresh);
+
+        void beforeFinishing();
+    }
+
+    private final Fragment fragment;
+    private final SplitData work;
+    private final ShuffledInputs shuffled;
+    private final MemoryBudget budget;
+    private final Gauges gauges;
+    private final Context context;
+
+    /** From this split's own joins, by the id of the scan. */
+    private final Map<Integer, List<RuntimeFilter>> filters = new HashMap<>();
+
+    FragmentRun(
+            Fragment fragment,
+            SplitData work,
+            Map<Integer, ? extends Iterable<Batch>> shuffled,
+            MemoryBudget budget,
+            Gauges gauges,
+            Context context) {
+        this.fragment = fragment;
+        this.work = work;
+        this.shuffled = new ShuffledInputs(shuffled, fragment.job().increment(), budget, gauges, this::finish);
+        this.budget = budget;
+        this.gauges = gauges;
+        this.context = context;
+    }
+
+    void run(Sink out) {
+        run(fragment.job().fragment(), true, out);
+    }
+
+    /** @param keepsRows whether the sink holds on to batches, so that a scan may not reuse their arrays */
+    private void run(PlanFragment node, boolean keepsRows, Sink sink) {
+        Sink out = gauges.giving(node, sink);
+        switch (node.operation()) {
+            case Operation.Scan _ -> scan(node, keepsRows, out);
+            case Operation.Exchange _ -> {
+                (work instanceof SplitData.Inline inline ? inline.rows() : shuffled.rows(node)).forEach(out::accept);
+                finish(out);
+            }
+            case Operation.Union _ -> run(node.input(), keepsRows, out);
+            case Operation.Join join -> join(node, join, keepsRows, out);
+            case Operation _ when shuffled.comeInPasses(node) -> shuffled.runPass(node, out);
+            case Operation.Local local -> {
+                Operator operator = Operators.of(local, budget, out);
+                boolean keeps =
+                        local instanceof Operation.Window || keepsRows && !(local instanceof Operation.Aggregate);
+                for (int input = node.inputs().size() - 1; input >= 0; input--) {
+                    run(node.inputs().get(input), keeps, gauges.taking(node, operator.input(input)));
+                }
+            }
+            default -> throw new IllegalArgumentException("A worker cannot run " + node.operation());
+        }
+    }
+
+    private void join(PlanFragment node, Operation.Join join, boolean keepsRows, Sink out) {
+        Optional<JoinTable> broadcast = fragment.broadcastTable(node);
+        if (broadcast.isPresent()) {
+            run(node.input(), keepsRows, gauges.taking(node, broadcast.get().probe(out)));
+        } else if (join.step().kind() == JoinKind.FULL) {
+            shuffled.runFullJoin(node, out);
+        } else if (join.method() == Operation.Join.Method.CO_LOCATED_LEFT_FIRST) {
+            leftFirst(node, out);
+        } else {
+            JoinTable right = build(node);
+            filter(node.input(), RuntimeFilters.onLeft(node, right));
+            run(node.input(), keepsRows, gauges.taking(node, right.probe(out)));
+        }
+    }
+
+    private void leftFirst(PlanFragment node, Sink out) {
+        List<Batch> left = new ArrayList<>();
+        Consumer<Batch> keep = batch -> {
+            budget.reserve(Batches.bytes(batch));
+            left.add(batch);
+        };
+        run(node.input(), true, Sink.of(keep, () -> {}));
+        if (left.isEmpty() || context.isRollCall()) {
+            finish(out);
+            return;
+        }
+        filter(node.inputs().getLast(), RuntimeFilters.onRight(node, left));
+        Sink probe = gauges.taking(node, build(node).probe(out));
+        if (!context.isRollCall()) {
+            left.forEach(probe::accept);
+            finish(probe);
+        }
+    }
+
+    private JoinTable build(PlanFragment node) {
+        return JoinTable.filled(
+                ((Operation.Join) node.operation()).step(),
+                rows -> run(node.inputs().getLast(), false, gauges.taking(node, Sink.of(rows, () -> {}))),
+                budget);
+    }
+
+    private void filter(PlanFragment side, List<RuntimeFilter> more) {
+        filters.computeIfAbsent(side.source().id(), _ -> new ArrayList<>()).addAll(more);
+    }
+
+    private void scan(PlanFragment node, boolean keepsRows, Sink out) {
+        SplitData.Scan scan = (SplitData.Scan) work;
+        boolean isSource = node.id() == fragment.job().fragment().source().id();
+        Supplier<Scanner> scanner;
+        // A scanner can serve the next split only if nothing of this one's is built into it.
+        if (isSource && filters.isEmpty() && scan.partners().isEmpty()) {
+            scanner = () -> context.keptScanner(() -> fragment.newScanner(node, List.of()));
+        } else {
+            Scanner own = fragment.newScanner(node, filters.getOrDefault(node.id(), List.of()));
+            scanner = () -> own;
+        }
+        for (SplitData.Morsel morsel :
+                isSource ? scan.morsels() : scan.neighbours().getOrDefault(node.id(), List.of())) {
+            gauges.scanning(node, morsel, () -> context.scan(morsel, scanner, keepsRows, out));
+        }
+        finish(out);
+    }
+
+    /** A roll call that began midway has left the split's groups incomplete. */
+    private void finish(Sink sink) {
+        context.beforeFinishing();
+        if (!context.isRollCall()) {
+            sink.finish();
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package dev.tideline.dataflow.worker;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.measure.Gauges;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.operators.Filter;
+import dev.tideline.operators.Operator;
+import dev.tideline.operators.Operators;
+import dev.tideline.operators.group.Grouping;
+import dev.tideline.operators.join.StreamingJoin;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.physical.Distribution;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.PlanFragment;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/**
+ * A reducer's inputs. If they come in passes, a step that keeps state is also given the parts that earlier passes
+ * covered, and must give only the rows that those passes did not.
+ *
+ * @param finish ends a sink, unless the split is no longer wanted
+ */
+record ShuffledInputs(
+        Map<Integer, ? extends Iterable<Batch>> byId,
+        Job.Increment increment,
+        MemoryBudget budget,
+        Gauges gauges,
+        Consumer<Sink> finish) {
+    Iterable<Batch> rows(PlanFragment exchange) {
+        return byId.get(exchange.id());
+    }
+
+    /** Whether a step keeps state, and reads a shuffle that is taken in parts. */
+    boolean comeInPasses(PlanFragment node) {
+        return node.inputs().stream()
+                .anyMatch(input -> input.operation() instanceof Operation.Exchange exchange
+                        && exchange.eager()
+                        && exchange.to() instanceof Distribution.Hashed);
+    }
+
+    void runPass(PlanFragment node, Sink out) {
+        switch (increment) {
+            case Job.Increment.KeysSoFar(boolean whole) -> keysSoFar(node, whole, out);
+            case Job.Increment.Settled settled when isSealedByKey(node) -> newlySettledKeys(node, settled, out);
+            default -> replay(node, out);
+        }
+    }
+
+    /** An input's earlier parts are there only if this pass covers its end, to show which rows have no match. */
+    void runFullJoin(PlanFragment node, Sink out) {
+        Plan.Join join = ((Operation.Join) node.operation()).step();
+        StreamingJoin operator = increment instanceof Job.Increment.OfFullJoin part
+                ? new StreamingJoin(join, part.matches(), part.padsLeft(), part.padsRight(), budget, out)
+                : new StreamingJoin(join, budget, out);
+        feedAll(node.inputs().getLast(), gauges.taking(node, operator.right()));
+        feedAll(node.input(), gauges.taking(node, operator.left()));
+    }
+
+    private void keysSoFar(PlanFragment node, boolean whole, Sink out) {
+        Grouping grouping = new Grouping(((Operation.KeysSoFar) node.operation()).step(), false, budget, out);
+        feedAll(
+                node.input(),
+                gauges.taking(node, Sink.of(grouping::addPartials, whole ? grouping::finish : grouping::finishSoFar)));
+    }
+
+    /** The keys alone say which rows are due, so the step sees all of those and no others. */
+    private void newlySettledKeys(PlanFragment node, Job.Increment.Settled settled, Sink out) {
+        Expression due = Expressions.and(List.of(
+                Expressions.test(Function.IS_TRUE, settled.now()),
+                Expressions.test(Function.NOT, Expressions.test(Function.IS_TRUE, settled.before()))));
+        Sink in = operator(node, out).input(0);
+        feedAll(
+                node.input(),
+                gauges.taking(
+                        node,
+                        settled.now().equals(Expression.TRUE)
+                                        && settled.before().equals(Expression.FALSE)
+                                ? in
+                                : new Filter(due, in)));
+    }
+
+    /** Does again what the earlier passes did, without giving their rows, and goes on from there. */
+    private void replay(PlanFragment node, Sink out) {
+        AtomicBoolean caughtUp = new AtomicBoolean();
+        Consumer<Batch> onceCaughtUp = rows -> {
+            if (caughtUp.get()) {
+                out.accept(rows);
+            }
+        };
+        Operator operator = operator(node, Sink.of(onceCaughtUp, out::finish));
+        // Of a set operation's two inputs, at most one has earlier parts in any pass. The other goes first.
+        int last = byId.containsKey(Job.earlier(node.inputs().getLast().id()))
+                ? node.inputs().size() - 1
+                : 0;
+        if (node.inputs().size() == 2) {
+            feedAll(node.inputs().get(1 - last), gauges.taking(node, operator.input(1 - last)));
+        }
+        PlanFragment input = node.inputs().get(last);
+        Sink in = gauges.taking(node, operator.input(last));
+        earlier(input).forEach(in::accept);
+        if (increment instanceof Job.Increment.Settled settled) {
+            operator.seal(settled.before());
+        }
+        caughtUp.set(true);
+        rows(input).forEach(in::accept);
+        if (increment instanceof Job.Increment.Settled settled) {
+            operator.seal(settled.now());
+            finish.accept(out);
+        } else {
+            finish.accept(in);
+        }
+    }
+
+    private Operator operator(PlanFragment node, Sink out) {
+        return Operators.of((Operation.Local) node.operation(), budget, out);
+    }
+
+    private void feedAll(PlanFragment exchange, Sink sink) {
+        earlier(exchange).forEach(sink::accept);
+        rows(exchange).forEach(sink::accept);
+        finish.accept(sink);
+    }
+
+    private Iterable<Batch> earlier(PlanFragment exchange) {
+        Iterable<Batch> rows = byId.get(Job.earlier(exchange.id()));
+        return rows == null ? List.of() : rows;
+    }
+
+    private static boolean isSealedByKey(PlanFragment node) {
+        Release seal = ((Operation.Sealable) node.operation()).seal().orElseThrow();
+        return seal instanceof Release.ByPartition
+                || seal instanceof Release.ByRange
+                || seal instanceof Release.ByRanges;
+    }
+}

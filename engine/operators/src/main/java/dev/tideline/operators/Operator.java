@@ -1,0 +1,16 @@
+package dev.tideline.operators;
+
+import dev.tideline.columns.Sink;
+import dev.tideline.plan.Expression;
+
+/** One running step of a plan. It gives its rows to the sink that it was made with. One thread at a time. */
+public interface Operator {
+    /** Where the rows of an input go. The operator has finished once all its inputs have. */
+    Sink input(int index);
+
+    /**
+     * Lets the groups, or rows, that meet this condition leave, since no row to come can change them. Waiting is always
+     * safe, so an operator may ignore it.
+     */
+    default void seal(Expression settled) {}
+}

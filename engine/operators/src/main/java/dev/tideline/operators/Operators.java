@@ -1,0 +1,101 @@
+package dev.tideline.operators;
+
+import dev.tideline.algebra.AggregateFunction;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.operators.group.Grouping;
+import dev.tideline.operators.join.SetOperator;
+import dev.tideline.operators.join.StreamingJoin;
+import dev.tideline.operators.sort.BestSoFar;
+import dev.tideline.operators.window.Windowing;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.physical.Operation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Makes the operator for an operation. The gateway and the workers both get theirs here. */
+public final class Operators {
+    private Operators() {}
+
+    public static Operator of(Operation.Local operation, MemoryBudget budget, Sink out) {
+        return switch (operation) {
+            case Operation.Filter(var step) -> taking(new Filter(step.condition(), out));
+            case Operation.Project(var step) -> taking(new Projection(step.expressions(), out));
+            case Operation.Aggregate aggregate -> grouping(aggregate, budget, out);
+            case Operation.Window(var step, var seal) ->
+                seal.isPresent() ? sealedWindow(step, budget, out) : taking(new Windowing(step, budget, out));
+            case Operation.Best(var step) -> taking(new BestSoFar(step.keys(), out));
+            case Operation.Barrier _ -> taking(new Barrier(budget, out));
+            case Operation.Join(var step, var _) -> {
+                StreamingJoin join = new StreamingJoin(step, budget, out);
+                yield taking(join.left(), join.right());
+            }
+            case Operation.SetOperation(var step) -> {
+                SetOperator operator = new SetOperator(step, budget, out);
+                yield taking(operator.left(), operator.right());
+            }
+        };
+    }
+
+    private static Operator grouping(Operation.Aggregate aggregate, MemoryBudget budget, Sink out) {
+        Plan.Grouped step = aggregate.step();
+        Grouping grouping = new Grouping(step, aggregate.onSight() == Operation.Aggregate.OnSight.PROVED, budget, out);
+        if (aggregate.onSight() == Operation.Aggregate.OnSight.DECIDED) {
+            grouping.releaseOnSight(decided(step));
+        }
+        return sealing(
+                Sink.of(aggregate.mergesStates() ? grouping::addPartials : grouping::addRows, grouping::finish),
+                grouping::release);
+    }
+
+    /** That every BOOL_OR is true, and every BOOL_AND false. No row can change that. */
+    private static Expression decided(Plan.Grouped step) {
+        List<Expression> columns = Expressions.references(step.groupColumns());
+        List<Expression> decided = new ArrayList<>();
+        for (int call = 0; call < step.calls().size(); call++) {
+            Expression value = columns.get(step.keys().size() + call);
+            decided.add(
+                    step.calls().get(call).function() == AggregateFunction.BuiltIn.BOOL_OR
+                            ? value
+                            : Expressions.test(Function.NOT, value));
+        }
+        return Expressions.and(decided);
+    }
+
+    /** Each stretch of partitions is worked out once it is settled. */
+    private static Operator sealedWindow(Plan.Window step, MemoryBudget budget, Sink out) {
+        WaitingRows waiting = new WaitingRows(budget);
+        Consumer<Expression> release = settled -> {
+            Sink windows = new Windowing(step, budget, Sink.of(out::accept, () -> {}));
+            waiting.take(settled, windows::accept);
+            windows.finish();
+        };
+        Runnable finish = () -> {
+            release.accept(Expression.TRUE);
+            out.finish();
+        };
+        return sealing(Sink.of(waiting::add, finish), release);
+    }
+
+    private static Operator taking(Sink... inputs) {
+        return index -> inputs[index];
+    }
+
+    private static Operator sealing(Sink input, Consumer<Expression> onSeal) {
+        return new Operator() {
+            @Override
+            public Sink input(int index) {
+                return input;
+            }
+
+            @Override
+            public void seal(Expression settled) {
+                onSeal.accept(settled);
+            }
+        };
+    }
+}

@@ -1,0 +1,61 @@
+package dev.tideline.plan.explain;
+
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.physical.Operation;
+
+/** One line that says what a physical node does. */
+final class OperationText {
+    private OperationText() {}
+
+    static String of(Operation operation) {
+        return switch (operation) {
+            case Operation.Scan read -> scan(read);
+            case Operation.Aggregate grouping ->
+                StepText.of(grouping.step())
+                        + switch (grouping.onSight()) {
+                            case NONE -> "";
+                            case PROVED -> ", giving each key once it is seen to qualify";
+                            case DECIDED -> ", giving each group once it is decided";
+                        }
+                        + seal(grouping);
+            case Operation.Sealable step -> StepText.of(step.step()) + seal(step);
+            case Operation.Join join ->
+                StepText.of(join.step())
+                        + switch (join.method()) {
+                            case ON_GATEWAY, SHUFFLED, BROADCAST -> "";
+                            case CO_LOCATED -> ", within the partition";
+                            case CO_LOCATED_LEFT_FIRST -> ", within the partition, left side first";
+                        };
+            case Operation.KeysSoFar(var step) -> StepText.of(step) + ", giving all that qualify so far in each pass";
+            case Operation.Best(var step) -> StepText.of(step) + " so far";
+            case Operation.OfStep other -> StepText.of(other.step());
+            case Operation.Union _ -> "Union all";
+            case Operation.Barrier _ -> "Hold all rows until the last";
+            case Operation.Lookup _ -> "Send the found rows to the edges";
+            case Operation.Partners(var columns) -> "Found rows sent here (" + StepText.names(columns) + ")";
+            case Operation.Exchange _ -> throw new IllegalArgumentException("An exchange lies between stages");
+        };
+    }
+
+    private static String scan(Operation.Scan read) {
+        return "Scan " + read.scan().table().name() + " (" + StepText.names(read.columns()) + ")"
+                + (Expressions.isTrue(read.condition())
+                        ? ""
+                        : " where "
+                                + Expressions.print(
+                                        read.condition(), read.scan().columns()))
+                + (read.cut() instanceof Operation.Scan.LowestFirst(int ordinal)
+                        ? ", lowest " + read.scan().table().column(ordinal).name() + " first"
+                        : "");
+    }
+
+    private static String seal(Operation.Sealable step) {
+        return switch (step.seal().orElse(null)) {
+            case null -> "";
+            case Release.ByPartition _ -> ", sealed by partition";
+            case Release.ByMargin _ -> ", sealed by what the unread rows could add";
+            default -> ", sealed by the unread segments' bounds";
+        };
+    }
+}

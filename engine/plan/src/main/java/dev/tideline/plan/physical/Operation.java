@@ -1,0 +1,146 @@
+package dev.tideline.plan.physical;
+
+import dev.tideline.columns.Column;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.certificate.Release;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What one node of a physical plan does. These are plain data, and travel to the workers as they are. Where one holds
+ * a logical step, that step is {@linkplain Plans#detached detached}: only the columns of its inputs are left.
+ */
+public sealed interface Operation {
+    List<Column> columns();
+
+    /** An operation that does the work of a logical step. */
+    sealed interface OfStep extends Operation {
+        Plan step();
+
+        @Override
+        default List<Column> columns() {
+            return step().columns();
+        }
+    }
+
+    /** An operation that only turns rows into rows, and so runs the same on the gateway and on workers. */
+    sealed interface Local extends Operation {}
+
+    /** An operation whose rows may leave once the splits that are still unmerged can no longer change them. */
+    sealed interface Sealable extends OfStep {
+        Optional<Release> seal();
+    }
+
+    /**
+     * Reads a table.
+     *
+     * @param kept which of the scanned columns go on; the others serve only the condition
+     */
+    record Scan(Plan.Scan scan, Expression condition, List<Integer> kept, Cut cut) implements Operation {
+        /** How the table is cut into splits. */
+        public sealed interface Cut {}
+
+        public record RowRanges() implements Cut {}
+
+        /** Row ranges in the order of a column's least values, so that a seal on that column closes early. */
+        public record LowestFirst(int ordinal) implements Cut {}
+
+        public record WholePartitions() implements Cut {}
+
+        @Override
+        public List<Column> columns() {
+            return kept.stream().map(scan.columns()::get).toList();
+        }
+    }
+
+    record Values(Plan.Rows step) implements OfStep {}
+
+    record Filter(Plan.Filter step) implements OfStep, Local {}
+
+    record Project(Plan.Project step) implements OfStep, Local {}
+
+    record Union(List<Column> columns) implements Operation {}
+
+    /** @param mergesStates its input is {@link OutputForm.Partials}, not rows */
+    record Aggregate(Plan.Grouped step, boolean mergesStates, OnSight onSight, Optional<Release> seal)
+            implements Sealable, Local {
+        /** Which groups leave as soon as the rows so far show them, with no need of a seal. */
+        public enum OnSight {
+            NONE,
+            /** The new keys of a DISTINCT, or those that pass a threshold. */
+            PROVED,
+            /** Those whose BOOL_OR and BOOL_AND no further row can change. */
+            DECIDED
+        }
+
+        /** Where the keys are in its input. */
+        public List<Integer> inputKeys() {
+            return mergesStates ? Plans.positions(0, step.keys().size()) : step.keys();
+        }
+    }
+
+    /**
+     * A threshold over shuffled states, whose condition might fail on a value that can still move. Each pass gives
+     * every key that passes so far, and only the pass that has the whole input raises errors.
+     */
+    record KeysSoFar(Plan.Having step) implements OfStep {}
+
+    record Window(Plan.Window step, Optional<Release> seal) implements Sealable, Local {}
+
+    /** Its order is total, so that doing it again gives the same rows in the same places. */
+    record Sort(Plan.Sort step, Optional<Release> seal) implements Sealable {}
+
+    record Limit(Plan.Limit step) implements OfStep {}
+
+    /** Passes a row on only if it precedes all that came before it. */
+    record Best(Plan.Sort step) implements OfStep, Local {}
+
+    record Join(Plan.Join step, Method method) implements OfStep, Local {
+        public enum Method {
+            /** Both inputs are gathered, and arrive in any order. */
+            ON_GATEWAY,
+            /** The left rows stay where they are, and every split sees the whole right input. */
+            BROADCAST,
+            SHUFFLED,
+            /** Each split reads one partition of both sides. The right is read first, and its keys filter the left. */
+            CO_LOCATED,
+            /** Likewise, but the left is smaller, so it is read first and its keys filter the right. */
+            CO_LOCATED_LEFT_FIRST;
+
+            public boolean isCoLocated() {
+                return this == CO_LOCATED || this == CO_LOCATED_LEFT_FIRST;
+            }
+        }
+    }
+
+    record SetOperation(Plan.SetOperation step) implements OfStep, Local {}
+
+    /** Holds every row back until the last has come. */
+    record Barrier(List<Column> columns) implements Local {}
+
+    /** Its inputs are the seed and the step. */
+    record Recursion(Plan.Recursion step) implements OfStep {}
+
+    record WorkTable(Plan.WorkTable step) implements OfStep {}
+
+    /**
+     * Sends a recursion's found rows, its first input, to edges that are too many to gather. Each further input joins
+     * one table's edges to the {@link Partners} that reach it.
+     *
+     * @param partitionKeys for each table, the found rows' columns that equal its partition key; empty if none do
+     */
+    record Lookup(List<List<Integer>> partitionKeys, List<Column> columns) implements Operation {}
+
+    /** The found rows that a {@link Lookup} has sent to a split. */
+    record Partners(List<Column> columns) implements Operation {}
+
+    /**
+     * Moves rows between stages: a gather to the gateway, a shuffle, or a broadcast or scatter from the gateway.
+     *
+     * @param eager rows are wanted before the input ends, so they are sent often, and workers take them in passes
+     * @param columns those of its input, even if only their partial states travel
+     */
+    record Exchange(Distribution to, OutputForm form, boolean eager, List<Column> columns) implements Operation {}
+}

@@ -1,0 +1,20 @@
+package dev.tideline.plan.physical;
+
+import dev.tideline.plan.Plan;
+
+/** What workers do to a stage's rows before an exchange, so that fewer of them travel. */
+public sealed interface OutputForm {
+    /** Plain rows, of which nobody needs more than the limit. */
+    record Rows(long limit) implements OutputForm {
+        public static final Rows ALL = new Rows(Long.MAX_VALUE);
+    }
+
+    /** Each group's keys, and then the partial states of its aggregates. */
+    record Partials(Plan.Grouped grouping) implements OutputForm {}
+
+    /** Partial states that are already made, and only need merging. */
+    record States(Plan.Grouped grouping) implements OutputForm {}
+
+    /** Only the rows that could be within the sort's limit. */
+    record Top(Plan.Sort sort) implements OutputForm {}
+}

@@ -1,0 +1,20 @@
+package dev.tideline.plan.placement;
+
+/**
+ * How large the cluster is, and how much may be put in one place. None of this can change an answer.
+ *
+ * @param mostSplitRows a larger partition is not one split, since redoing it would take too long
+ * @param mostSplitBytes what a co-located step may keep of one partition
+ * @param mostGatewayGroups more groups are merged by reducers
+ * @param mostGatewayRows a larger input is joined, windowed or compared by workers
+ * @param mostBroadcastRows a larger right side is shuffled
+ * @param mostGatheredEdges a recursion over more edges goes to them
+ */
+public record Capacity(
+        int nodes,
+        long mostSplitRows,
+        long mostSplitBytes,
+        long mostGatewayGroups,
+        long mostGatewayRows,
+        long mostBroadcastRows,
+        long mostGatheredEdges) {}

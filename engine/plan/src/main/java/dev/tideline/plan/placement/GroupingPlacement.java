@@ -1,0 +1,205 @@
+package dev.tideline.plan.placement;
+
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Wait;
+import dev.tideline.plan.certify.OverDistinct;
+import dev.tideline.plan.certify.OverGroups;
+import dev.tideline.plan.certify.PartitionKeys;
+import dev.tideline.plan.certify.StoredColumns;
+import dev.tideline.plan.estimate.Bounds;
+import dev.tideline.plan.physical.Distribution;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.Operation.Aggregate.OnSight;
+import dev.tideline.plan.physical.OutputForm;
+import dev.tideline.plan.physical.PhysicalNode;
+import dev.tideline.plan.physical.ScanProgress;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Where groups are merged: where their rows lie if each key's are together already, on the gateway if they are few or
+ * can leave early, and otherwise on reducers.
+ */
+final class GroupingPlacement {
+    private final PhysicalPlanner planner;
+    private final Step step;
+    private final Plan.Grouped grouped;
+
+    GroupingPlacement(PhysicalPlanner planner, Step step) {
+        this.planner = planner;
+        this.step = step;
+        this.grouped = (Plan.Grouped) step.plan();
+    }
+
+    static OutputForm partials(Plan.Grouped grouped) {
+        return new OutputForm.Partials(Plans.detached(grouped));
+    }
+
+    PhysicalNode place() {
+        if (grouped.unmergeable().isPresent()) {
+            return ofRawRows();
+        }
+        boolean waitsThoughWanted = step.early() && step.release() instanceof Release.AtEnd;
+        if (PartitionKeys.of(grouped).isPresent() && !waitsThoughWanted) {
+            PartitionChain chain = new PartitionChain(planner, step);
+            // If some partitions are large, and no row is wanted early, reducers do better.
+            if (step.early() || !chain.hasScattered()) {
+                return chain.place();
+            }
+        }
+        if (step.decidesTruths() && hasFewGroups()) {
+            return onGateway(planner.place(step.input()), OnSight.DECIDED, Optional.empty());
+        }
+        if (step.release() instanceof Release.AtOnce) {
+            return atOnce();
+        }
+        return step.release().isSealed() ? sealed() : atEnd(planner.place(step.input()));
+    }
+
+    boolean hasFewGroups() {
+        return grouped.keys().isEmpty()
+                || !isLarge()
+                        && planner.estimates.distinct(grouped.input(), grouped.keys())
+                                <= planner.capacity.mostGatewayGroups();
+    }
+
+    /** States whose laws are not proved cannot be merged, so a group's rows themselves must meet. */
+    private PhysicalNode ofRawRows() {
+        PhysicalNode input = planner.place(step.input());
+        boolean onGateway = grouped.keys().isEmpty() || !isLarge() && planner.isSmall(grouped.input());
+        return aggregate(
+                onGateway
+                        ? planner.nodes.gather(input, OutputForm.Rows.ALL, false)
+                        : planner.nodes.shuffle(input, OutputForm.Rows.ALL, grouped.keys(), false),
+                false,
+                OnSight.NONE,
+                Optional.empty());
+    }
+
+    private PhysicalNode atEnd(PhysicalNode input) {
+        if (grouped.keys().isEmpty() || input.isOnGateway() && !isLarge()) {
+            return onGateway(input, OnSight.NONE, Optional.empty());
+        }
+        // In place, groups leave as their splits end, which only a client that is not waiting for them cannot see.
+        Optional<PhysicalNode> together = step.early() || isLarge() || input.isOnGateway()
+                ? Optional.empty()
+                : Optional.of(input)
+                        .filter(rows -> rows.gives().satisfies(Distribution.together(grouped.keys())))
+                        .or(() -> new CoLocation(planner).together(input, grouped.keys()));
+        if (together.isPresent()) {
+            return aggregate(together.get(), false, OnSight.NONE, Optional.empty())
+                    .thinkingSmall(List.of(grouped));
+        }
+        return hasFewGroups()
+                ? onGateway(input, OnSight.NONE, Optional.empty())
+                : onReducers(input, OnSight.NONE, Optional.empty());
+    }
+
+    /** However many groups there may be, they start on the gateway, where the first of them are found soonest. */
+    private PhysicalNode atOnce() {
+        PhysicalNode input = planner.place(step.input());
+        if (!isLarge() || grouped.keys().isEmpty()) {
+            return onGateway(input, OnSight.PROVED, Optional.empty());
+        }
+        if (!(grouped instanceof Plan.Having having && new Bounds(planner.snapshot).mayFailMidway(having))) {
+            return onReducers(input, OnSight.PROVED, Optional.empty());
+        }
+        // A pass knows which keys have left only by working it out again, which a passing error would upset. So each
+        // pass gives them all, and a DISTINCT drops the repeats.
+        List<Integer> keys = Plans.positions(0, having.keys().size());
+        PhysicalNode soFar = planner.nodes.helper(
+                new Operation.KeysSoFar(Plans.detached(having)),
+                planner.estimates.rows(having),
+                List.of(planner.nodes.shuffle(input, partials(having), keys, true)));
+        Plan.Grouped distinct = Plans.detached((Plan.Grouped) Plans.distinct(having));
+        return planner.nodes.of(
+                having,
+                new Operation.Aggregate(distinct, true, OnSight.PROVED, Optional.empty()),
+                planner.nodes.shuffle(soFar, partials(distinct), keys, true));
+    }
+
+    private PhysicalNode sealed() {
+        Release seal = step.release();
+        boolean overOneScan = StoredColumns.scanBeneath(grouped.input()).isPresent();
+        if (overOneScan) {
+            PhysicalNode input = inOrderOf(seal, planner.scans.chain(grouped.input()));
+            // Start a truly sealed grouping on the gateway even if it may be large: its first groups then leave
+            // without waiting for a shuffle.
+            boolean startsSmall =
+                    hasFewGroups() || !isLarge() && step.certificate().waits() != Wait.BARRIER;
+            return startsSmall
+                    ? onGateway(input, OnSight.NONE, Optional.of(seal))
+                    : onReducers(input, OnSight.NONE, Optional.of(seal));
+        }
+        if (seal instanceof Release.ByRange range && hasFewGroups()) {
+            return onGateway(distinctByRange(range), OnSight.NONE, Optional.of(seal));
+        }
+        PhysicalNode input = planner.place(step.input().wanted(false));
+        return seal instanceof Release.ByRanges && hasFewGroups() && showsProgressOfKeys(input)
+                ? onGateway(input, OnSight.NONE, Optional.of(seal))
+                : atEnd(input);
+    }
+
+    /** Reducers give the distinct rows of one stretch of keys at a time, and each stretch's groups can then leave. */
+    private PhysicalNode distinctByRange(Release.ByRange range) {
+        OverDistinct nested = OverDistinct.of(grouped.input(), grouped.keys().get(range.key()))
+                .orElseThrow();
+        Plan.Aggregate distinct = nested.distinct();
+        Release seal = new Release.ByRange(nested.key(), range.ordinal(), range.mapping());
+        PhysicalNode states = planner.nodes.shuffle(
+                inOrderOf(seal, planner.scans.chain(distinct.input())),
+                partials(distinct),
+                Plans.positions(0, distinct.keys().size()),
+                true);
+        PhysicalNode rows = planner.nodes.of(
+                distinct,
+                new Operation.Aggregate(Plans.detached(distinct), true, OnSight.NONE, Optional.of(seal)),
+                states);
+        for (Plan between : nested.between()) {
+            rows = planner.nodes.rowByRow(between, rows);
+        }
+        return rows;
+    }
+
+    /** The seal takes the unions and joins beneath it as they were placed, so that it slows none of them down. */
+    private boolean showsProgressOfKeys(PhysicalNode input) {
+        return ScanProgress.scansOf(input).stream()
+                .map(scan -> ((Operation.Scan) scan.operation()).scan())
+                .toList()
+                .equals(OverGroups.scansOfKeys(grouped.input()));
+    }
+
+    private static PhysicalNode inOrderOf(Release seal, PhysicalNode scan) {
+        return seal instanceof Release.ByRange range
+                ? ScanPlacement.recut(scan, new Operation.Scan.LowestFirst(range.ordinal()))
+                : scan;
+    }
+
+    private PhysicalNode onGateway(PhysicalNode input, OnSight onSight, Optional<Release> seal) {
+        PhysicalNode gathered =
+                planner.nodes.gather(input, partials(grouped), onSight != OnSight.NONE || seal.isPresent());
+        return aggregate(gathered, !input.isOnGateway(), onSight, seal);
+    }
+
+    /** If groups can leave early, reducers make passes while states still arrive, each giving the groups that are new. */
+    private PhysicalNode onReducers(PhysicalNode input, OnSight onSight, Optional<Release> seal) {
+        List<Integer> keys = Plans.positions(0, grouped.keys().size());
+        return aggregate(
+                planner.nodes.shuffle(input, partials(grouped), keys, onSight != OnSight.NONE || seal.isPresent()),
+                true,
+                onSight,
+                seal);
+    }
+
+    private PhysicalNode aggregate(PhysicalNode input, boolean mergesStates, OnSight onSight, Optional<Release> seal) {
+        PhysicalNode node = planner.nodes.of(
+                grouped, new Operation.Aggregate(Plans.detached(grouped), mergesStates, onSight, seal), input);
+        return node.isOnGateway() && !grouped.keys().isEmpty() ? node.thinkingSmall(List.of(grouped)) : node;
+    }
+
+    private boolean isLarge() {
+        return planner.large.contains(grouped);
+    }
+}

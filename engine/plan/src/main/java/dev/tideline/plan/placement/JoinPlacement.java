@@ -1,0 +1,155 @@
+package dev.tideline.plan.placement;
+
+import dev.tideline.columns.Type;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.Witness;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.Operation.Join.Method;
+import dev.tideline.plan.physical.OutputForm;
+import dev.tideline.plan.physical.PhysicalNode;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Where a join runs: within each partition if it can, on the gateway if it is small, beside the left rows if only the
+ * right side is, and else on reducers.
+ */
+final class JoinPlacement {
+    /** A semi join's right side is often far smaller than estimated, and then filters the left scan. */
+    private static final int SEMI_JOIN_DOUBT = 20;
+
+    /** A broadcast may be this many times the usual limit, where a shuffle would cost still more. */
+    private static final int BROADCAST_STRETCH = 3;
+
+    /** A shuffled row costs about as much as building this many, while their table stays in the processor's cache. */
+    private static final int SHUFFLE_COST = 2;
+
+    /** A text value costs about as much to send as this many numbers. */
+    private static final int TEXT_COST = 4;
+
+    private final PhysicalPlanner planner;
+    private final Step step;
+    private final Plan.Join join;
+    private final boolean rightStreams;
+    private final Optional<Plan.Sort> witness;
+
+    JoinPlacement(PhysicalPlanner planner, Step step) {
+        this.planner = planner;
+        this.step = step;
+        this.join = (Plan.Join) step.plan();
+        this.rightStreams = step.input(1).early();
+        this.witness = Witness.best(join);
+    }
+
+    PhysicalNode place() {
+        PhysicalNode left = planner.place(step.input(0));
+        PhysicalNode allRight = planner.place(step.input(1));
+        PhysicalNode right = witness.map(order -> best(order, allRight)).orElse(allRight);
+        return new CoLocation(planner).join(join, left, right, step.early()).orElseGet(() -> {
+            if (staysOnGateway(left)) {
+                return onGateway(left, right);
+            }
+            // Rows that are on the gateway are already hoped to be few, and one stage from the workers.
+            boolean hopeful = right.isOnGateway() && !planner.large.contains(join.right());
+            boolean shuffles = canShuffle() && (join.kind() == JoinKind.FULL || !hopeful && isTooLargeToBroadcast());
+            return shuffles ? shuffled(left, right) : broadcast(left, right);
+        });
+    }
+
+    private boolean staysOnGateway(PhysicalNode left) {
+        if (planner.recursions.readsFound(join) || join.kind() == JoinKind.FULL && !canShuffle()) {
+            return true;
+        }
+        boolean smallLeft = left.isOnGateway() ? !planner.large.contains(join.left()) : planner.isSmall(join.left());
+        if (!hasSmallRight()) {
+            // Once the left rows are all there, the right ones only pass through.
+            return smallLeft && !canShuffle();
+        }
+        return smallLeft && !(isProduct() && planner.estimates.rows(join) > planner.capacity.mostBroadcastRows());
+    }
+
+    private boolean hasSmallRight() {
+        return rightRows() <= planner.capacity.mostBroadcastRows();
+    }
+
+    /** Whether it has no keys, so that a few rows can make very many, and those are not just for the client. */
+    private boolean isProduct() {
+        return join.keys().isEmpty() && !step.early() && join.kind() != JoinKind.FULL;
+    }
+
+    private boolean canShuffle() {
+        return !join.keys().isEmpty() && join.kind() != JoinKind.NOT_IN && !planner.recursions.readsFound(join);
+    }
+
+    private double rightRows() {
+        if (witness.isPresent()) {
+            return 1;
+        }
+        return planner.large.contains(join.right()) ? Double.POSITIVE_INFINITY : planner.estimates.rows(join.right());
+    }
+
+    private boolean isTooLargeToBroadcast() {
+        long mostRows = planner.capacity.mostBroadcastRows();
+        return rightStreams && join.kind() == JoinKind.SEMI
+                ? rightRows() > SEMI_JOIN_DOUBT * mostRows
+                : rightRows() > BROADCAST_STRETCH * mostRows || shuffleIsCheaper(mostRows);
+    }
+
+    /** Every node builds the whole of a broadcast, but handles only its share of a shuffle. */
+    private boolean shuffleIsCheaper(long mostBroadcastRows) {
+        double broadcast = volume(join.right()) * planner.capacity.nodes();
+        double shuffle =
+                (volume(join.left()) + volume(join.right())) * (rightRows() > mostBroadcastRows ? 1 : SHUFFLE_COST);
+        return rightRows() > mostBroadcastRows / 10.0 && broadcast > shuffle;
+    }
+
+    private double volume(Plan input) {
+        return planner.estimates.rows(input)
+                * input.types().stream()
+                        .mapToInt(type -> type.layout() == Type.Layout.TEXT ? TEXT_COST : 1)
+                        .sum();
+    }
+
+    /** Each piece brings only its best row, and that goes on only if it is the best so far. */
+    private PhysicalNode best(Plan.Sort order, PhysicalNode rows) {
+        Plan.Sort first = Plans.detached(order);
+        return planner.nodes.helper(
+                new Operation.Best(first),
+                1,
+                List.of(planner.nodes.gather(rows, new OutputForm.Top(first), rightStreams)));
+    }
+
+    private PhysicalNode onGateway(PhysicalNode left, PhysicalNode right) {
+        boolean canMove =
+                canShuffle() || hasSmallRight() && join.kind() != JoinKind.FULL && !planner.recursions.readsFound(join);
+        return joined(
+                        Method.ON_GATEWAY,
+                        planner.nodes.gather(left, OutputForm.Rows.ALL, step.early()),
+                        planner.nodes.gather(right, OutputForm.Rows.ALL, rightStreams))
+                .thinkingSmall(canMove ? join.inputs() : List.of());
+    }
+
+    private PhysicalNode broadcast(PhysicalNode left, PhysicalNode right) {
+        return joined(
+                Method.BROADCAST,
+                planner.nodes.spread(left, step.early()),
+                planner.nodes.broadcast(right, rightStreams).thinkingSmall(canShuffle() ? join.inputs() : List.of()));
+    }
+
+    private PhysicalNode shuffled(PhysicalNode left, PhysicalNode right) {
+        // A full join pads right rows, so it can take its left input in parts only if it puts the padding off.
+        boolean leftStreams = join.kind() == JoinKind.FULL ? rightStreams : step.early();
+        List<Integer> leftKeys = join.keys().stream().map(Plan.Join.Key::left).toList();
+        List<Integer> rightKeys = join.keys().stream().map(Plan.Join.Key::right).toList();
+        return joined(
+                Method.SHUFFLED,
+                planner.nodes.shuffle(left, OutputForm.Rows.ALL, leftKeys, leftStreams),
+                planner.nodes.shuffle(right, OutputForm.Rows.ALL, rightKeys, rightStreams));
+    }
+
+    private PhysicalNode joined(Method method, PhysicalNode left, PhysicalNode right) {
+        return planner.nodes.of(join, new Operation.Join(Plans.detached(join), method), left, right);
+    }
+}

@@ -1,0 +1,36 @@
+package dev.tideline.plan.placement;
+
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The steps that have proved large, whatever was estimated. Queries are planned hopefully, since a wrong hope costs
+ * only the work that it took to fill the gateway's share of memory. Steps are told apart by identity. Immutable.
+ */
+public final class LargeSteps {
+    public static final LargeSteps NONE = new LargeSteps();
+
+    private final Set<Plan> steps = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    private LargeSteps() {}
+
+    public LargeSteps plus(List<Plan> more) {
+        LargeSteps all = new LargeSteps();
+        all.steps.addAll(steps);
+        more.forEach(step -> all.steps.add(beneathRowByRow(step)));
+        return all;
+    }
+
+    /** Whether this step, or one whose rows it only filters and projects, has proved large. */
+    public boolean contains(Plan step) {
+        return !steps.isEmpty() && steps.contains(beneathRowByRow(step));
+    }
+
+    private static Plan beneathRowByRow(Plan step) {
+        return Plans.isRowByRow(step) ? beneathRowByRow(step.inputs().getFirst()) : step;
+    }
+}

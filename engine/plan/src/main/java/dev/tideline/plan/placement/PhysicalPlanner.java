@@ -1,0 +1,128 @@
+package dev.tideline.plan.placement;
+
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.estimate.Estimates;
+import dev.tideline.plan.physical.DistributionCheck;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.OutputForm;
+import dev.tideline.plan.physical.PhysicalNode;
+import dev.tideline.plan.physical.PhysicalPlan;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Decides where each step of a certified plan runs. A step stays with its input's rows if they lie as it needs, and
+ * otherwise gets an exchange: to the gateway if it is thought small, and else a shuffle.
+ */
+public final class PhysicalPlanner {
+    final Snapshot snapshot;
+    final Capacity capacity;
+    final LargeSteps large;
+    final Estimates estimates;
+    final NodeFactory nodes;
+    final ScanPlacement scans;
+    final RecursionPlacement recursions = new RecursionPlacement(this);
+
+    private PhysicalPlanner(Snapshot snapshot, Capacity capacity, boolean allBarriers, LargeSteps large) {
+        this.snapshot = snapshot;
+        this.capacity = capacity;
+        this.large = large;
+        this.estimates = new Estimates(snapshot);
+        this.nodes = new NodeFactory(estimates, allBarriers);
+        this.scans = new ScanPlacement(snapshot, nodes);
+    }
+
+    /** @param allBarriers as a conventional engine would: every exchange waits for all its input */
+    public static PhysicalPlan plan(
+            Certificate root, Snapshot snapshot, Capacity capacity, boolean allBarriers, LargeSteps large) {
+        PhysicalPlanner planner = new PhysicalPlanner(snapshot, capacity, allBarriers, large);
+        PhysicalNode result = planner.gather(new Step(root, !allBarriers));
+        PhysicalPlan plan =
+                new PhysicalPlan(allBarriers ? planner.nodes.barrier(result) : result, planner.scans.segments());
+        DistributionCheck.objection(plan).ifPresent(objection -> {
+            throw new IllegalStateException("The planner made a mistake: " + objection);
+        });
+        return plan;
+    }
+
+    PhysicalNode gather(Step step) {
+        return nodes.gather(place(step), OutputForm.Rows.ALL, step.early());
+    }
+
+    PhysicalNode place(Step step) {
+        if (recursions.isFixedInput(step.plan())) {
+            return recursions.placeFixedInput(step);
+        }
+        if (needsBarrier(step)) {
+            return nodes.barrier(gather(step.wanted(false)));
+        }
+        return recursions.placeLookup(step).or(() -> scans.match(step.plan())).orElseGet(() -> byKind(step));
+    }
+
+    /** Whether a step's rows are few enough to be worked on by the gateway. */
+    boolean isSmall(Plan step) {
+        return !large.contains(step) && estimates.rows(step) <= capacity.mostGatewayRows();
+    }
+
+    private PhysicalNode byKind(Step step) {
+        return switch (step.plan()) {
+            case Plan.Rows rows -> nodes.of(rows, new Operation.Values(rows));
+            case Plan.Filter _, Plan.Project _ -> nodes.rowByRow(step.plan(), place(step.input()));
+            case Plan.Union union -> union(union, step);
+            case Plan.Grouped _ -> new GroupingPlacement(this, step).place();
+            case Plan.Join _ -> new JoinPlacement(this, step).place();
+            case Plan.Window _ -> new WindowPlacement(this, step).place();
+            case Plan.Sort _ -> new SortPlacement(this, step).place();
+            case Plan.Limit limit -> limit(limit, step);
+            case Plan.SetOperation operation -> setOperation(operation, step);
+            case Plan.Recursion recursion -> recursions.place(recursion, step);
+            case Plan.WorkTable found -> recursions.placeWorkTable(found);
+            case Plan.Scan _, Plan.RemoteSource _ ->
+                throw new IllegalArgumentException("Not a step to place: " + step.plan());
+        };
+    }
+
+    /** Whether the certificate makes a step wait that would not do so by itself. */
+    private boolean needsBarrier(Step step) {
+        boolean waitsByNature = step.plan() instanceof Plan.Grouped
+                || step.plan() instanceof Plan.Sort
+                || step.plan() instanceof Plan.Window;
+        return step.early()
+                && step.release() instanceof Release.AtEnd
+                && !waitsByNature
+                && !recursions.readsFound(step.plan());
+    }
+
+    private PhysicalNode union(Plan.Union union, Step step) {
+        List<PhysicalNode> inputs = IntStream.range(0, union.inputs().size())
+                .mapToObj(index -> place(step.input(index)))
+                .toList();
+        return nodes.union(Optional.of(union), inputs, step.early());
+    }
+
+    private PhysicalNode limit(Plan.Limit limit, Step step) {
+        long needed = limit.count() > Long.MAX_VALUE - limit.offset() ? Long.MAX_VALUE : limit.offset() + limit.count();
+        PhysicalNode rows = nodes.gather(place(step.input()), new OutputForm.Rows(needed), true);
+        return nodes.of(limit, new Operation.Limit(Plans.detached(limit)), rows);
+    }
+
+    private PhysicalNode setOperation(Plan.SetOperation operation, Step step) {
+        List<Integer> row = Plans.positions(0, Plans.width(operation));
+        boolean onGateway = row.isEmpty()
+                || recursions.readsFound(operation)
+                || !large.contains(operation) && operation.inputs().stream().allMatch(this::isSmall);
+        PhysicalNode[] inputs = Stream.of(step.input(0), step.input(1))
+                .map(input -> onGateway
+                        ? gather(input)
+                        : nodes.shuffle(place(input), OutputForm.Rows.ALL, row, input.early()))
+                .toArray(PhysicalNode[]::new);
+        return nodes.of(operation, new Operation.SetOperation(Plans.detached(operation)), inputs)
+                .thinkingSmall(onGateway ? List.of(operation) : List.of());
+    }
+}

@@ -1,0 +1,97 @@
+package dev.tideline.plan.placement;
+
+import dev.tideline.columns.table.SegmentList;
+import dev.tideline.columns.table.SegmentList.Slice;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Pruning;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.PhysicalNode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Makes the scans of a plan, and remembers which segments each reads. */
+final class ScanPlacement {
+    private final Snapshot snapshot;
+    private final NodeFactory nodes;
+    private final Map<Integer, SegmentList> segments = new HashMap<>();
+
+    ScanPlacement(Snapshot snapshot, NodeFactory nodes) {
+        this.snapshot = snapshot;
+        this.nodes = nodes;
+    }
+
+    /** A scan, with the filter and projection just above it: it tests packed data, and decodes only what they need. */
+    Optional<PhysicalNode> match(Plan plan) {
+        Plan filtered = plan instanceof Plan.Project project ? project.input() : plan;
+        Expression condition = filtered instanceof Plan.Filter filter ? filter.condition() : Expression.TRUE;
+        if (!((filtered instanceof Plan.Filter filter ? filter.input() : filtered) instanceof Plan.Scan scan)) {
+            return Optional.empty();
+        }
+        List<Integer> kept = plan instanceof Plan.Project project
+                ? columnsUsed(project)
+                : Plans.positions(0, scan.ordinals().size());
+        PhysicalNode read =
+                nodes.of(filtered, new Operation.Scan(scan, condition, kept, new Operation.Scan.RowRanges()));
+        segments.put(
+                read.id(), Pruning.segments(snapshot.tables().get(scan.table().name()), scan, condition));
+        if (!(plan instanceof Plan.Project project)) {
+            return Optional.of(read);
+        }
+        List<Expression> values = project.expressions().stream()
+                .map(value -> Expressions.remap(value, kept::indexOf))
+                .toList();
+        Plan.Project overKept = new Plan.Project(new Plan.RemoteSource(0, read.columns()), values, project.columns());
+        return Optional.of(nodes.of(project, new Operation.Project(overKept), read));
+    }
+
+    /** Any number of filters and projections over a scan. */
+    PhysicalNode chain(Plan plan) {
+        return match(plan)
+                .orElseGet(() -> nodes.rowByRow(plan, chain(plan.inputs().getFirst())));
+    }
+
+    /** The same chain, over only some of its segments. */
+    PhysicalNode chain(Plan plan, List<Slice> only) {
+        PhysicalNode chain = chain(plan);
+        segments.put(source(chain).id(), new SegmentList(only));
+        return chain;
+    }
+
+    /** What the node's leftmost scan reads. */
+    SegmentList segmentsOf(PhysicalNode node) {
+        return segments.get(source(node).id());
+    }
+
+    Map<Integer, SegmentList> segments() {
+        return Map.copyOf(segments);
+    }
+
+    static PhysicalNode source(PhysicalNode node) {
+        return node.inputs().isEmpty() ? node : source(node.input());
+    }
+
+    /** The same node, with its leftmost scan cut in another way. */
+    static PhysicalNode recut(PhysicalNode node, Operation.Scan.Cut cut) {
+        if (node.operation() instanceof Operation.Scan read) {
+            Operation.Scan other = new Operation.Scan(read.scan(), read.condition(), read.kept(), cut);
+            return PhysicalNode.of(node.id(), other, List.of(), node.origin());
+        }
+        List<PhysicalNode> inputs = new ArrayList<>(node.inputs());
+        inputs.set(0, recut(node.input(), cut));
+        return node.withInputs(inputs);
+    }
+
+    private static List<Integer> columnsUsed(Plan.Project project) {
+        BitSet used = new BitSet();
+        project.expressions().forEach(value -> Expressions.addColumnsUsed(value, used));
+        return used.stream().boxed().toList();
+    }
+}
