@@ -4,7 +4,9 @@ import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.catalog.state.Premise;
 import dev.tideline.catalog.state.StoredView;
+import dev.tideline.catalog.state.TransactionStep;
 import dev.tideline.catalog.state.Upload;
 import dev.tideline.catalog.state.User;
 import dev.tideline.catalog.state.Users;
@@ -52,6 +54,16 @@ final class CatalogCommands implements Target {
                                 open, table, List.of(new Command.Merge(List.of(saved.id()), segment(open)))),
                         new Command.ChangeReplicas(
                                 0, List.of(new Command.ReplicaChange(saved.id(), List.of(3), List.of(0), 3))),
+                        new Command.CommitTransaction(
+                                open,
+                                List.of(
+                                        new TransactionStep.Define(other, Upload.objectId(open, 1), List.of()),
+                                        new TransactionStep.Append(table, List.of(segment(open))),
+                                        new TransactionStep.Define(
+                                                new Command.DropTable("t"),
+                                                0,
+                                                List.of(new Premise.SameTable("t", table)))),
+                                "block"),
                         new Command.Join("new", 1),
                         new Command.NameRack(1, "rack"),
                         new Command.ChangeVoter(List.of(0, 1, 2, 3, 4), 4, false),

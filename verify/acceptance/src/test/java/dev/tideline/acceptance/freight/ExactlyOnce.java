@@ -2,9 +2,12 @@ package dev.tideline.acceptance.freight;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.acceptance.TestCluster;
 import dev.tideline.bench.run.Condition;
 import dev.tideline.bench.run.Slowdown;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -46,6 +49,32 @@ abstract class ExactlyOnce {
         long before = freight.total("retries", gateway);
         freight.assertExact(gateway, Condition.parse(condition).settings(rate), freight.queries(gateway));
         assertThat(freight.total("retries", gateway)).isGreaterThan(before);
+    }
+
+    /** No relay's catalog has these segments. It has a table of that name, but with other rows and fewer partitions. */
+    @Test
+    void aBlocksOwnRowsAreCountedOnce() throws SQLException {
+        freight.cluster()
+                .execute(
+                        0,
+                        "CREATE TABLE replaced (x BIGINT) PARTITION BY HASH (x) PARTITIONS 2",
+                        "CREATE TABLE grown (x BIGINT) PARTITION BY HASH (x) PARTITIONS 64",
+                        "INSERT INTO replaced VALUES (1)",
+                        "INSERT INTO grown SELECT * FROM generate_series(1, 5000)");
+        try (Connection block = freight.cluster().connect(1);
+                Statement statement = block.createStatement();
+                var _ = new Slowdown(
+                        () -> freight.cluster().local().process(2).stream().toList())) {
+            statement.execute("""
+                    BEGIN; SET tideline.task_failure_rate = 0.3; DROP TABLE replaced;
+                    CREATE TABLE replaced (x BIGINT) PARTITION BY HASH (x) PARTITIONS 64;
+                    INSERT INTO grown SELECT x + 5000 FROM grown; INSERT INTO replaced SELECT x FROM grown
+                    """);
+            for (String from : List.of("grown", "replaced", "grown JOIN replaced USING (x)")) {
+                assertThat(TestCluster.query(block, "SELECT count(*), sum(x) FROM " + from))
+                        .containsExactly("10000|50005000");
+            }
+        }
     }
 
     @Test

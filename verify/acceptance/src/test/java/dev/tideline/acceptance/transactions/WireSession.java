@@ -81,9 +81,13 @@ final class WireSession implements AutoCloseable {
     }
 
     /** Without a goodbye, as when the client dies. */
+    void hangUp() throws IOException {
+        socket.close();
+    }
+
     @Override
     public void close() throws IOException {
-        socket.close();
+        hangUp();
     }
 
     private void execute(String sql) {

@@ -2,6 +2,7 @@ package dev.tideline.drill.check;
 
 import dev.tideline.drill.history.ClientHistory;
 import dev.tideline.drill.history.Event;
+import dev.tideline.drill.model.Load;
 import dev.tideline.drill.model.ModelQuery;
 import dev.tideline.drill.model.Shape;
 import java.util.ArrayList;
@@ -30,6 +31,13 @@ final class Censuses {
             fates.computeIfAbsent(write.load().id(), _ -> new Fate(write.load()))
                     .attempted(write);
         }
+        List<Event.Block> blocks = history.all(Event.Block.class);
+        for (Event.Block block : blocks) {
+            block.script()
+                    .loads()
+                    .forEach(load -> fates.computeIfAbsent(load.id(), _ -> new Fate(load))
+                            .attempted(block));
+        }
         List<Snapshot> snapshots = new ArrayList<>();
         for (Event.Read read : history.all(Event.Read.class)) {
             if (read.query().shape() == Shape.CENSUS) {
@@ -41,6 +49,10 @@ final class Censuses {
         }
         snapshots.forEach(this::checkNothingIsMissing);
         checkOneOrder(snapshots);
+        blocks.stream()
+                .map(block -> block.script().kept())
+                .distinct()
+                .forEach(together -> snapshots.forEach(snapshot -> checkAllOrNone(together, snapshot)));
     }
 
     List<Violation> violations() {
@@ -62,7 +74,13 @@ final class Censuses {
                 continue;
             }
             if (fate.sentAt > read.call().end()) {
-                violations.add(Violation.of(Promise.REFUSED, read, "write " + id + " was refused or not yet sent"));
+                violations.add(
+                        fate.inBlock
+                                ? Violation.of(
+                                        Promise.BLOCK_UNSEEN,
+                                        read,
+                                        "write " + id + " was rolled back or not yet committed")
+                                : Violation.of(Promise.REFUSED, read, "write " + id + " was refused or not yet sent"));
             }
             if (!line.equals(fate.censusLine)) {
                 violations.add(Violation.of(Promise.ATOMIC, read, "got " + line + " for " + fate.censusLine));
@@ -99,6 +117,13 @@ final class Censuses {
                                 : start >= auditStart ? Promise.DURABLE : Promise.FRESH,
                         snapshot.read(),
                         "write %d, saved by %s, is missing".formatted(fate.load.id(), Violation.time(fate.knownAt)))));
+    }
+
+    private void checkAllOrNone(List<Load> together, Snapshot snapshot) {
+        if (together.stream().anyMatch(load -> snapshot.present().get(load.id()))
+                && together.stream().anyMatch(load -> snapshot.absent().get(load.id()))) {
+            violations.add(Violation.of(Promise.BLOCK_ATOMIC, snapshot.read(), "it holds only one of " + together));
+        }
     }
 
     /** Reads that do not overlap in time are already ordered by freshness. */

@@ -23,6 +23,8 @@ final class Fate {
     /** When the last census that lacked it began. */
     long absentAt = Long.MIN_VALUE;
 
+    boolean inBlock;
+
     Fate(Load load) {
         this.load = load;
         this.censusLine = Oracle.censusLine(load);
@@ -36,6 +38,18 @@ final class Fate {
         if (call.succeeded()) {
             acknowledgedAt = Math.min(acknowledgedAt, call.end());
             seenBy(call);
+        }
+    }
+
+    void attempted(Event.Block block) {
+        inBlock = true;
+        Call call = block.call();
+        if (block.commitSentAt() != null && block.script().kept().contains(load) && call.mayHaveSaved()) {
+            sentAt = Math.min(sentAt, block.commitSentAt());
+            if (call.succeeded()) {
+                acknowledgedAt = Math.min(acknowledgedAt, call.end());
+                seenBy(call);
+            }
         }
     }
 

@@ -38,6 +38,8 @@ public record Findings(ClientHistory history, List<Violation> violations) {
         finished.completeAsync(
                 () -> {
                     violations.addAll(new Service(history).violations());
+                    history.all(Event.Block.class)
+                            .forEach(block -> BlockReads.check(block).ifPresent(violations::add));
                     Censuses censuses = new Censuses(history);
                     violations.addAll(censuses.violations());
                     Answers answers = new Answers(censuses, finished::isDone);
@@ -85,6 +87,7 @@ public record Findings(ClientHistory history, List<Violation> violations) {
                 reads    %s
                          %d sent %d rows before failing; %d named a partition of events
                 drops    %s
+                blocks   %s, meant to end in %s
                 """.formatted(
                 tally(history.all(Event.Fault.class).stream().map(Event.Fault::kind)),
                 outcomes(writes.stream().map(Event.Write::call)),
@@ -101,7 +104,10 @@ public record Findings(ClientHistory history, List<Violation> violations) {
                         .map(Event.Read::call)
                         .filter(Service::namesAPartition)
                         .count(),
-                outcomes(history.all(Event.Drop.class).stream().map(Event.Drop::call)));
+                outcomes(history.all(Event.Drop.class).stream().map(Event.Drop::call)),
+                outcomes(history.all(Event.Block.class).stream().map(Event.Block::call)),
+                tally(history.all(Event.Block.class).stream()
+                        .map(block -> block.script().ending().name())));
     }
 
     private static Map<String, Long> outcomes(Stream<Call> calls) {

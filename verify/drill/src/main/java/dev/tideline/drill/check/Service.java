@@ -26,6 +26,7 @@ final class Service {
     private final ClientHistory history;
     private final List<Event.Read> reads;
     private final List<Event.Write> writes;
+    private final List<Event.Block> blocks;
     private final List<Event.Fault> faults;
     private final List<Violation> violations = new ArrayList<>();
 
@@ -33,6 +34,7 @@ final class Service {
         this.history = history;
         reads = history.all(Event.Read.class);
         writes = history.all(Event.Write.class);
+        blocks = history.all(Event.Block.class);
         faults = history.all(Event.Fault.class);
     }
 
@@ -44,6 +46,7 @@ final class Service {
         if (!faults.isEmpty()) {
             Stream.concat(reads.stream().map(Event.Read::call), writes.stream().map(Event.Write::call))
                     .forEach(this::checkFailureHadCause);
+            blocks.forEach(block -> checkFailureHadCause(block.call()));
             history.all(Event.Copies.class).forEach(this::checkCopies);
         }
         checkAudit();
@@ -55,6 +58,7 @@ final class Service {
     private void checkErrorCodes() {
         reads.forEach(read -> expect(read.call(), Call.OVERFLOW, Call.NO_SUCH_TABLE));
         history.all(Event.Drop.class).forEach(drop -> expect(drop.call(), Call.OUTCOME_UNKNOWN));
+        blocks.forEach(block -> expect(block.call(), block.commitSentAt() == null ? Call.OK : Call.OUTCOME_UNKNOWN));
         for (Event.Write write : writes) {
             expect(write.call(), Call.OUTCOME_UNKNOWN, write.spoiled() ? Call.NULL_REFUSED : Call.OK);
             if (write.spoiled() && write.call().succeeded()) {
@@ -177,6 +181,12 @@ final class Service {
     private void checkEnoughSucceeded() {
         requireMost("reads", reads.stream().map(Event.Read::call));
         requireMost("writes", writes.stream().map(Event.Write::call));
+        if (!blocks.isEmpty()
+                && blocks.stream()
+                        .noneMatch(block ->
+                                block.commitSentAt() != null && block.call().succeeded())) {
+            violations.add(new Violation(Promise.ENOUGH_EVIDENCE, "no transaction block was committed"));
+        }
         boolean heavy = reads.stream()
                 .anyMatch(read -> Shape.HEAVY.contains(read.query().shape()));
         for (Shape shape : Shape.values()) {

@@ -21,7 +21,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** A writer and two readers on every node, so that each fault hits somebody's gateway and spares somebody else's. */
+/** Two writers, one of them in blocks, and two readers on every node, so that each fault hits somebody's gateway and spares somebody else's. */
 public final class DrillWorkload {
     private static final int WINDOW = 60;
     private static final int MOST_ATTEMPTS = 4;
@@ -31,6 +31,7 @@ public final class DrillWorkload {
     private final int nodes;
     private final Crowd crowd;
     private final SplittableRandom seeds;
+    private final SplittableRandom blockSeeds;
     private final AtomicInteger nextWrite = new AtomicInteger(Load.BASE.size());
     private final Queue<String> dropped = new ConcurrentLinkedQueue<>();
     private final List<CompletableFuture<Void>> running = new ArrayList<>();
@@ -48,6 +49,7 @@ public final class DrillWorkload {
         this.client = new RecordingClient(gateways, recorder);
         this.nodes = gateways.count();
         this.seeds = new SplittableRandom(seed);
+        this.blockSeeds = new SplittableRandom(~seed);
     }
 
     /** Creates and fills the tables, which must not exist, and starts the clients. */
@@ -69,6 +71,15 @@ public final class DrillWorkload {
             repeat(Duration.ofMillis(700), random -> read(team, anyCensus(random), random));
         }
         repeat(Duration.ofSeconds(2), this::useScratchTable);
+        BlockWriter blocks = new BlockWriter(client.gateways(), client.recorder(), nextWrite);
+        for (int each = 0; each < teams(); each++) {
+            int team = each;
+            repeat(
+                    Duration.ofSeconds(4),
+                    () -> stopping,
+                    blockSeeds.split(),
+                    random -> blocks.write(gateway(team, random), random));
+        }
     }
 
     /** Writes and reads without pause through every node, for a moment. Returns when that is in full swing. */
@@ -198,7 +209,11 @@ public final class DrillWorkload {
     }
 
     private void repeat(Duration meanPause, BooleanSupplier over, Consumer<SplittableRandom> step) {
-        SplittableRandom random = seeds.split();
+        repeat(meanPause, over, seeds.split(), step);
+    }
+
+    private void repeat(
+            Duration meanPause, BooleanSupplier over, SplittableRandom random, Consumer<SplittableRandom> step) {
         running.add(CompletableFuture.runAsync(
                 () -> {
                     while (!over.getAsBoolean()) {

@@ -82,6 +82,21 @@ public final class Gateways {
         });
     }
 
+    interface Dialogue {
+        void hold(StreamingClient client) throws SQLException;
+    }
+
+    /** Several statements on one connection, which is then dropped. */
+    Call converse(int node, Dialogue dialogue) {
+        return attempt(node, progress -> {
+            try (StreamingClient client = new StreamingClient(progress.url)) {
+                progress.sending();
+                dialogue.hold(client);
+                progress.completed = true;
+            }
+        });
+    }
+
     /** Uses the PostgreSQL JDBC driver. */
     public Call copy(int node, String settings, String table, String csv) {
         return attempt(node, progress -> {

@@ -3,6 +3,7 @@ package dev.tideline.drill.history;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tideline.drill.model.BlockScript;
 import dev.tideline.drill.model.Load;
 import dev.tideline.drill.model.ModelQuery;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 @JsonSubTypes({
     @Type(Event.Write.class),
+    @Type(Event.Block.class),
     @Type(Event.Read.class),
     @Type(Event.Drop.class),
     @Type(Event.Copies.class),
@@ -21,6 +23,14 @@ import java.util.List;
 public sealed interface Event {
     /** One attempt at a write. A spoiled write ends in a row that the table must refuse. */
     record Write(Call call, Load load, boolean withLoadId, boolean spoiled) implements Event {}
+
+    /**
+     * One attempt at a transaction block. The call succeeded if the script ran to its end, whichever that is.
+     *
+     * @param commitSentAt null unless a COMMIT that could succeed was sent
+     * @param censuses those that were answered inside the block: one before its writes, and one after
+     */
+    record Block(Call call, BlockScript script, Long commitSentAt, List<List<String>> censuses) implements Event {}
 
     record Read(Call call, ModelQuery query, String settings, Answer answer) implements Event {}
 

@@ -11,6 +11,8 @@ import dev.tideline.drill.history.ClientHistory;
 import dev.tideline.drill.history.Event;
 import dev.tideline.drill.history.Event.Demand;
 import dev.tideline.drill.history.Recorder;
+import dev.tideline.drill.model.BlockScript;
+import dev.tideline.drill.model.BlockScript.Ending;
 import dev.tideline.drill.model.Load;
 import dev.tideline.drill.model.ModelQuery;
 import dev.tideline.drill.model.Oracle;
@@ -32,6 +34,7 @@ class FindingsTest {
     private static final ModelQuery FILTER = ModelQuery.of(Shape.FILTER, 0, 200, false, 1000);
     private static final Load EVENTS = new Load(100, Load.EVENTS, 50);
     private static final Load LINKS = new Load(101, Load.LINKS, 50);
+    private static final Load UNDONE = new Load(102, Load.EVENTS, 5);
 
     private final List<Event> events = new ArrayList<>();
     private final List<Load> saved = new ArrayList<>();
@@ -246,6 +249,63 @@ class FindingsTest {
             read(10, 11, UNREACHABLE, FILTER, List.of());
         }
         assertThat(brokenIfTheAuditFinds()).containsExactly(Promise.ENOUGH_EVIDENCE);
+    }
+
+    @Test
+    void anHonestBlockPasses() throws IOException {
+        block(Ending.COMMIT, true, answer(CENSUS, EVENTS, LINKS));
+        read(12, 13, OK, CENSUS, answer(CENSUS));
+        read(16, 17, OK, CENSUS, answer(CENSUS, EVENTS, LINKS));
+        assertThat(brokenIfTheAuditFinds(EVENTS, LINKS)).isEmpty();
+    }
+
+    @Test
+    void halfOfABlockIsSeen() throws IOException {
+        block(Ending.COMMIT, false, answer(CENSUS, EVENTS, LINKS));
+        read(16, 17, OK, CENSUS, answer(CENSUS, EVENTS));
+        assertThat(brokenIfTheAuditFinds(EVENTS, LINKS)).containsExactly(Promise.BLOCK_ATOMIC);
+    }
+
+    @Test
+    void aBlockIsSeenBeforeItsCommit() throws IOException {
+        block(Ending.COMMIT, false, answer(CENSUS, EVENTS, LINKS));
+        read(12, 13, OK, CENSUS, answer(CENSUS, EVENTS, LINKS));
+        assertThat(brokenIfTheAuditFinds(EVENTS, LINKS)).containsOnly(Promise.BLOCK_UNSEEN);
+    }
+
+    @Test
+    void anAbandonedBlockIsSaved() throws IOException {
+        block(Ending.HANG_UP, false, answer(CENSUS, EVENTS, LINKS));
+        assertThat(brokenIfTheAuditFinds(EVENTS, LINKS)).contains(Promise.BLOCK_UNSEEN);
+    }
+
+    @Test
+    void aWriteAfterASavepointOutlivesItsRollback() throws IOException {
+        block(Ending.COMMIT, false, answer(CENSUS, EVENTS, LINKS));
+        assertThat(brokenIfTheAuditFinds(EVENTS, LINKS, UNDONE)).containsExactly(Promise.BLOCK_UNSEEN);
+    }
+
+    @Test
+    void aBlockMissesItsOwnWrite() throws IOException {
+        block(Ending.COMMIT, false, answer(CENSUS, EVENTS));
+        assertThat(brokenIfTheAuditFinds(EVENTS, LINKS)).containsExactly(Promise.BLOCK_READS);
+    }
+
+    @Test
+    void aRepeatableReadIsNotRepeated() throws IOException {
+        Load concurrent = new Load(103, Load.NOTES, 5);
+        write(11, 12, OK, concurrent);
+        block(Ending.COMMIT, true, answer(CENSUS, EVENTS, LINKS, concurrent));
+        assertThat(brokenIfTheAuditFinds(EVENTS, LINKS, concurrent)).containsExactly(Promise.BLOCK_READS);
+    }
+
+    /** From 10 to 20, with any COMMIT sent at 15. */
+    private void block(Ending ending, boolean repeatableRead, List<String> seenInside) {
+        events.add(new Event.Block(
+                call(10, 20, OK),
+                new BlockScript(List.of(EVENTS, LINKS), UNDONE, repeatableRead, true, 0, ending),
+                ending == Ending.COMMIT ? 15 * SECOND : null,
+                List.of(answer(CENSUS), seenInside)));
     }
 
     /** Ends the history, and checks it by way of a file. */

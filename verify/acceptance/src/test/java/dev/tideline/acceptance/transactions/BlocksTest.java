@@ -1,0 +1,152 @@
+package dev.tideline.acceptance.transactions;
+
+import static dev.tideline.acceptance.TestCluster.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.SharedCluster;
+import dev.tideline.cli.client.Connections;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What PostgreSQL cannot judge: conflicts, where it would lock; load ids; and segments. */
+class BlocksTest extends SharedCluster {
+    private WireSession first;
+    private WireSession second;
+
+    @BeforeEach
+    void connect() throws IOException {
+        first = new WireSession(CLUSTER.url(0));
+        second = new WireSession(CLUSTER.url(1));
+        assertThat(first.query("""
+                DROP TABLE IF EXISTS tx_a, tx_b, tx_new, tx_witness CASCADE; DROP VIEW IF EXISTS tx_view;
+                CREATE TABLE tx_a (x INTEGER) PARTITION BY HASH (x) PARTITIONS 4; CREATE TABLE tx_b (x INTEGER);
+                CREATE TABLE tx_witness (x INTEGER); CREATE VIEW tx_view AS SELECT 1 AS x
+                """)).doesNotContain("error");
+    }
+
+    @AfterEach
+    void disconnect() throws IOException {
+        first.close();
+        second.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO tx_a VALUES (1)                        | DROP TABLE tx_a
+            INSERT INTO tx_a VALUES (1)                        | DROP TABLE tx_a; CREATE TABLE tx_a (x INTEGER)
+            CREATE TABLE tx_new (x INTEGER)                    | CREATE TABLE tx_new (y TEXT)
+            DROP TABLE tx_a                                    | INSERT INTO tx_a VALUES (1)
+            DROP TABLE tx_a                                    | DROP TABLE tx_a; CREATE TABLE tx_a (x INTEGER)
+            DROP TABLE tx_a                                    | CREATE OR REPLACE VIEW tx_view AS SELECT x FROM tx_a
+            CREATE OR REPLACE VIEW tx_view AS SELECT x FROM tx_a | DROP TABLE tx_a; CREATE TABLE tx_a (y TEXT)
+            DROP VIEW tx_view                                  | CREATE OR REPLACE VIEW tx_view AS SELECT 2 AS x
+            """)
+    void theLaterOfTwoThatConflictSavesNothing(String later, String earlier) throws IOException {
+        assertThat(first.query("BEGIN; INSERT INTO tx_witness VALUES (1); " + later))
+                .endsWith("T");
+        assertThat(second.query(earlier)).doesNotContain("error");
+        assertThat(first.query("COMMIT")).isEqualTo("error 40001, I");
+        assertThat(second.query("SELECT x FROM tx_witness")).isEqualTo("SELECT 0, I");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO tx_a VALUES (1)                          | INSERT INTO tx_a VALUES (1)
+            DROP TABLE IF EXISTS tx_new                          | CREATE TABLE tx_new (x INTEGER)
+            CREATE OR REPLACE VIEW tx_view AS SELECT x FROM tx_a | DROP TABLE tx_b; INSERT INTO tx_a VALUES (1)
+            INSERT INTO tx_a VALUES (1); SAVEPOINT s; INSERT INTO tx_b VALUES (1); ROLLBACK TO s | DROP TABLE tx_b
+            """)
+    void othersBothCommit(String later, String earlier) throws IOException {
+        assertThat(first.query("BEGIN; INSERT INTO tx_witness VALUES (1); " + later))
+                .endsWith("T");
+        assertThat(second.query(earlier)).doesNotContain("error");
+        assertThat(first.query("COMMIT; SELECT x FROM tx_witness")).isEqualTo("COMMIT, (1), SELECT 1, I");
+        assertThat(second.query("SELECT x FROM tx_new").contains("error")).isEqualTo(!earlier.contains("tx_new"));
+    }
+
+    @Test
+    void aDoomedBlockHearsSoAtItsNextSnapshot() throws IOException {
+        first.query("BEGIN; INSERT INTO tx_a VALUES (1)");
+        second.query("DROP TABLE tx_a; CREATE TABLE tx_a (x INTEGER)");
+        assertThat(first.query("SELECT x FROM tx_a")).isEqualTo("error 40001, E");
+    }
+
+    @Test
+    void aBlockCommitsOnceUnderItsLoadIdThoughItDropsWhatItRead() throws IOException {
+        first.query("INSERT INTO tx_b VALUES (1), (2)");
+        for (WireSession session : List.of(first, second, first)) {
+            assertThat(session.query("""
+                    SET tideline.load_id = 'tx-move'; BEGIN; CREATE TABLE tx_new AS SELECT x FROM tx_b;
+                    INSERT INTO tx_a SELECT x FROM tx_b; DROP TABLE tx_b
+                    """)).doesNotContain("error");
+            assertThat(session.copy("tx_new", "3\n")).doesNotContain("error");
+            assertThat(session.query(
+                            "SELECT count(*) FROM tx_a; SELECT count(*) FROM tx_new; COMMIT; SHOW tideline.load_id"))
+                    .isEqualTo("(2), SELECT 1, (3), SELECT 1, COMMIT, (), SHOW, I");
+        }
+    }
+
+    @Test
+    void ofTwoOpenBlocksUnderOneLoadIdOnlyTheFirstSaves() throws IOException {
+        String block =
+                "BEGIN; INSERT INTO tx_a VALUES (1); CREATE TABLE tx_new (x INTEGER); SET LOCAL tideline.load_id = 'tx-race'";
+        first.query(block);
+        second.query(block);
+        assertThat(first.query("COMMIT")).isEqualTo("COMMIT, I");
+        assertThat(second.query("COMMIT; SELECT x FROM tx_a")).isEqualTo("COMMIT, (1), SELECT 1, I");
+    }
+
+    @Test
+    void thousandsOfSmallInsertsMakeOneSegmentForEachPartition() throws IOException {
+        first.query("BEGIN");
+        for (int from = 0; from < 2000; from += 500) {
+            first.batch(IntStream.range(from, from + 500)
+                    .mapToObj(row -> "INSERT INTO " + (row % 2 == 0 ? "tx_a" : "tx_b") + " VALUES (" + row + ")")
+                    .toArray(String[]::new));
+            first.query("SELECT count(*) FROM tx_witness");
+        }
+        // From inside the block, where compaction cannot have helped.
+        assertThat(first.query("""
+                SELECT count(DISTINCT segment), sum(row_count) FROM system.replicas
+                WHERE table_name IN ('tx_a', 'tx_b') GROUP BY table_name ORDER BY table_name
+                """)).isEqualTo("(4|3000), (1|3000), SELECT 2, T");
+        assertThat(first.query("COMMIT; SELECT sum(x) FROM tx_a")).isEqualTo("COMMIT, (999000), SELECT 1, I");
+    }
+
+    @Test
+    void aggregatesAndUsersAreRolledBackToo() throws IOException {
+        assertThat(first.query("""
+                BEGIN; CREATE AGGREGATE tx_most(x BIGINT) RETURNS BIGINT
+                STATE (most BIGINT) LIFT (x) MERGE (GREATEST(a.most, b.most)) FINALIZE (most);
+                CREATE USER tx_ann; CREATE USER tx_bob; ALTER USER tx_ann SET running_queries = 1; INSERT INTO tx_a VALUES (5), (7);
+                SELECT tx_most(x) FROM tx_a; SELECT name FROM system.aggregates WHERE name = 'tx_most';
+                SELECT user_name FROM system.limits WHERE running_queries = 1 AND user_name LIKE 'tx%'
+                """)).endsWith("(7), SELECT 1, (tx_most), SELECT 1, (tx_ann), SELECT 1, T");
+        String look = "SELECT 1 FROM system.users WHERE user_name LIKE 'tx%'; SELECT tx_most(x) FROM tx_a";
+        assertThat(second.query(look)).isEqualTo("SELECT 0, error 0A000, I");
+        assertThat(first.query("ROLLBACK; " + look)).isEqualTo("ROLLBACK, SELECT 0, error 0A000, I");
+    }
+
+    @Test
+    void whatCannotBeObeyedIsRefused() throws IOException {
+        for (String serializable : List.of(
+                "BEGIN ISOLATION LEVEL SERIALIZABLE",
+                "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+                "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+                "SET default_transaction_isolation = serializable",
+                "SET TRANSACTION SNAPSHOT '1'",
+                "PREPARE TRANSACTION 'x'")) {
+            assertThat(first.query(serializable)).as(serializable).isEqualTo("error 0A000, I");
+        }
+        assertFails(
+                "0A000",
+                () -> Connections.open(CLUSTER.url(0) + "?options=-c%20default_transaction_isolation=serializable"));
+        assertThat(first.query("BEGIN; ALTER NODE 4 RESUME")).isEqualTo("BEGIN, error 25001, E");
+    }
+}
