@@ -1,5 +1,7 @@
 # Speaking PostgreSQL without losing "early" or "final"
 
+*What this says of transactions was replaced on 2027-01-05 by [Transactions without locks](transactions-without-locks.md).*
+
 Analysts keep their tools if we speak PostgreSQL's protocol, and it happens to have our two ideas: a DataRow cannot be taken
 back, and CommandComplete comes only after the last one. We found no server library, so `server/wire` is ours. psql 15,
 pgjdbc, psycopg 2 and 3 and asyncpg all work; the first two are in the tests.
