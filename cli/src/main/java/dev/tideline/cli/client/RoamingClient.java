@@ -92,6 +92,11 @@ public final class RoamingClient implements AutoCloseable {
                     listener.completed(tag);
                 }
             });
+        } catch (SQLException e) {
+            // The settings before the error were rolled back with it, unless there was a COMMIT, which ties the
+            // session.
+            tags.removeAll(List.of("SET", "RESET"));
+            throw e;
         } finally {
             waiting = false;
             remember(sql, tags);

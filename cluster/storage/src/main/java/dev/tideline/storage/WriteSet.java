@@ -30,6 +30,9 @@ import java.util.function.Predicate;
  * <p>Rows wait in a {@link Write} from statement to statement, so that many small INSERTs share segments.
  */
 public final class WriteSet implements AutoCloseable {
+    /** Each may hold a file open, and some memory that is not counted. */
+    private static final int MOST_OPEN_WRITES = 64;
+
     /** A moment to roll back to. */
     public record Mark(int steps, String loadId, boolean repeat) {}
 
@@ -112,6 +115,10 @@ public final class WriteSet implements AutoCloseable {
 
     /** Where to put rows for a table. */
     public Write write(TableSnapshot content) {
+        if (open.size() == MOST_OPEN_WRITES && !open.containsKey(content.table().id())) {
+            stage(_ -> true);
+            closeWrites();
+        }
         return open.computeIfAbsent(content.table().id(), _ -> {
             // From here on, a DROP of the table by another is a conflict.
             append(content.table(), List.of());
@@ -145,8 +152,7 @@ public final class WriteSet implements AutoCloseable {
 
     /** The files of later steps stay until the upload ends. */
     public void rollBackTo(Mark mark) {
-        open.values().forEach(Write::close);
-        open.clear();
+        closeWrites();
         staging.discard();
         steps.subList(mark.steps(), steps.size()).clear();
         preview = null;
@@ -184,6 +190,11 @@ public final class WriteSet implements AutoCloseable {
                 SqlState.CONCURRENT_CHANGE,
                 "This transaction conflicts with another, which committed first: %s. Nothing was saved. Repeat it."
                         .formatted(why));
+    }
+
+    private void closeWrites() {
+        open.values().forEach(Write::close);
+        open.clear();
     }
 
     /** Returns the ids of the segments that were shipped last. */

@@ -63,6 +63,7 @@ public enum SqlState {
     ACTIVE_TRANSACTION("25001"),
     READ_ONLY_TRANSACTION("25006"),
     NO_ACTIVE_TRANSACTION("25P01"),
+    IDLE_IN_TRANSACTION("25P03"),
     UNKNOWN_SAVEPOINT("3B001");
 
     private final String code;

@@ -1,7 +1,6 @@
 package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.state.User.Role;
-import dev.tideline.server.access.UserChanges;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
@@ -10,25 +9,33 @@ import dev.tideline.server.session.Transaction;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statement.AboutUsers;
 import java.io.IOException;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /** Stands before a transaction, and lets through only what the caller's roles allow. */
-record AccessControl(Transaction transaction) implements Transaction {
+final class AccessControl implements Transaction {
+    private final Transaction transaction;
+
+    /** Those that its writes needed. They are asked for again at the commit, which may come long after a REVOKE. */
+    private final Set<Role> used = EnumSet.noneOf(Role.class);
+
+    AccessControl(Transaction transaction) {
+        this.transaction = transaction;
+    }
+
     @Override
     public Signature describe(Request request, Caller caller) {
-        checkReader(caller);
+        checkReaderFirst(caller);
         Signature shape = transaction.describe(request, caller);
         checkReader(caller);
         return shape;
     }
 
-    /**
-     * Planning takes a snapshot, which brings any REVOKE with it. So checking again costs no round trip. Under
-     * REPEATABLE READ, a REVOKE is heeded as soon as this node has heard of it.
-     */
+    /** Planning takes a snapshot, which brings any REVOKE with it. So checking again costs no round trip. */
     @Override
     public Rows read(Request request, Caller caller) {
-        checkReader(caller);
+        checkReaderFirst(caller);
         Rows rows = transaction.read(request, caller);
         try {
             checkReader(caller);
@@ -39,11 +46,15 @@ record AccessControl(Transaction transaction) implements Transaction {
         }
     }
 
-    /** Who may change a user depends on whom it is, so {@link UserChanges} decides that. */
     @Override
     public String write(Request request, BooleanSupplier alone, Caller caller) throws IOException {
-        if (!(request.statement() instanceof AboutUsers)) {
-            require(needed(request.statement()), caller);
+        Statement statement = request.statement();
+        boolean isOpenToAll = statement instanceof AboutUsers.CancelQuery
+                || statement instanceof AboutUsers.SetPassword change
+                        && change.name().map(caller.account().name()::equals).orElse(true);
+        if (!isOpenToAll) {
+            require(needed(statement), caller);
+            used.add(needed(statement));
         }
         return transaction.write(request, alone, caller);
     }
@@ -65,6 +76,9 @@ record AccessControl(Transaction transaction) implements Transaction {
 
     @Override
     public void commit(Caller caller) {
+        if (hasUnsavedChanges()) {
+            used.forEach(role -> require(role, caller));
+        }
         transaction.commit(caller);
     }
 
@@ -88,6 +102,15 @@ record AccessControl(Transaction transaction) implements Transaction {
                     Statement.DropAggregate _ -> Role.WRITER;
             default -> Role.ADMIN;
         };
+    }
+
+    /** Under REPEATABLE READ, planning takes no new snapshot. */
+    private static void checkReaderFirst(Caller caller) {
+        if (caller.settings().repeatableRead()) {
+            require(Role.READER, caller);
+        } else {
+            checkReader(caller);
+        }
     }
 
     private static void checkReader(Caller caller) {

@@ -23,6 +23,7 @@ enum Setting {
     PROGRESS("tideline.progress", "0", Setting::checkDuration),
     STATEMENT_TIMEOUT("statement_timeout", "0", Setting::checkDuration),
 
+    IDLE_IN_TRANSACTION_TIMEOUT("idle_in_transaction_session_timeout", "0", Setting::checkDuration),
     DEFAULT_ISOLATION("default_transaction_isolation", "read committed", Setting::checkIsolation),
     DEFAULT_READ_ONLY("default_transaction_read_only", "off", Setting::checkSwitch),
     DEFAULT_DEFERRABLE("default_transaction_deferrable", "off", Setting::checkSwitch),

@@ -77,6 +77,11 @@ public final class Settings {
         return Setting.duration(values.get(Setting.STATEMENT_TIMEOUT));
     }
 
+    /** Zero if a block may stay idle for ever. */
+    public Duration idleInTransactionTimeout() {
+        return Setting.duration(values.get(Setting.IDLE_IN_TRANSACTION_TIMEOUT));
+    }
+
     public boolean repeatableRead() {
         return values.get(Setting.TRANSACTION_ISOLATION).equals("repeatable read");
     }

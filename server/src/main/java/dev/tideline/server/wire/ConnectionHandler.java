@@ -114,7 +114,18 @@ final class ConnectionHandler implements AutoCloseable {
         Held message = new Held(Kind.MESSAGE, UNNAMED);
         memory.release(message);
         memory.release(new Held(Kind.SYNTAX_TREE, UNNAMED));
+        if (idle && session.status() != Session.Status.IDLE) {
+            awaitMessageInBlock();
+        }
         return in.next(length -> memory.tryCharge(message, COPIES_OF_A_MESSAGE * length));
+    }
+
+    private void awaitMessageInBlock() throws IOException {
+        int millis = (int) session.settings().idleInTransactionTimeout().toMillis();
+        if (millis > 0 && !in.awaitMessage(millis)) {
+            throw new SqlException(
+                    SqlState.IDLE_IN_TRANSACTION, "terminating connection due to idle-in-transaction timeout");
+        }
     }
 
     @Override

@@ -27,6 +27,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import jdk.net.ExtendedSocketOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,7 +122,7 @@ public final class SqlListener implements AutoCloseable {
         try (socket;
                 StartUp startUp = new StartUp(socket, tls)) {
             socket.setTcpNoDelay(true);
-            socket.setKeepAlive(true);
+            keepAlive(socket);
             try {
                 switch (startUp.read()) {
                     case StartUp.Cancel(long key) ->
@@ -149,6 +150,14 @@ public final class SqlListener implements AutoCloseable {
             eviction.cancel(false);
             anonymous.remove(socket);
         }
+    }
+
+    /** A client's machine may vanish without a word. Its open block then ends in two minutes, not the usual two hours. */
+    private static void keepAlive(Socket socket) throws IOException {
+        socket.setKeepAlive(true);
+        socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 60);
+        socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, 10);
+        socket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, 6);
     }
 
     private static void evict(Socket socket) {

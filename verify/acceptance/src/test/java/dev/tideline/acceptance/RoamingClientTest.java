@@ -28,6 +28,7 @@ class RoamingClientTest {
         try (RoamingClient client = new RoamingClient(URLS);
                 var _ = new Slowdown(() -> CLUSTER.local().process(4).stream().toList())) {
             ask(client, "SET tideline.hedging = off; SELECT 1; SET tideline.barriers = 'all'");
+            assertFails("22012", () -> ask(client, "SET tideline.hedging = on; SELECT 1 / 0"));
             while (client.url().equals(CLUSTER.url(4))) {
                 ask(
                         client,

@@ -21,7 +21,23 @@ public sealed interface Premise {
     /** The definition is empty if there is no such aggregate. */
     record SameAggregate(String name, byte[] definition) implements Premise {}
 
+    /** The user of that name has this id; 0 if there is none. */
+    record SameUser(String name, long id) implements Premise {}
+
     String name();
+
+    static List<Premise> toChange(Users.Change change, CatalogState seen) {
+        List<String> names = switch (change) {
+            case Users.Create _ -> List.of();
+            case Users.Drop drop -> drop.names();
+            case Users.SetPassword password -> List.of(password.name());
+            case Users.Grant grant -> grant.names();
+            case Users.SetLimit limit -> limit.name().stream().toList();
+        };
+        return names.stream()
+                .<Premise>map(name -> new SameUser(name, userId(name, seen)))
+                .toList();
+    }
 
     static List<Premise> toDrop(List<String> relations, CatalogState seen) {
         return relations.stream()
@@ -50,6 +66,7 @@ public sealed interface Premise {
                 state.table(name).filter(table -> table.arrivals() == arrivals).isPresent();
             case SameView(String name, Optional<StoredView> view) ->
                 view.equals(Optional.ofNullable(state.views().get(name)));
+            case SameUser(String name, long id) -> userId(name, state) == id;
             case SameAggregate(String name, byte[] definition) -> Arrays.equals(definition, definition(name, state));
         };
     }
@@ -62,6 +79,10 @@ public sealed interface Premise {
 
     private static long tableId(String name, CatalogState state) {
         return state.tables.ids().getOrDefault(name, 0L);
+    }
+
+    private static long userId(String name, CatalogState state) {
+        return state.users().find(name).map(User::id).orElse(0L);
     }
 
     private static byte[] definition(String aggregate, CatalogState state) {

@@ -32,6 +32,7 @@ public sealed interface TransactionStep {
                     new Define(new Command.CreateView(view, replace, Long.MAX_VALUE), 0, Premise.toCreate(view, seen));
                 case Command.DropAggregate(String name, boolean _) ->
                     new Define(command, 0, List.of(Premise.aggregate(name, seen)));
+                case Command.ChangeUsers(Users.Change change) -> new Define(command, 0, Premise.toChange(change, seen));
                 default -> new Define(command, 0, List.of());
             };
         }

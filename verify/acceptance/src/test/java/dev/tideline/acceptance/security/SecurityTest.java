@@ -132,6 +132,20 @@ class SecurityTest extends SecuredCluster {
     }
 
     @Test
+    void revokingReachesOpenBlocks() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE held (x INTEGER)", "CREATE USER blocker PASSWORD 'b' IN ROLE writer");
+        try (StreamingClient writing = new StreamingClient(url(3, "blocker", "b"));
+                StreamingClient reading = new StreamingClient(url(4, "blocker", "b"))) {
+            writing.run("BEGIN; INSERT INTO held VALUES (1)");
+            reading.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT x FROM held");
+            CLUSTER.execute(0, "REVOKE writer FROM blocker");
+            assertFails("42501", () -> reading.run("SELECT x FROM held"));
+            assertFails("42501", () -> writing.run("COMMIT"));
+        }
+        assertThat(CLUSTER.query(0, "SELECT x FROM held")).isEmpty();
+    }
+
+    @Test
     void passwordsAreChangedButNeverKeptOrShown() throws Exception {
         CLUSTER.execute(0, "CREATE USER ed PASSWORD 'sesame-one' IN ROLE reader");
         run(url(1, "ed", "sesame-one"), "SELECT 1; ALTER USER ed PASSWORD 'sesame-two'; SELECT 2");

@@ -7,6 +7,7 @@ import dev.tideline.acceptance.SharedCluster;
 import dev.tideline.cli.client.Connections;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +26,7 @@ class BlocksTest extends SharedCluster {
         second = new WireSession(CLUSTER.url(1));
         assertThat(first.query("""
                 DROP TABLE IF EXISTS tx_a, tx_b, tx_new, tx_witness CASCADE; DROP VIEW IF EXISTS tx_view;
+                DROP USER IF EXISTS tx_user; CREATE USER tx_user;
                 CREATE TABLE tx_a (x INTEGER) PARTITION BY HASH (x) PARTITIONS 4; CREATE TABLE tx_b (x INTEGER);
                 CREATE TABLE tx_witness (x INTEGER); CREATE VIEW tx_view AS SELECT 1 AS x
                 """)).doesNotContain("error");
@@ -45,6 +47,7 @@ class BlocksTest extends SharedCluster {
             DROP TABLE tx_a                                    | DROP TABLE tx_a; CREATE TABLE tx_a (x INTEGER)
             DROP TABLE tx_a                                    | CREATE OR REPLACE VIEW tx_view AS SELECT x FROM tx_a
             CREATE OR REPLACE VIEW tx_view AS SELECT x FROM tx_a | DROP TABLE tx_a; CREATE TABLE tx_a (y TEXT)
+            GRANT admin TO tx_user                             | DROP USER tx_user; CREATE USER tx_user
             DROP VIEW tx_view                                  | CREATE OR REPLACE VIEW tx_view AS SELECT 2 AS x
             """)
     void theLaterOfTwoThatConflictSavesNothing(String later, String earlier) throws IOException {
@@ -128,9 +131,31 @@ class BlocksTest extends SharedCluster {
                 SELECT tx_most(x) FROM tx_a; SELECT name FROM system.aggregates WHERE name = 'tx_most';
                 SELECT user_name FROM system.limits WHERE running_queries = 1 AND user_name LIKE 'tx%'
                 """)).endsWith("(7), SELECT 1, (tx_most), SELECT 1, (tx_ann), SELECT 1, T");
-        String look = "SELECT 1 FROM system.users WHERE user_name LIKE 'tx%'; SELECT tx_most(x) FROM tx_a";
+        String look = "SELECT 1 FROM system.users WHERE user_name = 'tx_ann'; SELECT tx_most(x) FROM tx_a";
         assertThat(second.query(look)).isEqualTo("SELECT 0, error 0A000, I");
         assertThat(first.query("ROLLBACK; " + look)).isEqualTo("ROLLBACK, SELECT 0, error 0A000, I");
+    }
+
+    @Test
+    void aBlockMayWriteToMoreTablesThanItKeepsOpen() throws IOException {
+        List<String> tables =
+                IntStream.range(0, 70).mapToObj(number -> "tx_many" + number).toList();
+        first.query("BEGIN");
+        for (String each :
+                List.of("CREATE TABLE %s (x INTEGER);", "INSERT INTO %s VALUES (1);", "INSERT INTO %s VALUES (2);")) {
+            first.query(tables.stream().map(each::formatted).collect(Collectors.joining()));
+        }
+        assertThat(first.query("COMMIT")).isEqualTo("COMMIT, I");
+        assertThat(second.query("SELECT sum(row_count) FROM system.tables WHERE table_name LIKE 'tx_many%'"))
+                .startsWith("(140)");
+        second.query("DROP TABLE " + String.join(", ", tables));
+    }
+
+    @Test
+    void anIdleBlockEndsIfItAskedTo() throws IOException {
+        first.query("SET idle_in_transaction_session_timeout = '100ms'; BEGIN; INSERT INTO tx_a VALUES (1)");
+        assertThat(first.awaitError()).isEqualTo("error 25P03");
+        assertThat(second.query("SELECT x FROM tx_a")).isEqualTo("SELECT 0, I");
     }
 
     @Test

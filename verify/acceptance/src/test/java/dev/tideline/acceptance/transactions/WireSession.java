@@ -80,6 +80,10 @@ final class WireSession implements AutoCloseable {
         return readUntil('Z');
     }
 
+    String awaitError() throws IOException {
+        return readUntil('E');
+    }
+
     /** Without a goodbye, as when the client dies. */
     void hangUp() throws IOException {
         socket.close();
