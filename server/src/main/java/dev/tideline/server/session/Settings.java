@@ -158,6 +158,10 @@ public final class Settings {
         loadId = saved.loadId();
     }
 
+    void restoreModes(Saved saved) {
+        Setting.MODES.keySet().forEach(mode -> values.put(mode, saved.values().get(mode)));
+    }
+
     /** Brings back an id that a rollback took away, with what it knows of the write that it waits for. */
     void keep(LoadId kept) {
         put(Setting.LOAD_ID, kept.text(), false);

@@ -109,6 +109,7 @@ final class TransactionBlock {
             default -> false;
         };
         if (needsFreshBlock && (hasQueried || !savepoints.isEmpty())) {
+            settings.set(setting, before, local);
             throw new SqlException(
                     SqlState.ACTIVE_TRANSACTION, setting.label + " must be set before any query or savepoint");
         }
@@ -180,7 +181,10 @@ final class TransactionBlock {
     private void abandon() {
         whole.end();
         transaction.close();
+        // The modes stay, for an AND CHAIN.
+        Settings.Saved ending = settings.save();
         settings.restore(settingsBefore);
+        settings.restoreModes(ending);
     }
 
     private void undo(Savepoint point) {
