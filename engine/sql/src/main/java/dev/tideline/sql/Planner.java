@@ -35,6 +35,7 @@ public final class Planner {
 
     /**
      * @param now the one moment that now() gives, in every attempt at every piece of the query
+     * @param statementStart likewise for statement_timestamp(). In a transaction block, it is later
      * @param seed likewise decides every value of random()
      * @param timeZone the session's, as the client spelled it
      */
@@ -45,6 +46,7 @@ public final class Planner {
             List<Parameter> parameters,
             String user,
             Instant now,
+            Instant statementStart,
             long seed,
             String timeZone) {
         /** Where no views or aggregates have been created. */
@@ -56,6 +58,7 @@ public final class Planner {
                     _ -> Optional.empty(),
                     parameters,
                     "tideline",
+                    now,
                     now,
                     now.toEpochMilli(),
                     "UTC");
@@ -146,7 +149,7 @@ public final class Planner {
                 lookups,
                 parameters::term,
                 parameters.lackValues(),
-                new Library(context.user(), context.now(), context.timeZone(), folder),
+                new Library(context.user(), context.now(), context.statementStart(), context.timeZone(), folder),
                 context.seed(),
                 folder);
     }

@@ -25,6 +25,7 @@ import dev.tideline.sql.Statement;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.WriteSet;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -50,13 +51,17 @@ public final class Gateway implements Database {
     }
 
     @Override
-    public Transaction begin() {
-        return new AccessControl(new OpenTransaction());
+    public Transaction begin(Instant now) {
+        return new AccessControl(new OpenTransaction(now));
     }
 
     private final class OpenTransaction implements Transaction {
         private final WriteSet changes = storage.begin();
-        private final Snapshots snapshots = new Snapshots(catalog, storage, changes);
+        private final Snapshots snapshots;
+
+        OpenTransaction(Instant now) {
+            snapshots = new Snapshots(catalog, storage, changes, now);
+        }
 
         @Override
         public Signature describe(Request request, Caller caller) {

@@ -5,15 +5,18 @@ import dev.tideline.server.session.Database.Caller;
 import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.WriteSet;
+import java.time.Instant;
 
 /** A transaction's isolation: a new snapshot for each statement, or under REPEATABLE READ the first statement's for all. */
 final class Snapshots implements AutoCloseable {
     private final Catalog catalog;
     private final Storage storage;
     private final WriteSet changes;
+    private final Instant now;
     private PinnedSnapshot repeated;
 
-    Snapshots(Catalog catalog, Storage storage, WriteSet changes) {
+    Snapshots(Catalog catalog, Storage storage, WriteSet changes, Instant now) {
+        this.now = now;
         this.catalog = catalog;
         this.storage = storage;
         this.changes = changes;
@@ -24,7 +27,8 @@ final class Snapshots implements AutoCloseable {
         if (repeated == null && caller.settings().repeatableRead()) {
             repeated = caller.interruption().whileWatching(storage::pinSnapshot);
         }
-        return new StatementSnapshot(catalog, storage, changes, repeated == null ? null : repeated.state(), caller);
+        return new StatementSnapshot(
+                catalog, storage, changes, repeated == null ? null : repeated.state(), now, caller);
     }
 
     @Override

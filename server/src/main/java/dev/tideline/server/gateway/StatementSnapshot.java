@@ -40,11 +40,14 @@ final class StatementSnapshot implements AutoCloseable {
     private final String user;
     private final WriteSet changes;
     private final String timeZone;
+    private final Instant now;
     private PinnedSnapshot pinned;
     private CatalogState committed;
 
     /** @param committed the transaction's snapshot, which it keeps pinned; null to take a new one */
-    StatementSnapshot(Catalog catalog, Storage storage, WriteSet changes, CatalogState committed, Caller caller) {
+    StatementSnapshot(
+            Catalog catalog, Storage storage, WriteSet changes, CatalogState committed, Instant now, Caller caller) {
+        this.now = now;
         this.changes = changes;
         this.committed = committed;
         this.catalog = catalog;
@@ -63,7 +66,8 @@ final class StatementSnapshot implements AutoCloseable {
                 this::aggregate,
                 request.parameters(),
                 user,
-                Instant.now(),
+                now,
+                interruption.statementStart(),
                 ThreadLocalRandom.current().nextLong(),
                 timeZone);
     }

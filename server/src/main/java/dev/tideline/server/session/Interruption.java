@@ -5,6 +5,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +32,7 @@ public final class Interruption {
     private volatile boolean cancelled;
     private Thread sleeper;
     private boolean timing;
+    private Instant start;
     private long startNanos;
     private long timeoutNanos;
     private long probedNanos;
@@ -84,11 +86,17 @@ public final class Interruption {
     public void startClock(Duration timeout) {
         if (!timing) {
             timing = true;
+            start = Instant.now();
             startNanos = System.nanoTime();
             probedNanos = startNanos;
             checks = 0;
             timeoutNanos = timeout.toNanos();
         }
+    }
+
+    /** When the clock was last started. */
+    public Instant statementStart() {
+        return start;
     }
 
     public void stopClock() {

@@ -178,7 +178,8 @@ public final class Session implements AutoCloseable {
 
     private TransactionBlock block() {
         if (block == null) {
-            block = new TransactionBlock(database.begin(), caller);
+            interruption().startClock(settings().statementTimeout());
+            block = new TransactionBlock(database.begin(interruption().statementStart()), caller);
         }
         return block;
     }
@@ -221,9 +222,7 @@ public final class Session implements AutoCloseable {
         end(commit ? TransactionBlock::commit : TransactionBlock::rollBack);
         if (chain) {
             block().makeExplicit();
-            Setting.MODES
-                    .keySet()
-                    .forEach(mode -> block.set(mode, ending.values().get(mode), false));
+            settings().restoreModes(ending);
         }
         return commit ? "COMMIT" : "ROLLBACK";
     }

@@ -90,7 +90,7 @@ SELECT schema_name AS schemaname, relation_name AS tablename, 'tideline' AS tabl
 CREATE VIEW pg_catalog.pg_views AS
 SELECT 'public' AS schemaname, view_name AS viewname, 'tideline' AS viewowner, definition FROM system.views;
 
--- Only the settings that never change. SHOW has the rest.
+-- Only what JDBC asks for, as the cluster has it. SHOW has a session's own settings.
 CREATE VIEW pg_catalog.pg_settings AS
 SELECT * FROM (VALUES ('default_transaction_isolation', 'read committed'), ('max_index_keys', '0')) s (name, setting);
 

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 /** One session, before a database that can lose its reply. Whatever is acknowledged must be saved, and only once. */
 class LoadIdTest implements Client {
     private final Session session =
-            new Session(FlakyTransaction::new, Account.BUILT_IN, this, Map.of("tideline.load_id", "one"));
+            new Session(_ -> new FlakyTransaction(), Account.BUILT_IN, this, Map.of("tideline.load_id", "one"));
     private final Set<String> committedIds = new HashSet<>();
     private final List<String> saved = new ArrayList<>();
     private String data;

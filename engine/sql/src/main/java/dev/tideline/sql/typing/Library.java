@@ -29,9 +29,10 @@ public final class Library {
     private final Times times;
     private final UnaryOperator<Expression> folder;
 
-    public Library(String user, Instant now, String timeZone, UnaryOperator<Expression> folder) {
+    public Library(
+            String user, Instant now, Instant statementStart, String timeZone, UnaryOperator<Expression> folder) {
         this.user = user;
-        this.times = new Times(now, new SessionZone(timeZone), folder);
+        this.times = new Times(now, statementStart, new SessionZone(timeZone), folder);
         this.folder = folder;
     }
 

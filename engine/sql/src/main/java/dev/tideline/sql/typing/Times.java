@@ -40,14 +40,20 @@ final class Times {
             .toList();
 
     private final Literal now;
+    private final Literal statementStart;
     private final SessionZone zone;
     private final UnaryOperator<Expression> folder;
 
-    /** Every clock stands still at one moment, which travels in the plan as a literal. */
-    Times(Instant now, SessionZone zone, UnaryOperator<Expression> folder) {
+    /** Every clock stands still at a moment, which travels in the plan as a literal. */
+    Times(Instant now, Instant statementStart, SessionZone zone, UnaryOperator<Expression> folder) {
         this.zone = zone;
-        this.now = new Literal(ChronoUnit.MICROS.between(Instant.EPOCH, now), Type.TIMESTAMP);
+        this.now = timestamp(now);
+        this.statementStart = timestamp(statementStart);
         this.folder = folder;
+    }
+
+    private static Literal timestamp(Instant moment) {
+        return new Literal(ChronoUnit.MICROS.between(Instant.EPOCH, moment), Type.TIMESTAMP);
     }
 
     static boolean has(String name) {
@@ -59,7 +65,8 @@ final class Times {
         TypedExpression last = arguments.isEmpty() ? null : arguments.getLast();
         if (CLOCKS.contains(name) && first == null) {
             zone.requireUtc(name);
-            return TypedExpression.of(now);
+            boolean ofStatement = name.equals("statement_timestamp") || name.equals("clock_timestamp");
+            return TypedExpression.of(ofStatement ? statementStart : now);
         }
         if (name.equals("make_interval") && arguments.size() <= UNITS.size()) {
             return plusUnits(TypedExpression.of(new Literal(BigInteger.ZERO, Type.INTERVAL)), arguments, UNITS);

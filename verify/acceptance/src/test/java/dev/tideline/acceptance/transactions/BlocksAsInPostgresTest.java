@@ -169,7 +169,7 @@ class BlocksAsInPostgresTest extends SharedCluster {
         same(2, "and lifted", session -> session.query("BEGIN READ WRITE; INSERT INTO blocks VALUES (1); COMMIT"));
         play("""
                 BEGIN READ ONLY; CREATE TABLE blocks_t1 (x INTEGER)
-                ROLLBACK AND CHAIN; DROP TABLE blocks
+                ROLLBACK; BEGIN READ ONLY; ROLLBACK AND CHAIN; DROP TABLE blocks
                 ROLLBACK
                 BEGIN; INSERT INTO blocks VALUES (1); SET transaction_read_only = on; SAVEPOINT s; SET TRANSACTION READ WRITE
                 ROLLBACK TO s; CREATE USER somebody
@@ -181,6 +181,17 @@ class BlocksAsInPostgresTest extends SharedCluster {
                 DISCARD ALL
                 SET TRANSACTION READ ONLY
                 INSERT INTO blocks VALUES (4)
+                """);
+    }
+
+    @Test
+    void nowIsWhenTheBlockBegan() throws IOException {
+        play("""
+                BEGIN
+                CREATE TABLE blocks_t1 AS SELECT now() AS began, statement_timestamp() AS ran
+                SELECT began = now(), began = transaction_timestamp(), began < ran, ran < statement_timestamp() FROM blocks_t1
+                COMMIT
+                SELECT began < now(), now() = statement_timestamp() FROM blocks_t1
                 """);
     }
 
@@ -240,8 +251,11 @@ class BlocksAsInPostgresTest extends SharedCluster {
     @Test
     void randomStatements() throws IOException {
         Random random = new Random(Long.getLong("firstSeed", 1));
+        boolean hasFailed = false;
         for (int message = 0; message < RANDOM_MESSAGES; message++) {
-            String[] statements = Stream.generate(() -> draw(random))
+            // After an error PostgreSQL chains to the default modes. We keep them, as its manual says.
+            String chain = hasFailed ? "" : " AND CHAIN";
+            String[] statements = Stream.generate(() -> draw(random).replace(" AND CHAIN", chain))
                     .limit(random.nextInt(3) == 0 ? random.nextInt(2, 5) : 1)
                     .toArray(String[]::new);
             String text = String.join("; ", statements);
@@ -251,6 +265,7 @@ class BlocksAsInPostgresTest extends SharedCluster {
                 // Among other statements, we warn of a SET LOCAL only if it is last, and so can have no effect.
                 return statements.length > 1 ? heard.replaceAll("warning 25P01, (SET|error)", "$1") : heard;
             });
+            hasFailed = transcript.getLast().endsWith(", E");
             play("other: " + (random.nextInt(8) == 0 ? "INSERT INTO blocks VALUES (1)" : LOOK));
         }
     }

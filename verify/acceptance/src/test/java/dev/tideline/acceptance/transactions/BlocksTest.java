@@ -158,6 +158,13 @@ class BlocksTest extends SharedCluster {
         assertThat(second.query("SELECT x FROM tx_a")).isEqualTo("SELECT 0, I");
     }
 
+    /** PostgreSQL 15 drops the table. */
+    @Test
+    void aChainKeepsItsModesThroughAnError() throws IOException {
+        first.query("BEGIN READ ONLY; SELECT 1; SET TRANSACTION READ WRITE");
+        assertThat(first.query("ROLLBACK AND CHAIN; DROP TABLE tx_a")).isEqualTo("ROLLBACK, error 25006, E");
+    }
+
     @Test
     void whatCannotBeObeyedIsRefused() throws IOException {
         for (String serializable : List.of(
