@@ -47,6 +47,17 @@ class DemoAndBenchTest {
         assertThat(bench.lines().getLast()).matches("\\d+");
     }
 
+    @Test
+    void theLargeSetUpChecksEveryHeavyQueryAndSumsUpLast(@TempDir Path out) {
+        Finished bench = run("bench large duckdb,gateway,sealed,crowd --only heavy --scale 0.0005 --repeats 1"
+                + " --warm-up 0 --nodes 5 --pin -1 --megabytes 1024 --out " + out);
+        assertThat(bench.output().substring(bench.output().length() - 2000))
+                .containsPattern("duckdb \\w+: geomean .* 38/38 right")
+                .containsPattern("crowd \\w+: together .* 16/16 right");
+        assertThat(bench.lines().getLast()).endsWith("of 4 rows met, 0 wrong answers");
+        assertThat(out.resolve("large.md")).content().contains("reach_with_origin", "sealed_totals first");
+    }
+
     private static Finished run(String command) {
         try (TestCluster ports = TestCluster.create(5, "768m")) {
             LocalCluster unused = ports.local();

@@ -1,11 +1,15 @@
 package dev.tideline.bench.large;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.bench.check.Digest;
 import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.peers.Peer;
 import dev.tideline.bench.run.Cpus;
 import dev.tideline.bench.workload.Template;
 import dev.tideline.bench.workload.Workload;
+import java.lang.management.ManagementFactory;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -26,20 +30,20 @@ final class DuckDbRuns {
         reference.add(workload);
     }
 
-    /** Untimed, so it may have every processor. */
+    /** Untimed, so it may have every processor, and half of the machine's memory. */
     Digest answer(Template.Instance query) throws SQLException {
         if (!answers.containsKey(query.sql())) {
-            reference.execute("SET threads = " + Cpus.ALL.numbers().size());
+            long memory = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+            allow(Cpus.ALL.numbers().size(), memory >> 21);
             runExactly(query);
         }
         return answers.get(query.sql());
     }
 
-    /** Milliseconds for one run. */
+    /** Milliseconds for one run, or NaN if DuckDB fails within these limits. */
     double time(Template.Instance query, boolean isHeavy) throws Exception {
         Testbed.Layout layout = testbed.layout();
-        reference.execute("SET threads = %d; SET memory_limit = '%dMiB'"
-                .formatted(layout.nodes() * layout.cores(), layout.nodes() * layout.megabytes()));
+        allow(layout.nodes() * layout.cores(), layout.nodes() * layout.megabytes());
         try (var _ = testbed.cpus().occupy()) {
             // Most heavy queries have a few rows and no double sums. Then the run that is timed gives the answer too.
             if (isHeavy && !query.template().kind().equals("delivered")) {
@@ -50,7 +54,14 @@ final class DuckDbRuns {
                 Peer.over(connection).countRows(query.sql());
                 return (System.nanoTime() - start) / 1e6;
             }
+        } catch (SQLException | IllegalStateException failure) {
+            System.out.printf("  DuckDB failed: %.300s%n", requireNonNullElse(failure.getCause(), failure));
+            return Double.NaN;
         }
+    }
+
+    private void allow(int threads, long megabytes) throws SQLException {
+        reference.execute("SET threads = %d; SET memory_limit = '%dMiB'".formatted(threads, megabytes));
     }
 
     private double runExactly(Template.Instance query) throws SQLException {

@@ -8,6 +8,7 @@ import dev.tideline.bench.run.Loading;
 import dev.tideline.bench.run.Runner;
 import dev.tideline.bench.run.Venue;
 import dev.tideline.bench.workload.LargeFreight;
+import dev.tideline.cli.LocalCluster;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -165,8 +166,8 @@ public final class LargeCommand implements Callable<Integer> {
     }
 
     private void report(PrintStream out, LargeFreight data) throws IOException {
-        String heading = "Scale %s, %d nodes of %d MB, --seed %d --query-seed %d, %s."
-                .formatted(data.scale(), options.nodes, options.megabytes, data.seed(), options.querySeed, preparation);
+        String heading = "Scale %s, %d %s nodes of %d MB, --seed %d --query-seed %d, %s."
+                .formatted(data.scale(), options.nodes, options.firstCpu == LocalCluster.NOT_PINNED ? "unpinned" : "pinned", options.megabytes, data.seed(), options.querySeed, preparation);
         String healthy = study == null ? "" : study.healthyTable();
         Files.createDirectories(options.out);
         Files.write(options.out.resolve("large.csv"), study == null ? List.of() : study.log());

@@ -167,7 +167,7 @@ final class LargeStudy {
         return conclude(condition, ask(testbed.gateway(), HEALTHY, query, () -> {}));
     }
 
-    /** The fault strikes a node other than the gateway. */
+    /** The fault strikes a node other than the gateway. If the query ends first, it is run again with an earlier fault. */
     Measurement run(String condition, String settings, Template.Instance query, Mishap.Kind kind, double delayMillis)
             throws Exception {
         ProcessHandle victim =
@@ -182,7 +182,8 @@ final class LargeStudy {
             new Loading(data.mix(), testbed.urls()).settle();
             warmUp();
         }
-        return conclude(mishap.struck() ? condition : condition + " (too late)", run);
+        run = conclude(mishap.struck() ? condition : condition + " (too late)", run);
+        return mishap.struck() || run.failed() ? run : run(condition, settings, query, kind, Math.floor(delayMillis / 2));
     }
 
     private Measurement ask(int node, String settings, Template.Instance query, Runnable onStart) {

@@ -26,13 +26,14 @@ final class SpeedTargets {
         }
     }
 
+    /** A query that DuckDB cannot answer in the same memory is left out of the ratios. */
     static void againstDuckDb(LargeStudy study, TargetRow row) throws Exception {
         Map<String, List<Double>> logRatios = new HashMap<>();
         for (Template.Instance query : study.all()) {
             double theirs = study.onDuckDb(query);
             Measurement ours = study.baseline(query).median();
-            if (row.accept(ours)) {
-                for (String set : List.of("all", study.heavy().contains(query) ? "heavy" : "mix")) {
+            if (row.accept(ours) && !Double.isNaN(theirs)) {
+ for (String set : List.of("all", study.heavy().contains(query) ? "heavy" : "mix")) {
                     logRatios.computeIfAbsent(set, _ -> new ArrayList<>()).add(Math.log(ours.millis() / theirs));
                 }
                 row.check(Check.atMost("geomean", geometricMean(logRatios.get("all")), 0.7, "x"));

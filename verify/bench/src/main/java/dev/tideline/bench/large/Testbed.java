@@ -141,12 +141,10 @@ final class Testbed {
                 .toList();
     }
 
-    /** Whether this machine has a processor for each core of these nodes. */
+    /** Whether this machine has a processor for each core of these nodes. Nodes that are not pinned may share. */
     boolean fits(Layout other) {
-        int cores = other.nodes() * other.cores();
-        return firstCpu == LocalCluster.NOT_PINNED
-                ? cores <= Cpus.ALL.numbers().size()
-                : Cpus.ALL.numbers().containsAll(Cpus.range(firstCpu, cores).numbers());
+        Cpus needed = Cpus.range(firstCpu, other.nodes() * other.cores());
+        return firstCpu == LocalCluster.NOT_PINNED || Cpus.ALL.numbers().containsAll(needed.numbers());
     }
 
     Cpus cpus() {

@@ -23,7 +23,7 @@ final class TrafficTargets {
         }
     }
 
-    /** The other numbers of partitions have a tenth of the rows, and their tables are dropped afterwards. */
+    /** The other numbers of partitions have a tenth of the rows, in tables of their own. */
     static void local(LargeStudy study, TargetRow row) throws Exception {
         LargeFreight data = study.data();
         for (Template.Instance query : study.heavy()) {
