@@ -6,6 +6,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 ## The goal
 - [The main job](the-main-job.md): why the number is p99 time to the final answer, and why it takes a cluster.
 - [Measuring fairly](measuring-fairly.md): how the first benchmark leaned our way, and what was changed.
+- [A benchmark for large partitions](a-benchmark-for-large-partitions.md): checksums that cannot be skipped, failures as results, and what the old engine did with it.
 - [A benchmark for many machines](a-benchmark-for-many-machines.md): answers for billions of rows in one pass, and loading without small segments.
 
 ## When a row may leave

@@ -128,7 +128,7 @@ final class LargeStudy {
         List<Measurement> runs = new ArrayList<>();
         long[] received = new long[testbed.layout().nodes()];
         double cpuSeconds = 0;
-        int repeats = mix.contains(query) ? Math.max(5, options.repeats) : options.repeats;
+        int repeats = mix.contains(query) ? Math.max(3, options.repeats) : options.repeats;
         while (runs.size() < repeats) {
             long[] before = testbed.activity("message_bytes");
             double cpuBefore = Meters.cpuSeconds(testbed.processes());
@@ -153,7 +153,7 @@ final class LargeStudy {
 
     double onDuckDb(Template.Instance query) throws Exception {
         boolean isHeavy = heavy.contains(query);
-        double[] times = new double[isHeavy ? options.repeats : Math.max(5, options.repeats)];
+        double[] times = new double[isHeavy ? options.repeats : Math.max(3, options.repeats)];
         for (int run = 0; run < times.length; run++) {
             times[run] = duckDb.time(query, isHeavy);
             log.add("duckdb,%s,,%.1f,".formatted(query.template().name(), times[run]));
