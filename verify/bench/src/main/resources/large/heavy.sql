@@ -118,40 +118,40 @@ SELECT COUNT(*), SUM((shipment_id * 31 + part) % ${900000..999999}) FROM (
   SELECT shipment_id, depot_id % 4 FROM shipment_events WHERE depot_id < ${200..250}) a;
 
 -- name: inner_small  weight: 1  waits: barrier  kind: join
--- In these joins the small side is 4,000 rows, and neither side is partitioned by the key.
+-- In these joins the small side is 4,000 rows, both sides have rows with no match, and neither side is partitioned by the key.
 SELECT COUNT(*), SUM((coalesce(s.shipment_id, -1) * 31 + coalesce(c.id * c.size, -1)) % ${900000..999999})
-FROM (SELECT customer_id * ${2..3} AS id, length(name) AS size FROM customers WHERE tier = 'gold') c JOIN sensor_events s ON s.sensor_id + 1 = c.id;
+FROM (SELECT customer_id * ${3..4} AS id, length(name) AS size FROM customers WHERE tier = 'gold') c JOIN sensor_events s ON s.sensor_id + 1 = c.id;
 
 -- name: left_small_right  weight: 1  waits: barrier  kind: join
 SELECT COUNT(*), SUM((coalesce(s.shipment_id, -1) * 31 + coalesce(c.id * c.size, -1)) % ${900000..999999})
-FROM sensor_events s LEFT JOIN (SELECT customer_id * ${2..3} AS id, length(name) AS size FROM customers WHERE tier = 'gold') c ON s.sensor_id + 1 = c.id;
+FROM sensor_events s LEFT JOIN (SELECT customer_id * ${3..4} AS id, length(name) AS size FROM customers WHERE tier = 'gold') c ON s.sensor_id + 1 = c.id;
 
 -- name: left_small_left  weight: 1  waits: barrier  kind: join
 SELECT COUNT(*), SUM((coalesce(s.shipment_id, -1) * 31 + coalesce(c.id * c.size, -1)) % ${900000..999999})
-FROM (SELECT customer_id * ${2..3} AS id, length(name) AS size FROM customers WHERE tier = 'gold') c LEFT JOIN sensor_events s ON s.sensor_id + 1 = c.id;
+FROM (SELECT customer_id * ${3..4} AS id, length(name) AS size FROM customers WHERE tier = 'gold') c LEFT JOIN sensor_events s ON s.sensor_id + 1 = c.id;
 
 -- name: full_small  weight: 1  waits: barrier  kind: join
 SELECT COUNT(*), SUM((coalesce(s.shipment_id, -1) * 31 + coalesce(c.id * c.size, -1)) % ${900000..999999})
-FROM (SELECT customer_id * ${2..3} AS id, length(name) AS size FROM customers WHERE tier = 'gold') c FULL JOIN sensor_events s ON s.sensor_id + 1 = c.id;
+FROM (SELECT customer_id * ${3..4} AS id, length(name) AS size FROM customers WHERE tier = 'gold') c FULL JOIN sensor_events s ON s.sensor_id + 1 = c.id;
 
 -- name: semi_small_right  weight: 1  waits: barrier  kind: join
 SELECT COUNT(*), SUM((s.shipment_id * 31 + s.sensor_id) % ${900000..999999}) FROM sensor_events s
-WHERE EXISTS (SELECT 1 FROM (SELECT customer_id * ${2..3} AS id, length(name) AS size FROM customers WHERE tier = 'gold') c WHERE c.id = s.sensor_id + 1);
+WHERE EXISTS (SELECT 1 FROM (SELECT customer_id * ${3..4} AS id, length(name) AS size FROM customers WHERE tier = 'gold') c WHERE c.id = s.sensor_id + 1);
 
 -- name: semi_small_left  weight: 1  waits: barrier  kind: join
-SELECT COUNT(*), SUM((c.id * c.size) % ${900000..999999}) FROM (SELECT customer_id * ${2..3} AS id, length(name) AS size FROM customers WHERE tier = 'gold') c
+SELECT COUNT(*), SUM((c.id * c.size) % ${900000..999999}) FROM (SELECT customer_id * ${3..4} AS id, length(name) AS size FROM customers WHERE tier = 'gold') c
 WHERE EXISTS (SELECT 1 FROM sensor_events s WHERE s.shipment_id % 1000003 = c.id AND s.battery_pct < s.sensor_id % 3);
 
 -- name: anti_small_right  weight: 1  waits: barrier  kind: join
 SELECT COUNT(*), SUM((s.shipment_id * 31 + s.sensor_id) % ${900000..999999}) FROM sensor_events s
-WHERE NOT EXISTS (SELECT 1 FROM (SELECT customer_id * ${2..3} AS id, length(name) AS size FROM customers WHERE tier = 'gold') c WHERE c.id = s.sensor_id + 1);
+WHERE NOT EXISTS (SELECT 1 FROM (SELECT customer_id * ${3..4} AS id, length(name) AS size FROM customers WHERE tier = 'gold') c WHERE c.id = s.sensor_id + 1);
 
 -- name: anti_small_left  weight: 1  waits: barrier  kind: join
-SELECT COUNT(*), SUM((c.id * c.size) % ${900000..999999}) FROM (SELECT customer_id * ${2..3} AS id, length(name) AS size FROM customers WHERE tier = 'gold') c
+SELECT COUNT(*), SUM((c.id * c.size) % ${900000..999999}) FROM (SELECT customer_id * ${3..4} AS id, length(name) AS size FROM customers WHERE tier = 'gold') c
 WHERE NOT EXISTS (SELECT 1 FROM sensor_events s WHERE s.shipment_id % 1000003 = c.id AND s.battery_pct < s.sensor_id % 3);
 
 -- name: not_in_large  weight: 1  waits: barrier  kind: join
-SELECT COUNT(*), SUM((c.id * c.size) % ${900000..999999}) FROM (SELECT customer_id * ${2..3} AS id, length(name) AS size FROM customers WHERE tier = 'gold') c
+SELECT COUNT(*), SUM((c.id * c.size) % ${900000..999999}) FROM (SELECT customer_id * ${3..4} AS id, length(name) AS size FROM customers WHERE tier = 'gold') c
 WHERE c.id NOT IN (SELECT shipment_id * 2 + battery_pct % 2 FROM sensor_events);
 
 -- name: band_join  weight: 1  waits: barrier  kind: join
