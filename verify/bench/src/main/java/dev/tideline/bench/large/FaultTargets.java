@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Gatherers;
 
 /** The rows about slow and failing machines. A query that fails on healthy nodes is a miss, and is not tried again. */
 final class FaultTargets {
@@ -42,8 +43,8 @@ final class FaultTargets {
         List<Double> ratios = new ArrayList<>();
         double worst = Double.NEGATIVE_INFINITY;
         for (Template.Instance query : study.heavy()) {
-            Measurement healthy = study.baseline(query).median();
-            if (healthy.failed()) {
+            Measurement healthy = study.yardstick(query);
+ if (healthy.failed()) {
                 row.accept(healthy);
                 continue;
             }
@@ -65,22 +66,27 @@ final class FaultTargets {
         }
     }
 
-    /** Each query runs healthy and then hindered, with fresh parameters for each pair. */
+    /** Queries run healthy and then hindered, thirty at a time, so that neither run finds the other's data cached. */
     static void mix(LargeStudy study, TargetRow row) throws Exception {
         Workload mix = study.data().mix().only(study.options()::selects);
         Map<String, List<double[]>> pairsByKind = new HashMap<>();
-        for (Template.Instance query : mix.drawEachKind(study.options().perKind, study.random())) {
-            Measurement healthy = study.run("healthy", query);
-            if (!row.accept(healthy)) {
-                continue;
+        for (List<Template.Instance> block : mix.drawEachKind(study.options().perKind, study.random()).stream()
+                .gather(Gatherers.windowFixed(30))
+                .toList()) {
+            List<Measurement> healthyRuns = new ArrayList<>();
+            for (Template.Instance query : block) {
+                healthyRuns.add(study.run("healthy", query));
             }
-            double moment = study.random().nextDouble() * healthy.millis();
-            Measurement slow = study.run("slow+failing", LargeStudy.FAILING, query, Mishap.Kind.SLOW, moment);
-            if (row.accept(slow)) {
-                String kind = query.template().kind();
-                List<double[]> pairs = pairsByKind.computeIfAbsent(kind, _ -> new ArrayList<>());
-                pairs.add(new double[] {healthy.millis(), slow.millis()});
-                row.check("kinds", Check.within(kind + " p99", p99(pairs, 1), p99(pairs, 0), FACTOR, SLACK_MILLIS));
+            for (Measurement healthy : healthyRuns.stream().filter(row::accept).toList()) {
+                double moment = study.random().nextDouble() * healthy.millis();
+                Measurement slow =
+                        study.run("slow+failing", LargeStudy.FAILING, healthy.query(), Mishap.Kind.SLOW, moment);
+                if (row.accept(slow)) {
+                    String kind = slow.query().template().kind();
+                    List<double[]> pairs = pairsByKind.computeIfAbsent(kind, _ -> new ArrayList<>());
+                    pairs.add(new double[] {healthy.millis(), slow.millis()});
+                    row.check("kinds", Check.within(kind + " p99", p99(pairs, 1), p99(pairs, 0), FACTOR, SLACK_MILLIS));
+                }
             }
         }
     }

@@ -124,6 +124,19 @@ final class LargeStudy {
         return baselines.get(query);
     }
 
+    /**
+     * What another condition is held against. A first run also pays for compiling, and would flatter whatever it was
+     * compared with, so where there are too few runs for a median to drop it, there is one more.
+     */
+    Measurement yardstick(Template.Instance query) throws Exception {
+        Measurement median = baseline(query).median();
+        if (median.failed() || options.repeats >= 2) {
+            return median;
+        }
+        Measurement again = run("healthy", query);
+        return again.failed() || again.millis() < median.millis() ? again : median;
+    }
+
     Baseline repeat(String condition, Template.Instance query) throws Exception {
         List<Measurement> runs = new ArrayList<>();
         long[] received = new long[testbed.layout().nodes()];

@@ -66,7 +66,7 @@ final class SpeedTargets {
         double sumAlone = 0;
         for (Template.Instance query : study.heavy()) {
             if (queries.size() < AT_ONCE) {
-                Measurement alone = study.baseline(query).median();
+                Measurement alone = study.yardstick(query);
                 if (alone.failed()) {
                     row.accept(alone);
                 } else {

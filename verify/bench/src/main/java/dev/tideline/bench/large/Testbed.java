@@ -164,13 +164,7 @@ final class Testbed {
 
     /** Restarts the nodes with nothing of their data in their own caches or the operating system's. */
     void restartCold(Layout other) throws IOException, InterruptedException {
-        stop();
-        String evict = "sync -f \"$0\"; find \"$0\" -type f -size +16k -print0"
-                + " | xargs -0 -P8 -I{} dd if={} iflag=nocache count=0 status=none";
-        new ProcessBuilder("sh", "-c", evict, folder().toString())
-                .inheritIO()
-                .start()
-                .waitFor();
         restart(other);
+        PageCache.evict(folder());
     }
 }

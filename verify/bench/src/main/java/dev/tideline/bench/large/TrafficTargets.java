@@ -63,6 +63,7 @@ final class TrafficTargets {
         study.testbed().restartCold(study.testbed().layout());
         long all = traffic(study, row, "all_weeks", scan).fetched();
         row.check(Check.atMost("read", 100.0 * some / all, 100.0 / 6, "%"));
+        row.note("of %,.0f MB".formatted(all / 1e6));
     }
 
     /** The input is what crosses the network, and the share that stays on its node. The table's own bytes are left out. */
