@@ -58,12 +58,17 @@ final class TrafficTargets {
         String scan =
                 "SELECT SUM(charge), SUM(depot_id), MAX(shipment_id), MAX(event_time) FROM shipment_events WHERE pieces > 1";
         String week = " AND event_time >= DATE '${date}' AND event_time < DATE '${date}' + INTERVAL '7' DAY";
+        FileTraffic some = whenCold(study, row, "one_week", scan + week);
+        FileTraffic all = whenCold(study, row, "all_weeks", scan);
+        row.check(Check.atMost("read", 100.0 * some.read() / all.read(), 100.0 / 6, "%"));
+        row.note("of %,.0f MB; %.0f%% with read-ahead".formatted(all.read() / 1e6, 100.0 * some.fetched() / all.fetched()));
+    }
+
+    /** A scan of another table comes first, so that reading classes from jars is not counted. */
+    private static FileTraffic whenCold(LargeStudy study, TargetRow row, String name, String text) throws Exception {
         study.testbed().restartCold(study.testbed().layout());
-        long some = traffic(study, row, "one_week", scan + week).fetched();
-        study.testbed().restartCold(study.testbed().layout());
-        long all = traffic(study, row, "all_weeks", scan).fetched();
-        row.check(Check.atMost("read", 100.0 * some / all, 100.0 / 6, "%"));
-        row.note("of %,.0f MB".formatted(all / 1e6));
+        traffic(study, row, "other_table", "SELECT SUM(cents), MAX(shipment_id) FROM invoices WHERE cents > 1");
+        return traffic(study, row, name, text);
     }
 
     /** The input is what crosses the network, and the share that stays on its node. The table's own bytes are left out. */
