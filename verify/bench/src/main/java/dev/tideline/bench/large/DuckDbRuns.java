@@ -33,7 +33,8 @@ final class DuckDbRuns {
     /** Untimed, so it may have every processor, and half of the machine's memory. */
     Digest answer(Template.Instance query) throws SQLException {
         if (!answers.containsKey(query.sql())) {
-            long memory = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+            long memory = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                    .getTotalMemorySize();
             allow(Cpus.ALL.numbers().size(), memory >> 21);
             runExactly(query);
         }

@@ -44,7 +44,7 @@ final class FaultTargets {
         double worst = Double.NEGATIVE_INFINITY;
         for (Template.Instance query : study.heavy()) {
             Measurement healthy = study.yardstick(query);
- if (healthy.failed()) {
+            if (healthy.failed()) {
                 row.accept(healthy);
                 continue;
             }

@@ -167,7 +167,14 @@ public final class LargeCommand implements Callable<Integer> {
 
     private void report(PrintStream out, LargeFreight data) throws IOException {
         String heading = "Scale %s, %d %s nodes of %d MB, --seed %d --query-seed %d, %s."
-                .formatted(data.scale(), options.nodes, options.firstCpu == LocalCluster.NOT_PINNED ? "unpinned" : "pinned", options.megabytes, data.seed(), options.querySeed, preparation);
+                .formatted(
+                        data.scale(),
+                        options.nodes,
+                        options.firstCpu == LocalCluster.NOT_PINNED ? "unpinned" : "pinned",
+                        options.megabytes,
+                        data.seed(),
+                        options.querySeed,
+                        preparation);
         String healthy = study == null ? "" : study.healthyTable();
         Files.createDirectories(options.out);
         Files.write(options.out.resolve("large.csv"), study == null ? List.of() : study.log());

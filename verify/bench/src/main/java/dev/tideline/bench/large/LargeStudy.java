@@ -196,7 +196,9 @@ final class LargeStudy {
             warmUp();
         }
         run = conclude(mishap.struck() ? condition : condition + " (too late)", run);
-        return mishap.struck() || run.failed() ? run : run(condition, settings, query, kind, Math.floor(delayMillis / 2));
+        return mishap.struck() || run.failed()
+                ? run
+                : run(condition, settings, query, kind, Math.floor(delayMillis / 2));
     }
 
     private Measurement ask(int node, String settings, Template.Instance query, Runnable onStart) {

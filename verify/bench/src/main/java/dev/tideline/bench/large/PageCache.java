@@ -26,7 +26,9 @@ final class PageCache {
 
     /** Files may come and go meanwhile. Pages that were never synced stay. */
     static void evict(Path folder) throws IOException {
-        for (File entry : Stream.ofNullable(folder.toFile().listFiles()).flatMap(Stream::of).toList()) {
+        for (File entry : Stream.ofNullable(folder.toFile().listFiles())
+                .flatMap(Stream::of)
+                .toList()) {
             if (entry.isDirectory()) {
                 evict(entry.toPath());
                 continue;
@@ -45,6 +47,7 @@ final class PageCache {
 
     private static MethodHandle function(String name, MemoryLayout... parameters) {
         Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
+        return linker.downcallHandle(
+                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
     }
 }

@@ -33,7 +33,7 @@ final class SpeedTargets {
             double theirs = study.onDuckDb(query);
             Measurement ours = study.baseline(query).median();
             if (row.accept(ours) && !Double.isNaN(theirs)) {
- for (String set : List.of("all", study.heavy().contains(query) ? "heavy" : "mix")) {
+                for (String set : List.of("all", study.heavy().contains(query) ? "heavy" : "mix")) {
                     logRatios.computeIfAbsent(set, _ -> new ArrayList<>()).add(Math.log(ours.millis() / theirs));
                 }
                 row.check(Check.atMost("geomean", geometricMean(logRatios.get("all")), 0.7, "x"));

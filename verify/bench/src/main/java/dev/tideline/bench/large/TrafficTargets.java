@@ -61,7 +61,8 @@ final class TrafficTargets {
         FileTraffic some = whenCold(study, row, "one_week", scan + week);
         FileTraffic all = whenCold(study, row, "all_weeks", scan);
         row.check(Check.atMost("read", 100.0 * some.read() / all.read(), 100.0 / 6, "%"));
-        row.note("of %,.0f MB; %.0f%% with read-ahead".formatted(all.read() / 1e6, 100.0 * some.fetched() / all.fetched()));
+        row.note("of %,.0f MB; %.0f%% with read-ahead"
+                .formatted(all.read() / 1e6, 100.0 * some.fetched() / all.fetched()));
     }
 
     /** A scan of another table comes first, so that reading classes from jars is not counted. */
