@@ -1,0 +1,113 @@
+package dev.tideline.bench.formats.positional;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Dictionary;
+import dev.tideline.columns.DictionaryBuilder;
+import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.TextVector;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.WideVector;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Batches on the wire: whole arrays at a time, and of a dictionary only the entries in use. */
+final class VectorFormat {
+    private static final Type.Layout[] LAYOUTS = Type.Layout.values();
+
+    private VectorFormat() {}
+
+    static void writeBatch(WireWriter out, Batch batch) {
+        out.writeUnsigned(batch.size());
+        out.writeUnsigned(batch.columns().size());
+        for (Vector column : batch.columns()) {
+            write(out, column, batch.size());
+        }
+    }
+
+    static Batch readBatch(WireReader in) {
+        int size = in.readBelow(Integer.MAX_VALUE);
+        List<Vector> columns = new ArrayList<>();
+        for (int left = in.readCount(); left > 0; left--) {
+            columns.add(read(in, size));
+        }
+        return new Batch(size, columns);
+    }
+
+    static void write(WireWriter out, Vector vector) {
+        out.writeUnsigned(vector.size());
+        write(out, vector, vector.size());
+    }
+
+    static Vector read(WireReader in) {
+        return read(in, in.readCount());
+    }
+
+    private static void write(WireWriter out, Vector vector, int size) {
+        out.writeBoolean(vector.nulls() != null);
+        if (vector.nulls() != null) {
+            out.writeBits(vector.nulls(), size);
+        }
+        out.writeByte(vector.layout().ordinal());
+        switch (vector) {
+            case LongVector longs -> out.writeLongs(longs.values(), size);
+            case DoubleVector doubles -> out.writeDoubles(doubles.values(), size);
+            case WideVector wide -> {
+                out.writeLongs(wide.high(), size);
+                out.writeLongs(wide.low(), size);
+            }
+            case TextVector text -> writeText(out, text, size);
+        }
+    }
+
+    private static Vector read(WireReader in, int size) {
+        boolean[] nulls = in.readBoolean() ? in.readBits(size) : null;
+        return switch (LAYOUTS[in.readBelow(LAYOUTS.length)]) {
+            case LONG -> new LongVector(in.readLongs(size), nulls, size);
+            case DOUBLE -> new DoubleVector(in.readDoubles(size), nulls, size);
+            case WIDE -> new WideVector(in.readLongs(size), in.readLongs(size), nulls, size);
+            case TEXT -> readText(in, nulls, size);
+        };
+    }
+
+    private static void writeText(WireWriter out, TextVector text, int size) {
+        if (size > 0 && isRun(text.codes(), size)) {
+            out.writeDictionary(text.dictionary(), text.codes()[0], size);
+            out.writeBoolean(true);
+            return;
+        }
+        DictionaryBuilder builder = DictionaryBuilder.allowingRepeats();
+        int[] codes = new int[text.size()];
+        builder.addAll(text, codes, 0);
+        out.writeDictionary(builder.build());
+        out.writeBoolean(false);
+        out.writeInts(codes, size);
+    }
+
+    /** Whether each row's string follows the last row's, so that no codes need travel. */
+    private static boolean isRun(int[] codes, int size) {
+        int differences = 0;
+        for (int row = 0; row < size; row++) {
+            differences |= codes[row] - row ^ codes[0];
+        }
+        return differences == 0;
+    }
+
+    private static TextVector readText(WireReader in, boolean[] nulls, int size) {
+        Dictionary dictionary = in.readDictionary();
+        if (in.readBoolean()) {
+            if (dictionary.size() != size) {
+                throw new MalformedException("There is not one string for each row");
+            }
+            return TextVector.oneForEachRow(dictionary, nulls);
+        }
+        int[] codes = in.readInts(size);
+        for (int code : codes) {
+            if (code < 0 || code >= dictionary.size()) {
+                throw new MalformedException("A code is not in its dictionary");
+            }
+        }
+        return new TextVector(codes, dictionary, nulls, size);
+    }
+}

@@ -1,0 +1,173 @@
+package dev.tideline.bench.formats.positional;
+
+import dev.tideline.columns.Dictionary;
+import dev.tideline.columns.LittleEndian;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** Reads what a {@link WireWriter} wrote. It allocates only for data that is really there. */
+public final class WireReader {
+    private static final int MAX_DEPTH = 1000;
+
+    private final byte[] bytes;
+    private int position;
+    private int depth;
+
+    public WireReader(byte[] bytes) {
+        this.bytes = bytes;
+    }
+
+    public int remaining() {
+        return bytes.length - position;
+    }
+
+    public int readByte() {
+        return bytes[take(1)] & 0xFF;
+    }
+
+    public boolean readBoolean() {
+        return readBelow(2) == 1;
+    }
+
+    public long readUnsigned() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            long next = readByte();
+            value |= (next & 0x7F) << shift;
+            if (next < 0x80) {
+                return value;
+            }
+        }
+        throw new MalformedException("A number is too long");
+    }
+
+    public long readSigned() {
+        long value = readUnsigned();
+        return value >>> 1 ^ -(value & 1);
+    }
+
+    public int readBelow(int bound) {
+        long value = readUnsigned();
+        if (value < 0 || value >= bound) {
+            throw new MalformedException("Expected a number below " + bound + ", not " + value);
+        }
+        return (int) value;
+    }
+
+    /** The number of items that follow, each of which takes at least a byte. */
+    public int readCount() {
+        return readBelow(remaining());
+    }
+
+    public long readFixed() {
+        return LittleEndian.getLong(bytes, take(Long.BYTES));
+    }
+
+    public void skip(int length) {
+        take(length);
+    }
+
+    public byte[] readBytes(int length) {
+        int from = take(length);
+        return Arrays.copyOfRange(bytes, from, position);
+    }
+
+    public void readBytes(byte[] target, int length) {
+        System.arraycopy(bytes, take(length), target, 0, length);
+    }
+
+    public byte[] readSizedBytes() {
+        return readBytes(readCount());
+    }
+
+    public String readString() {
+        int length = readCount();
+        return new String(bytes, take(length), length, StandardCharsets.UTF_8);
+    }
+
+    public long[] readLongs(int count) {
+        long least = readSigned();
+        int width = readBelow(Long.BYTES + 1);
+        if (width == 0) {
+            throw new MalformedException("Numbers have no width");
+        }
+        int from = take((long) count * width);
+        long[] values = new long[count];
+        long mask = -1L >>> Long.SIZE - width * Byte.SIZE;
+        // Whole words can be loaded for all but the last few values.
+        int whole = Math.max(0, count - Long.BYTES);
+        for (int i = 0; i < whole; i++) {
+            values[i] = least + (LittleEndian.getLong(bytes, from + i * width) & mask);
+        }
+        for (int i = whole; i < count; i++) {
+            long distance = 0;
+            for (int at = width - 1; at >= 0; at--) {
+                distance = distance << Byte.SIZE | bytes[from + i * width + at] & 0xFF;
+            }
+            values[i] = least + distance;
+        }
+        return values;
+    }
+
+    public int[] readInts(int count) {
+        long[] widened = readLongs(count);
+        int[] values = new int[count];
+        for (int i = 0; i < count; i++) {
+            values[i] = (int) widened[i];
+        }
+        return values;
+    }
+
+    public double[] readDoubles(int count) {
+        int from = take((long) count * Double.BYTES);
+        double[] values = new double[count];
+        ByteBuffer.wrap(bytes, from, count * Double.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asDoubleBuffer()
+                .get(values);
+        return values;
+    }
+
+    public boolean[] readBits(int count) {
+        int from = take(Math.ceilDiv(count, Byte.SIZE));
+        boolean[] values = new boolean[count];
+        for (int i = 0; i < count; i++) {
+            values[i] = (bytes[from + (i >>> 3)] >>> (i & 7) & 1) != 0;
+        }
+        return values;
+    }
+
+    public Dictionary readDictionary() {
+        long[] lengths = readLongs(readCount());
+        int[] offsets = new int[lengths.length + 1];
+        for (int code = 0; code < lengths.length; code++) {
+            if (lengths[code] < 0 || lengths[code] > remaining() - offsets[code]) {
+                throw new MalformedException("A string has an impossible length");
+            }
+            offsets[code + 1] = offsets[code] + (int) lengths[code];
+        }
+        return new Dictionary(readBytes(offsets[lengths.length]), offsets, lengths.length);
+    }
+
+    /** Brackets a nested value, so that hostile bytes cannot exhaust the stack. */
+    void descend() {
+        if (++depth > MAX_DEPTH) {
+            throw new MalformedException("Values are nested more than " + MAX_DEPTH + " deep");
+        }
+    }
+
+    void ascend() {
+        depth--;
+    }
+
+    private int take(long length) {
+        if (length < 0 || length > remaining()) {
+            throw new MalformedException("The bytes end too soon");
+        }
+        int from = position;
+        position += (int) length;
+        return from;
+    }
+}

@@ -1,0 +1,147 @@
+package dev.tideline.bench.formats.positional;
+
+import dev.tideline.columns.Dictionary;
+import dev.tideline.columns.LittleEndian;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A growing run of bytes. {@link WireReader} has the matching reads. */
+public final class WireWriter {
+    private byte[] bytes = new byte[256];
+    private int size;
+
+    public int size() {
+        return size;
+    }
+
+    public byte[] toBytes() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    public void writeByte(int value) {
+        makeRoom(1);
+        bytes[size++] = (byte) value;
+    }
+
+    public void writeBoolean(boolean value) {
+        writeByte(value ? 1 : 0);
+    }
+
+    /** Seven bits to a byte, so that small numbers are short. */
+    public void writeUnsigned(long value) {
+        makeRoom(10);
+        for (; (value & ~0x7FL) != 0; value >>>= 7) {
+            bytes[size++] = (byte) (value | 0x80);
+        }
+        bytes[size++] = (byte) value;
+    }
+
+    public void writeSigned(long value) {
+        writeUnsigned(value << 1 ^ value >> 63);
+    }
+
+    public void writeFixed(long value) {
+        makeRoom(Long.BYTES);
+        LittleEndian.putLong(bytes, size, value);
+        size += Long.BYTES;
+    }
+
+    public void writeBytes(byte[] source, int from, int length) {
+        makeRoom(length);
+        System.arraycopy(source, from, bytes, size, length);
+        size += length;
+    }
+
+    public void writeSizedBytes(byte[] source) {
+        writeUnsigned(source.length);
+        writeBytes(source, 0, source.length);
+    }
+
+    public void writeString(String value) {
+        writeSizedBytes(value.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Each as its distance from the least, in as few whole bytes as the greatest needs. */
+    public void writeLongs(long[] values, int count) {
+        long least = count == 0 ? 0 : values[0];
+        long greatest = least;
+        for (int i = 0; i < count; i++) {
+            least = Math.min(least, values[i]);
+            greatest = Math.max(greatest, values[i]);
+        }
+        int width = Long.BYTES - Long.numberOfLeadingZeros(greatest - least | 1) / Byte.SIZE;
+        writeSigned(least);
+        writeByte(width);
+        makeRoom((long) count * width + Long.BYTES);
+        for (int i = 0; i < count; i++) {
+            LittleEndian.putLong(bytes, size + i * width, values[i] - least);
+        }
+        size += count * width;
+    }
+
+    public void writeInts(int[] values, int count) {
+        long[] widened = new long[count];
+        for (int i = 0; i < count; i++) {
+            widened[i] = values[i];
+        }
+        writeLongs(widened, count);
+    }
+
+    public void writeDoubles(double[] values, int count) {
+        makeRoom((long) count * Double.BYTES);
+        ByteBuffer.wrap(bytes, size, count * Double.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asDoubleBuffer()
+                .put(values, 0, count);
+        size += count * Double.BYTES;
+    }
+
+    public void writeBits(boolean[] values, int count) {
+        int length = Math.ceilDiv(count, Byte.SIZE);
+        makeRoom(length);
+        Arrays.fill(bytes, size, size + length, (byte) 0);
+        for (int i = 0; i < count; i++) {
+            bytes[size + (i >>> 3)] |= (byte) ((values[i] ? 1 : 0) << (i & 7));
+        }
+        size += length;
+    }
+
+    public void writeDictionary(Dictionary dictionary) {
+        writeDictionary(dictionary, 0, dictionary.size());
+    }
+
+    /** Only so many entries, from the given one on. */
+    void writeDictionary(Dictionary dictionary, int first, int count) {
+        writeUnsigned(count);
+        writeLengths(dictionary.offsets(), first, count);
+        int from = dictionary.offsets()[first];
+        writeBytes(dictionary.bytes(), from, dictionary.offsets()[first + count] - from);
+    }
+
+    /** In the form that {@link #writeLongs} has, without making an array of them. */
+    private void writeLengths(int[] offsets, int first, int count) {
+        int least = count == 0 ? 0 : Integer.MAX_VALUE;
+        int greatest = 0;
+        for (int entry = first; entry < first + count; entry++) {
+            least = Math.min(least, offsets[entry + 1] - offsets[entry]);
+            greatest = Math.max(greatest, offsets[entry + 1] - offsets[entry]);
+        }
+        int width = Integer.BYTES - Integer.numberOfLeadingZeros(greatest - least | 1) / Byte.SIZE;
+        writeSigned(least);
+        writeByte(width);
+        makeRoom((long) count * width + Long.BYTES);
+        for (int i = 0; i < count; i++) {
+            LittleEndian.putLong(bytes, size + i * width, offsets[first + i + 1] - offsets[first + i] - least);
+        }
+        size += count * width;
+    }
+
+    private void makeRoom(long more) {
+        if (size + more > bytes.length) {
+            long doubled = Math.min(2L * bytes.length, Integer.MAX_VALUE - 8);
+            bytes = Arrays.copyOf(bytes, Math.toIntExact(Math.max(size + more, doubled)));
+        }
+    }
+}
