@@ -13,8 +13,6 @@ import java.util.List;
  * addition is {@link Ignorable}.
  */
 public final class Codec<T> {
-    private static final String CAPTURE = System.getenv("TIDELINE_CAPTURE");
-
     private final Class<T> type;
     private final Format format;
     private final boolean stored;
@@ -52,17 +50,7 @@ public final class Codec<T> {
     }
 
     public byte[] encode(T value) {
-        byte[] bytes = write(value).toBytes();
-        if (CAPTURE != null && type.getPackageName().endsWith("dataflow.protocol")) {
-            String line = type.getSimpleName().charAt(0)
-                    + java.util.Base64.getEncoder().encodeToString(bytes) + "\n";
-            try (var file = new java.io.FileOutputStream(CAPTURE, true)) {
-                file.write(line.getBytes());
-            } catch (java.io.IOException failure) {
-                throw new java.io.UncheckedIOException(failure);
-            }
-        }
-        return bytes;
+        return write(value).toBytes();
     }
 
     /** The latest {@link Since} of all that the value uses. It costs as much as encoding it. */

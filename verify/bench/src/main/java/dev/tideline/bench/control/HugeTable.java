@@ -31,7 +31,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** The catalog's record of a 60 TB shipment_events: 60 MB segments with made-up statistics, and no files. */
-public final class HugeTable {
+final class HugeTable {
     static final List<String> QUERIES = List.of(
             "SELECT carrier, SUM(charge) FROM shipment_events GROUP BY carrier",
             "SELECT CAST(event_time AS DATE), COUNT(*) FROM shipment_events GROUP BY 1",
@@ -138,10 +138,6 @@ public final class HugeTable {
                 .toList();
         catalog.submit(new Command.CommitLoad(upload, content().table().id(), segments, null))
                 .orThrow();
-    }
-
-    public static Segment sample(int load, int partition, RandomGenerator random) {
-        return segment(Upload.segmentId(2L * load + 1, partition), partition, load, random);
     }
 
     private static Segment segment(long id, int partition, long load, RandomGenerator random) {
