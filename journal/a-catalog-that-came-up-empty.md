@@ -1,5 +1,7 @@
 # A catalog that came up empty
 
+*The hash of shapes described here was replaced on 2027-01-05: see [formats that can grow](formats-that-can-grow.md).*
+
 A cluster's folders were written by one build and started by a slightly later one. The cluster came up with no tables and no error.
 Records had changed shape under the same `Versions.DISK`. That is a mistake which `FormatsTest` exists to catch, but no mistake should be
 answered by quietly serving less than was saved. The sweeper would then have deleted the files that no table listed.
