@@ -37,8 +37,8 @@ public final class Codec<T> {
     /** For what goes to disk. The bytes begin with {@link Versions#DISK}, and those of earlier versions are read too. */
     public static <T> Codec<T> stored(Class<T> type) {
         var codec = new Codec<>(type, true);
-        for (Shape shape : Shapes.of(List.of(type))) {
-            if (shape.members().stream().anyMatch(member -> member.startsWith(Shape.IGNORABLE))) {
+        for (TypeShape shape : Shapes.of(List.of(type))) {
+            if (shape.members().stream().anyMatch(member -> member.startsWith(TypeShape.IGNORABLE))) {
                 throw new IllegalArgumentException("Nothing that is stored may be ignorable: " + shape);
             }
         }

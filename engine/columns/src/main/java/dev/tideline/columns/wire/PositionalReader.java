@@ -21,7 +21,7 @@ final class PositionalReader {
 
     private final Class<?> root;
     private final long hash;
-    private final Map<String, Shape> shapes = new HashMap<>();
+    private final Map<String, TypeShape> shapes = new HashMap<>();
     private final Map<List<Object>, Format> records = new HashMap<>();
     private final Format format;
 
@@ -29,7 +29,7 @@ final class PositionalReader {
         this.root = root;
         List<String> lines = recordedShapes(root);
         hash = Integer.toUnsignedLong(lines.hashCode());
-        lines.stream().map(Shape::parse).forEach(shape -> shapes.put(shape.name(), shape));
+        lines.stream().map(TypeShape::parse).forEach(shape -> shapes.put(shape.name(), shape));
         format = format(Shapes.name(root), root);
     }
 
@@ -58,7 +58,7 @@ final class PositionalReader {
     /** Takes a type as it was written then, and as it is now. */
     private Format format(String then, Type now) {
         if (now instanceof ParameterizedType generic) {
-            List<String> arguments = Shape.split(then.substring(then.indexOf('<') + 1, then.length() - 1));
+            List<String> arguments = TypeShape.split(then.substring(then.indexOf('<') + 1, then.length() - 1));
             return new Format.Nullable(Formats.container(
                     generic, index -> format(arguments.get(index), generic.getActualTypeArguments()[index])));
         }
@@ -68,7 +68,7 @@ final class PositionalReader {
                 : Formats.of(now);
     }
 
-    private Format present(Shape then, Class<?> now) {
+    private Format present(TypeShape then, Class<?> now) {
         if (now.isRecord()) {
             return record(then, now);
         }
@@ -86,7 +86,7 @@ final class PositionalReader {
         return Format.reading(_ -> constant);
     }
 
-    private Format subtype(Shape leaf, Class<?> now) {
+    private Format subtype(TypeShape leaf, Class<?> now) {
         return present(
                 leaf,
                 Formats.leaves(now).stream()
@@ -95,7 +95,7 @@ final class PositionalReader {
                         .orElseThrow(() -> gone(leaf.name(), now)));
     }
 
-    private List<Shape> leaves(Shape shape) {
+    private List<TypeShape> leaves(TypeShape shape) {
         boolean sealed = !shape.isRecord() && shapes.containsKey(shape.members().getFirst());
         return sealed
                 ? shape.members().stream()
@@ -105,7 +105,7 @@ final class PositionalReader {
                 : List.of(shape);
     }
 
-    private Format record(Shape then, Class<?> now) {
+    private Format record(TypeShape then, Class<?> now) {
         List<Object> key = List.of(then.name(), now);
         if (records.containsKey(key)) {
             return records.get(key);

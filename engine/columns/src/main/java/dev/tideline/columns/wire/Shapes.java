@@ -14,17 +14,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Finds the {@link Shape} of every type that some types lead to. */
+/** Finds the {@link TypeShape} of every type that some types lead to. */
 public final class Shapes {
     private final Set<Class<?>> seen = new HashSet<>();
-    private final List<Shape> found = new ArrayList<>();
+    private final List<TypeShape> found = new ArrayList<>();
 
     private Shapes() {}
 
-    public static List<Shape> of(Collection<Type> roots) {
+    public static List<TypeShape> of(Collection<Type> roots) {
         Shapes shapes = new Shapes();
         roots.forEach(shapes::visit);
-        return shapes.found.stream().sorted(Comparator.comparing(Shape::key)).toList();
+        return shapes.found.stream().sorted(Comparator.comparing(TypeShape::key)).toList();
     }
 
     /** With the types that enclose it, and without its package. */
@@ -45,7 +45,7 @@ public final class Shapes {
             case Class<?> own
             when own.getName().startsWith("dev.tideline.") && !Formats.isByHand(own) -> {
                 if (seen.add(own)) {
-                    found.add(new Shape(own.getName().split("\\.")[2], name(own), own.isRecord(), members(own)));
+                    found.add(new TypeShape(own.getName().split("\\.")[2], name(own), own.isRecord(), members(own)));
                 }
                 yield name(own);
             }
@@ -73,11 +73,11 @@ public final class Shapes {
 
     private String member(RecordComponent component) {
         Label label = Label.of(component);
-        String ignorable = component.isAnnotationPresent(Ignorable.class) ? Shape.IGNORABLE : "";
+        String ignorable = component.isAnnotationPresent(Ignorable.class) ? TypeShape.IGNORABLE : "";
         return dated(ignorable + visit(component.getGenericType()) + " " + label.name(), label);
     }
 
     private static String dated(String member, Label label) {
-        return label.since() == 0 ? member : member + Shape.SINCE + label.since();
+        return label.since() == 0 ? member : member + TypeShape.SINCE + label.since();
     }
 }

@@ -158,8 +158,8 @@ class GrowthTest {
 
     @Test
     void aShapeGrowsOnlyByAddition() {
-        Shape record = Shape.parse("m/R(Map<Long, String> a, int b)");
-        assertThat(Shape.parse("m/R(Map<Long, String> a, int b, long c)").grewFrom(record))
+        TypeShape record = TypeShape.parse("m/R(Map<Long, String> a, int b)");
+        assertThat(TypeShape.parse("m/R(Map<Long, String> a, int b, long c)").grewFrom(record))
                 .isTrue();
         assertThat(List.of(
                         "m/R(Map<Long, String> a)",
@@ -167,10 +167,10 @@ class GrowthTest {
                         "m/R(Map<Long, String> a, long b)",
                         "m/R(Map<Long, String> a, int c)",
                         "m/R(Map<Long, String> a, ignorable int b)"))
-                .noneMatch(line -> Shape.parse(line).grewFrom(record));
-        Shape choice = Shape.parse("m/E is one of A, C");
-        assertThat(Shape.parse("m/E is one of A, B, C").grewFrom(choice)).isTrue();
-        assertThat(Shape.parse("m/E is one of A, B").grewFrom(choice)).isFalse();
+                .noneMatch(line -> TypeShape.parse(line).grewFrom(record));
+        TypeShape choice = TypeShape.parse("m/E is one of A, C");
+        assertThat(TypeShape.parse("m/E is one of A, B, C").grewFrom(choice)).isTrue();
+        assertThat(TypeShape.parse("m/E is one of A, B").grewFrom(choice)).isFalse();
     }
 
     private static <W, R> R reread(W value, Class<W> writer, Class<R> reader) {

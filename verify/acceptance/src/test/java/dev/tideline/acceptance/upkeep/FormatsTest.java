@@ -8,7 +8,7 @@ import com.tngtech.archunit.core.domain.JavaField;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.tideline.columns.wire.Codec;
-import dev.tideline.columns.wire.Shape;
+import dev.tideline.columns.wire.TypeShape;
 import dev.tideline.columns.wire.Shapes;
 import dev.tideline.columns.wire.Versions;
 import java.io.IOException;
@@ -56,7 +56,7 @@ class FormatsTest {
     @Test
     void messagesOnlyGrow() throws IOException {
         Path file = RECORDED.resolve("wire-" + Versions.WIRE + ".txt");
-        Map<String, Shape> shapes = shapes(codec -> !isStored(codec));
+        Map<String, TypeShape> shapes = shapes(codec -> !isStored(codec));
         assertGrew(file, shapes);
         assertRecorded(file, shapes);
     }
@@ -64,30 +64,30 @@ class FormatsTest {
     @Test
     void storedRecordsOnlyGrowAndSayWhen() throws IOException {
         Path file = RECORDED.resolve("disk-" + Versions.DISK + ".txt");
-        Map<String, Shape> shapes = shapes(FormatsTest::isStored);
+        Map<String, TypeShape> shapes = shapes(FormatsTest::isStored);
         assertGrew(file, shapes);
-        List<Shape> recorded = read(file);
+        List<TypeShape> recorded = read(file);
         int lastRevision = recorded.stream()
                 .flatMap(shape -> shape.members().stream())
-                .mapToInt(Shape::since)
+                .mapToInt(TypeShape::since)
                 .max()
                 .orElse(0);
         assertThat(recorded.stream().flatMap(old -> added(old, shapes.get(old.key()))))
                 .as(UNDATED)
-                .allMatch(member -> Shape.since(member) == Versions.REVISION && Versions.REVISION > lastRevision);
+                .allMatch(member -> TypeShape.since(member) == Versions.REVISION && Versions.REVISION > lastRevision);
         assertRecorded(file, shapes);
     }
 
     /** OldFolderTest reads real files of that format, but they cannot hold every command and constant. */
     @Test
     void allThatFormat2StoredIsStillThere() throws IOException {
-        Map<String, Shape> shapes = shapes(FormatsTest::isStored);
+        Map<String, TypeShape> shapes = shapes(FormatsTest::isStored);
         for (String root : List.of("Entry", "Command", "Image", "SnapshotFiles.Content", "SavedAggregate")) {
             try (InputStream text = Codec.class.getResourceAsStream("/format-2/" + root + ".txt")) {
                 new String(text.readAllBytes(), UTF_8)
                         .replace(" " + NESTED_INTERFACE + ",", "")
                         .lines()
-                        .map(Shape::parse)
+                        .map(TypeShape::parse)
                         .filter(old -> !old.name().equals(NESTED_INTERFACE))
                         .forEach(old -> assertThat(shapes)
                                 .hasEntrySatisfying(
@@ -97,37 +97,37 @@ class FormatsTest {
         }
     }
 
-    private static void assertGrew(Path file, Map<String, Shape> shapes) throws IOException {
+    private static void assertGrew(Path file, Map<String, TypeShape> shapes) throws IOException {
         assertThat(read(file).stream()
-                        .filter(old -> !(shapes.get(old.key()) instanceof Shape now && now.grewFrom(old))))
+                        .filter(old -> !(shapes.get(old.key()) instanceof TypeShape now && now.grewFrom(old))))
                 .as(BROKEN, file)
                 .isEmpty();
     }
 
-    private static void assertRecorded(Path file, Map<String, Shape> shapes) throws IOException {
+    private static void assertRecorded(Path file, Map<String, TypeShape> shapes) throws IOException {
         if (Boolean.getBoolean("tideline.record")) {
-            Files.write(file, shapes.values().stream().map(Shape::toString).toList());
+            Files.write(file, shapes.values().stream().map(TypeShape::toString).toList());
         }
-        List<Shape> recorded = read(file);
+        List<TypeShape> recorded = read(file);
         assertThat(shapes.values().stream().filter(shape -> !recorded.contains(shape)))
                 .as(GROWN)
                 .isEmpty();
     }
 
-    private static Stream<String> added(Shape old, Shape now) {
+    private static Stream<String> added(TypeShape old, TypeShape now) {
         return now.members().stream().filter(member -> !old.members().contains(member));
     }
 
-    private static List<Shape> read(Path file) throws IOException {
+    private static List<TypeShape> read(Path file) throws IOException {
         return Files.exists(file)
-                ? Files.readAllLines(file).stream().map(Shape::parse).toList()
+                ? Files.readAllLines(file).stream().map(TypeShape::parse).toList()
                 : List.of();
     }
 
-    private static Map<String, Shape> shapes(Predicate<Field> codecs) {
+    private static Map<String, TypeShape> shapes(Predicate<Field> codecs) {
         List<Type> roots =
                 CODECS.stream().filter(codecs).map(FormatsTest::encodedType).toList();
-        return new TreeMap<>(Shapes.of(roots).stream().collect(toMap(Shape::key, shape -> shape)));
+        return new TreeMap<>(Shapes.of(roots).stream().collect(toMap(TypeShape::key, shape -> shape)));
     }
 
     /** Making the codec also shows that no two names share a tag. */

@@ -9,21 +9,21 @@ import java.util.List;
  *
  * @param members a record's components, each with its type; or an enum's constants; or a sealed type's cases
  */
-public record Shape(String module, String name, boolean isRecord, List<String> members) {
+public record TypeShape(String module, String name, boolean isRecord, List<String> members) {
     static final String IGNORABLE = "ignorable ";
     static final String SINCE = " @";
     private static final String ONE_OF = " is one of ";
 
-    public static Shape parse(String line) {
+    public static TypeShape parse(String line) {
         int slash = line.indexOf('/');
         String module = line.substring(0, slash);
         if (line.endsWith(")")) {
             int open = line.indexOf('(');
-            return new Shape(
+            return new TypeShape(
                     module, line.substring(slash + 1, open), true, split(line.substring(open + 1, line.length() - 1)));
         }
         int end = line.indexOf(ONE_OF);
-        return new Shape(module, line.substring(slash + 1, end), false, split(line.substring(end + ONE_OF.length())));
+        return new TypeShape(module, line.substring(slash + 1, end), false, split(line.substring(end + ONE_OF.length())));
     }
 
     /** At the commas that are outside angle brackets. */
@@ -60,7 +60,7 @@ public record Shape(String module, String name, boolean isRecord, List<String> m
     }
 
     /** Whether this reads all that the earlier one wrote: a record has grown only at its end, and a choice has lost nothing. */
-    public boolean grewFrom(Shape earlier) {
+    public boolean grewFrom(TypeShape earlier) {
         if (isRecord != earlier.isRecord || members.size() < earlier.members.size()) {
             return false;
         }
