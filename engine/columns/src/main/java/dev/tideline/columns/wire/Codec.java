@@ -27,7 +27,7 @@ public final class Codec<T> {
         this.type = type;
         this.format = Formats.of(type);
         this.stored = stored;
-        this.rootSignature = stored ? Tags.of(Label.of(type).name()) : 0;
+        this.rootSignature = stored ? NameTags.of(Label.of(type).name()) : 0;
     }
 
     public static <T> Codec<T> of(Class<T> type) {

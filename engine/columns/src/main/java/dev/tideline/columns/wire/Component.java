@@ -40,7 +40,7 @@ final class Component {
         since = Label.of(declared).since();
         type = declared.getGenericType();
         ignorable = declared.isAnnotationPresent(Ignorable.class);
-        signature = Tags.of(name + " " + kind(type));
+        signature = NameTags.of(name + " " + kind(type));
         accessor = declared.getAccessor();
         accessor.setAccessible(true);
         raw = declared.getType();

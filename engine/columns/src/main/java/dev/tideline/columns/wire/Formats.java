@@ -125,7 +125,7 @@ final class Formats {
 
     private static Format constants(Class<?> type) {
         Object[] constants = type.getEnumConstants();
-        var tags = new Tags(
+        var tags = new NameTags(
                 type,
                 Arrays.stream(constants).map(each -> Label.of((Enum<?>) each)).toList());
         return Format.of(
@@ -136,7 +136,7 @@ final class Formats {
 
     private static Format subtypes(Class<?> type) {
         List<Class<?>> leaves = leaves(type);
-        var tags = new Tags(type, leaves.stream().map(Label::of).toList());
+        var tags = new NameTags(type, leaves.stream().map(Label::of).toList());
         return choice(leaves, tags::write, tags::read);
     }
 

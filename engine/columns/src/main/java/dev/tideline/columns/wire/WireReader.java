@@ -166,7 +166,7 @@ public final class WireReader {
 
     /** See {@link Format#writeWhole}. */
     void sign(int more) {
-        signature = Tags.chain(signature, more);
+        signature = NameTags.chain(signature, more);
     }
 
     int signature() {

@@ -149,7 +149,7 @@ public final class WireWriter {
 
     /** See {@link Format#writeWhole}. */
     void sign(int more) {
-        signature = Tags.chain(signature, more);
+        signature = NameTags.chain(signature, more);
     }
 
     int signature() {

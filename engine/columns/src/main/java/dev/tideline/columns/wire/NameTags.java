@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.zip.CRC32;
 
 /** The tags of an enum's constants, or of a sealed type's cases. A tag is 24 bits of the CRC-32 of a name. */
-final class Tags {
+final class NameTags {
     private static final int MASK = 0xFF_FFFF;
 
     private final String owner;
@@ -15,10 +15,10 @@ final class Tags {
     private final int[] sorted;
     private final int[] indexOfSorted;
 
-    Tags(Class<?> owner, List<Label> labels) {
+    NameTags(Class<?> owner, List<Label> labels) {
         this.labels = labels;
         this.owner = owner.getSimpleName();
-        tags = labels.stream().map(Label::name).mapToInt(Tags::of).toArray();
+        tags = labels.stream().map(Label::name).mapToInt(NameTags::of).toArray();
         sorted = Arrays.stream(tags).sorted().toArray();
         indexOfSorted = new int[tags.length];
         Arrays.fill(indexOfSorted, -1);
