@@ -60,6 +60,10 @@ in a command. Five nodes were upgraded one at a time. After each, writes and a q
 function failed with `0A000` and the new command with `55000` until the fifth node was upgraded, and then both worked. No node logged an error. No
 automatic test runs two builds side by side.
 
+`UnreadableCatalogTest` failed once on the busy machine, and was right. Ratis applies entries while it starts. If it met an unreadable one soon enough it
+closed, the start failed with "the log is closed", and the voter took that for damage and set good files aside. With a pause of 1.5 s put in after Ratis's
+start, all five voters did so. A failed start now looks first at why Ratis closed, and with the same pause none does.
+
 ## Columns' ids
 Iceberg and Parquet give each column an id and each file a list of ids. PostgreSQL makes the position the id, and a dropped column keeps its place. We
 took PostgreSQL's way, since every existing segment and page already obeys it, and scans and statistics need no mapping. A scan now reads a column that a

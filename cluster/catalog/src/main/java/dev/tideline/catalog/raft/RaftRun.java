@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
@@ -182,6 +183,11 @@ final class RaftRun implements AutoCloseable {
 
     void fail(Throwable cause) {
         failure.compareAndSet(null, cause);
+    }
+
+    /** Present if this run has met an entry that this build cannot read, even if it never finished starting. */
+    Optional<Throwable> unreadable() {
+        return Failures.unreadable(failure.get());
     }
 
     /** Null while all is well. */

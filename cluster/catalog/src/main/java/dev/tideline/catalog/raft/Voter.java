@@ -214,6 +214,11 @@ public final class Voter implements AutoCloseable {
                 return starting;
             } catch (IOException | RuntimeException e) {
                 starting.close();
+                // Ratis applies entries while it starts, and closes if one is unreadable. The exception then says
+                // only that it has closed, which would pass for damage.
+                if (starting.unreadable().orElse(null) instanceof Throwable cause) {
+                    throw new IOException(cause);
+                }
                 LOG.warn("Could not start Raft on node {}: {}", transport.self(), e.toString());
                 if (attempt == 2 || !Failures.mayBeDamage(e)) {
                     throw e;

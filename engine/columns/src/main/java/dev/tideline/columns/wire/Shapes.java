@@ -24,7 +24,9 @@ public final class Shapes {
     public static List<TypeShape> of(Collection<Type> roots) {
         Shapes shapes = new Shapes();
         roots.forEach(shapes::visit);
-        return shapes.found.stream().sorted(Comparator.comparing(TypeShape::key)).toList();
+        return shapes.found.stream()
+                .sorted(Comparator.comparing(TypeShape::key))
+                .toList();
     }
 
     /** With the types that enclose it, and without its package. */

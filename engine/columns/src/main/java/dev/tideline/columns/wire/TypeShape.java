@@ -23,7 +23,8 @@ public record TypeShape(String module, String name, boolean isRecord, List<Strin
                     module, line.substring(slash + 1, open), true, split(line.substring(open + 1, line.length() - 1)));
         }
         int end = line.indexOf(ONE_OF);
-        return new TypeShape(module, line.substring(slash + 1, end), false, split(line.substring(end + ONE_OF.length())));
+        return new TypeShape(
+                module, line.substring(slash + 1, end), false, split(line.substring(end + ONE_OF.length())));
     }
 
     /** At the commas that are outside angle brackets. */
