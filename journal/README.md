@@ -59,6 +59,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Placement](placement.md): where partitions live, so that load is even and a node has many partners.
 - [Drains and racks](draining-and-racks.md): replaying a cluster's life, and why partitions stay whole on 1,000 nodes.
 - [Loading](loading.md): 800 partitions from one write, in little memory.
+- [Transactions without locks](transactions-without-locks.md): one catalog command, premises in place of locks, and Spark's 17,000 rows of 10,000.
 - [Deletion and compaction](deletion-and-compaction.md): a file goes on proof, never after a grace period.
 - [Netty, not gRPC](netty-not-grpc.md): one transport for everything, Raft included.
 

@@ -315,7 +315,7 @@ final class ConnectionHandler implements AutoCloseable {
      */
     private boolean syncIsNext() {
         try {
-            return in.nextType() == 'S';
+            return in.isSyncNext();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

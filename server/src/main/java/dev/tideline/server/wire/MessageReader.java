@@ -14,6 +14,7 @@ public final class MessageReader {
     private static final int MAX_MESSAGE_BYTES = 65 << 20;
     private static final int MAX_HANDSHAKE_BYTES = 10_000;
     private static final int LOOKAHEAD_BYTES = 1 << 14;
+    private static final int MOST_BEFORE_SYNC = 8;
 
     private final Socket socket;
     private final DataInputStream in;
@@ -32,12 +33,27 @@ public final class MessageReader {
         return read((char) in.readUnsignedByte(), MAX_MESSAGE_BYTES, hasRoom);
     }
 
-    /** Waits for the next message, and gives its type. Consumes nothing. */
-    char nextType() throws IOException {
-        in.mark(1);
-        char type = (char) in.readUnsignedByte();
-        in.reset();
-        return type;
+    /**
+     * Whether a Sync comes before any more work. It waits for the next message, but not past a Flush, whose sender may be
+     * waiting too. Consumes nothing.
+     */
+    boolean isSyncNext() throws IOException {
+        in.mark(LOOKAHEAD_BYTES);
+        try {
+            boolean flushed = false;
+            for (int seen = 0; seen < MOST_BEFORE_SYNC && (!flushed || hasBytesReady()); seen++) {
+                int type = in.readUnsignedByte();
+                int length = type == 'H' || type == 'C' ? in.readInt() - Integer.BYTES : -1;
+                if (length < 0 || length > LOOKAHEAD_BYTES / MOST_BEFORE_SYNC / 2) {
+                    return type == 'S';
+                }
+                in.skipNBytes(length);
+                flushed |= type == 'H';
+            }
+            return false;
+        } finally {
+            in.reset();
+        }
     }
 
     public boolean hasBytesReady() throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.acceptance.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -92,6 +93,29 @@ class BlockFaultsTest {
         }
     }
 
+    /** PostgreSQL would send CommandComplete, and then the error. */
+    @Test
+    void aLoneWriteThatIsNotSavedGetsNoCommandComplete() throws Exception {
+        try (WireSession session = new WireSession(cluster.url(0))) {
+            List<Path> folders =
+                    Stream.of(1, 2, 3).map(BlockFaultsTest::segmentFolder).toList();
+            for (Path folder : folders) {
+                Files.deleteIfExists(folder);
+                Files.createDirectories(folder.getParent());
+                Files.writeString(folder, "a file where the folder should be");
+            }
+            try {
+                String insert = "INSERT INTO parcels VALUES (1)";
+                assertThat(List.of(session.query(insert), session.batch(insert), session.executeAndTidy(insert)))
+                        .containsOnly("error 58000, I");
+            } finally {
+                for (Path folder : folders) {
+                    Files.delete(folder);
+                }
+            }
+        }
+    }
+
     @Test
     void aNodeThatIsToldToStopWaitsForTheCommit() throws Exception {
         try (WireSession block = openBlock(4)) {
@@ -126,13 +150,13 @@ class BlockFaultsTest {
 
     private static List<String> files() {
         return cluster.local().nodes().stream()
-                .map(node -> cluster.local()
-                        .dataDirectory(node)
-                        .resolve("storage/segments")
-                        .toFile()
-                        .list())
+                .map(node -> segmentFolder(node).toFile().list())
                 .filter(Objects::nonNull)
                 .flatMap(Stream::of)
                 .toList();
+    }
+
+    private static Path segmentFolder(int node) {
+        return cluster.local().dataDirectory(node).resolve("storage/segments");
     }
 }

@@ -60,6 +60,15 @@ final class WireSession implements AutoCloseable {
         return readUntil('C');
     }
 
+    /** As some drivers end a statement: they close its portal and flush before the Sync. */
+    String executeAndTidy(String sql) throws IOException {
+        execute(sql);
+        send('C', "P\0");
+        send('H', "");
+        send('S', "");
+        return readUntil('Z');
+    }
+
     /** Opens a named portal, and takes its first row. */
     String openPortal(String name, String sql) throws IOException {
         send('P', "\0" + sql + "\0\0\0");
