@@ -169,7 +169,6 @@ SET SESSION AUTHORIZATION postgres
 SET SCHEMA 'public'
 SET NAMES 'UTF8'
 SET CONSTRAINTS ALL DEFERRED
-COMMIT AND NO CHAIN
 LOAD 'plpgsql'
 SELECT regexp_replace('abcd', '(a|ab)(c|bcd)(d*)', '\1-\2-\3')
 SELECT E'a\nb' ~ '(?m)a.b'
