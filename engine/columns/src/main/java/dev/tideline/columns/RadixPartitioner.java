@@ -6,13 +6,13 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /**
- * Deals rows into at most 256 piles, laid end to end. It reads them once, in order, which memory does far faster
+ * Deals rows into at most 65,536 piles, laid end to end. It reads them once, in order, which memory does far faster
  * than fetching each pile's rows from wherever they are.
  *
- * @param piles each row's pile, unsigned
+ * @param piles each row's pile
  * @param starts where each pile begins, and then where the last one ends
  */
-public record RadixPartitioner(byte[] piles, int[] starts) {
+public record RadixPartitioner(char[] piles, int[] starts) {
     /** Text with no more different strings than this keeps its codes. */
     private static final int FEW_STRINGS = 1024;
 
@@ -154,6 +154,6 @@ public record RadixPartitioner(byte[] piles, int[] starts) {
     }
 
     private int pile(int row) {
-        return piles[row] & 0xFF;
+        return piles[row];
     }
 }

@@ -2,7 +2,7 @@ package dev.tideline.columns;
 
 import java.io.IOException;
 
-/** A file that lasts no longer than its query. Nothing in it is synced, or trusted. For one thread at a time. */
+/** A file that lasts no longer than its query. Nothing in it is synced, or trusted. One thread at a time may append, while any read. */
 public interface SpillFile {
     /** Returns where the bytes begin. */
     long append(byte[] bytes) throws IOException;

@@ -37,10 +37,10 @@ class RadixPartitionerTest {
         }
         List<List<Object>> rows =
                 batches.stream().flatMap(batch -> rows(batch).stream()).toList();
-        byte[] piles = new byte[rows.size()];
-        random.nextBytes(piles);
-        int[] starts = new int[257];
-        IntStream.range(0, piles.length).forEach(row -> starts[(piles[row] & 0xFF) + 1]++);
+        char[] piles = new char[rows.size()];
+        int[] starts = new int[(random.nextBoolean() ? 256 : 4096) + 1];
+        IntStream.range(0, piles.length).forEach(row -> piles[row] = (char) random.nextInt(starts.length - 1));
+        IntStream.range(0, piles.length).forEach(row -> starts[piles[row] + 1]++);
         Arrays.parallelPrefix(starts, Integer::sum);
 
         Batch dealt = new RadixPartitioner(piles, starts).deal(batches);
@@ -50,7 +50,7 @@ class RadixPartitionerTest {
         assertThat(rows(Batches.concatenate(List.of(Batches.slice(dealt, 0, cut), tail))))
                 .isEqualTo(IntStream.range(0, piles.length)
                         .boxed()
-                        .sorted(Comparator.comparingInt(row -> piles[row] & 0xFF))
+                        .sorted(Comparator.comparingInt(row -> piles[row]))
                         .map(rows::get)
                         .toList());
     }

@@ -122,6 +122,7 @@ public final class Engine {
             case Message.ToWorker request -> worker.receive(from, request);
             case Message.ToRelay request -> worker.receive(request);
             case Message.ToCoordinator report -> jobRegistry.receive(from, report);
+            case Message.Fetched answer -> jobRegistry.fetchRequests().receive(answer);
             case Message.Close(QueryId query) -> forget(query);
             case Message.Inquire(QueryId query) ->
                 post.send(

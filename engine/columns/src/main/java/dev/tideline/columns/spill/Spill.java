@@ -7,6 +7,10 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.Codec;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /** Batches in one file, which is made only if it is needed. It is deleted with its budget, if not before. Thread-safe. */
@@ -17,7 +21,7 @@ public final class Spill implements AutoCloseable {
     private static final Codec<Batch> BATCHES = Codec.of(Batch.class);
 
     private final MemoryBudget budget;
-    private SpillFile file;
+    private volatile SpillFile file;
     private volatile String refusal;
 
     public Spill(MemoryBudget budget) {
@@ -26,25 +30,48 @@ public final class Spill implements AutoCloseable {
 
     public Block write(Batch batch) throws IOException {
         byte[] bytes = BATCHES.encode(batch);
-        synchronized (this) {
-            try {
-                return new Block(file().append(bytes), bytes.length, checksum(bytes));
-            } catch (IOException failure) {
-                refusal = failure.getMessage();
-                throw failure;
-            }
+        return new Block(append(bytes), bytes.length, checksum(bytes));
+    }
+
+    /** A block for each batch, with one call to the disk. */
+    public List<Block> writeAll(List<Batch> batches) throws IOException {
+        List<byte[]> encoded = batches.stream().map(BATCHES::encode).toList();
+        ByteBuffer all = ByteBuffer.allocate(
+                encoded.stream().mapToInt(bytes -> bytes.length).sum());
+        encoded.forEach(all::put);
+        long position = append(all.array());
+        List<Block> blocks = new ArrayList<>();
+        for (byte[] bytes : encoded) {
+            blocks.add(new Block(position, bytes.length, checksum(bytes)));
+            position += bytes.length;
         }
+        return blocks;
     }
 
     public Batch read(Block block) throws IOException {
-        byte[] bytes;
-        synchronized (this) {
-            bytes = file().read(block.position(), block.length());
+        return decode(checked(block, file().read(block.position(), block.length())));
+    }
+
+    /** The blocks as they are stored, for {@link #decode}. Neighbours in the file are read with one call to the disk. */
+    public List<byte[]> readAll(List<Block> blocks) throws IOException {
+        List<byte[]> encoded = new ArrayList<>();
+        for (int from = 0, to = 1; from < blocks.size(); from = to++) {
+            long position = blocks.get(from).position();
+            int length = blocks.get(from).length();
+            for (; to < blocks.size() && blocks.get(to).position() == position + length; to++) {
+                length += blocks.get(to).length();
+            }
+            byte[] all = file().read(position, length);
+            for (Block block : blocks.subList(from, to)) {
+                int at = (int) (block.position() - position);
+                encoded.add(checked(block, to - from == 1 ? all : Arrays.copyOfRange(all, at, at + block.length())));
+            }
         }
-        if (checksum(bytes) != block.checksum()) {
-            throw new IOException("a block is damaged");
-        }
-        return BATCHES.decode(bytes);
+        return encoded;
+    }
+
+    public static Batch decode(byte[] block) {
+        return BATCHES.decode(block);
     }
 
     /** Never blocks. */
@@ -66,6 +93,23 @@ public final class Spill implements AutoCloseable {
                         "Rows could not be spilled, since %s. %s".formatted(refusal, error.getMessage()));
     }
 
+    private synchronized long append(byte[] bytes) throws IOException {
+        try {
+            return file().append(bytes);
+        } catch (IOException failure) {
+            refusal = failure.getMessage();
+            throw failure;
+        }
+    }
+
+    private static byte[] checked(Block block, byte[] bytes) throws IOException {
+        if (checksum(bytes) != block.checksum()) {
+            throw new IOException("a block is damaged");
+        }
+        return bytes;
+    }
+
+    /** The file is made by the first write, under its lock. Reads come later, and need none. */
     private SpillFile file() throws IOException {
         if (budget.isClosed()) {
             throw new IOException("the query has ended");

@@ -51,14 +51,14 @@ public final class SentRows {
         batches = null;
     }
 
-    /** Passes on all but one copy of each row that has been sent. */
+    /** Passes on all but one copy of each row that has been sent. Those are few, and spilling them would hold up the rest. */
     Sink subtract(List<Column> columns, MemoryBudget budget, Sink out) {
         if (count == 0) {
             return out;
         }
         Plan rows = new Plan.RemoteSource(0, columns);
         SetOperator except =
-                new SetOperator(new Plan.SetOperation(Plan.SetOperation.Kind.EXCEPT, rows, rows), budget, out);
+                new SetOperator(new Plan.SetOperation(Plan.SetOperation.Kind.EXCEPT, rows, rows), budget.pinned(), out);
         batches.forEach(except.right()::accept);
         except.right().finish();
         return except.left();

@@ -69,7 +69,7 @@ record Combiners(List<Split> splits, int stripes, int cellsPerDistrict) {
                     return Optional.empty();
                 }
                 long weight = Reducers.WEIGHT_PER_ROW * volume.rows() / stripes;
-                SplitData work = new Buckets(from * Buckets.WIDTH, to * Buckets.WIDTH, share, weight);
+                SplitData work = new Buckets(from * Buckets.WIDTH, to * Buckets.WIDTH, share, weight, 2);
                 splits.add(new Split(work, nodes.replicas(stripe, stripes)));
             }
         }

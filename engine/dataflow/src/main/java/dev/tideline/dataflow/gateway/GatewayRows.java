@@ -53,7 +53,7 @@ public final class GatewayRows extends Side {
             chunks.getLast().add(batch);
             rowsInLast += batch.size();
         }
-        ReducerPlacement placement = ReducerPlacement.inCluster(query);
+        ReducerPlacement placement = ReducerPlacement.inCluster(query, 0);
         return IntStream.range(0, chunks.size())
                 .mapToObj(chunk -> new Split(
                         new SplitData.Inline(chunks.get(chunk)),

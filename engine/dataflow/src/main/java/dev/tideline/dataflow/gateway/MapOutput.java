@@ -2,33 +2,48 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.dataflow.protocol.TaskOutput;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * An accepted piece on a worker's shuffle store. If that worker is slow or lost, exactly the same splits are
+ * Accepted pieces on a worker's shuffle store. If that worker is slow or lost, exactly the same splits are
  * done again elsewhere. Either form holds the same rows, so it is no harm that some reducers read one
  * and some the other.
  */
 final class MapOutput {
+    private static final int LOTS_PER_CORE = 4;
+
     private final Pass pass;
-    private final int[] splits;
-    private final TaskOutput.Held held;
+    private final TaskOutput piece;
     private final List<Runnable> waitingForRemake = new ArrayList<>();
     private List<MapOutput> remade;
 
-    private MapOutput(Pass pass, int[] splits, TaskOutput.Held held) {
+    private MapOutput(Pass pass, TaskOutput piece) {
         this.pass = pass;
-        this.splits = splits;
-        this.held = held;
+        this.piece = piece;
     }
 
     /** Empty if the piece has no rows, since then there is nothing to fetch. */
     static Optional<MapOutput> of(Pass pass, TaskOutput piece) {
-        TaskOutput.Held held = (TaskOutput.Held) piece.content();
-        return held.rows() == 0 ? Optional.empty() : Optional.of(new MapOutput(pass, piece.splits(), held));
+        return piece.held().rows() == 0 ? Optional.empty() : Optional.of(new MapOutput(pass, piece));
+    }
+
+    /** The same rows under fewer names: usually one for each holder, which is fetched and made again as a whole. */
+    static List<MapOutput> joined(List<MapOutput> holdings) {
+        long bytes =
+                holdings.stream().mapToLong(holding -> holding.held().bytes()).sum();
+        Map<Pass, List<TaskOutput>> byPass = new LinkedHashMap<>();
+        holdings.forEach(holding ->
+                byPass.computeIfAbsent(holding.pass, _ -> new ArrayList<>()).add(holding.piece));
+        List<MapOutput> joined = new ArrayList<>();
+        byPass.forEach((pass, pieces) -> TaskOutput.joined(
+                        pieces, bytes / LOTS_PER_CORE / pass.query().cores())
+                .forEach(piece -> joined.add(new MapOutput(pass, piece))));
+        return joined;
     }
 
     /** Where all these rows are best fetched now. */
@@ -36,13 +51,15 @@ final class MapOutput {
         List<TaskOutput.Location> located = new ArrayList<>();
         for (int index = 0; index < holdings.size(); index++) {
             int lot = lotOf.applyAsInt(index);
-            holdings.get(index).current().forEach(part -> located.add(part.held.located(lot)));
+            holdings.get(index)
+                    .current()
+                    .forEach(part -> located.add(part.held().located(lot, part.isBeingRemade())));
         }
         return located;
     }
 
     TaskOutput.Held held() {
-        return held;
+        return piece.held();
     }
 
     /** Where these rows are best fetched now. */
@@ -50,18 +67,24 @@ final class MapOutput {
         return remade == null ? Stream.of(this) : remade.stream().flatMap(MapOutput::current);
     }
 
-    void remake(boolean lost, Runnable whenDone) {
+    boolean isBeingRemade() {
+        return remade == null && !waitingForRemake.isEmpty();
+    }
+
+    /** Returns whether this is news to the caller, who is known by {@code whenDone}. */
+    boolean remake(boolean lost, Runnable whenDone) {
         if (waitingForRemake.contains(whenDone)) {
-            return;
+            return false;
         }
         waitingForRemake.add(whenDone);
-        if (waitingForRemake.size() > 1) {
-            return;
+        if (waitingForRemake.size() == 1) {
+            List<MapOutput> parts = new ArrayList<>();
+            pass.redo(
+                    piece.splits(), held().node(), lost, part -> of(pass, part).ifPresent(parts::add), () -> {
+                        remade = joined(parts);
+                        waitingForRemake.forEach(Runnable::run);
+                    });
         }
-        List<MapOutput> parts = new ArrayList<>();
-        pass.redo(splits, held.node(), lost, piece -> of(pass, piece).ifPresent(parts::add), () -> {
-            remade = parts;
-            waitingForRemake.forEach(Runnable::run);
-        });
+        return true;
     }
 }

@@ -16,6 +16,7 @@ import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,7 +47,10 @@ public final class Pass {
     private long freeRedos;
     private int stripes = 1;
     private int beingCombined;
+    private long shuffledBytes;
+    private long gatheredBytes;
     private boolean rollCall;
+    private Downloads downloads;
     private Attempt main;
 
     Pass(Query query, Pipeline pipeline, OutputSpec output, int[] from, int[] to) {
@@ -91,6 +95,7 @@ public final class Pass {
         this.job = Combiners.job(madeAs, query.policy().unmeasured());
         this.meter = meter;
         this.shuffled.put(Job.UNPLANNED, holdings);
+        this.madeAs.put(Job.UNPLANNED, madeAs);
         this.freeRedos = Integer.MAX_VALUE;
         this.lotOf = index -> combiners.districtOf(holdings.get(index), query);
         this.chooseSplits = combiners::splits;
@@ -116,6 +121,14 @@ public final class Pass {
         }
     }
 
+    boolean isRollCall() {
+        return rollCall;
+    }
+
+    Query query() {
+        return query;
+    }
+
     /** Does some splits again, away from the node that holds their first result. */
     void redo(int[] numbers, int holder, boolean lost, Consumer<TaskOutput> onPiece, Runnable whenDone) {
         count(new Counts(0, lost ? numbers.length : 0, lost ? 0 : numbers.length, 0));
@@ -127,7 +140,7 @@ public final class Pass {
         };
         waitingRedos.add(() -> new Attempt(
                         again, Set.of(holder), (piece, _) -> onPiece.accept(piece.renumbered(numbers)), thenNext)
-                .coordinator.start());
+                .start());
         startRedos();
     }
 
@@ -149,16 +162,29 @@ public final class Pass {
 
     private void run(Pieces pieces, Runnable whenDone) {
         splits = chooseSplits.get();
+        shuffledBytes = holdings().mapToLong(holding -> holding.held().bytes()).sum();
+        downloads = new Downloads(query, this, (piece, counted) -> pieces.accept(this, piece, counted));
         BiConsumer<TaskOutput, int[]> onPiece = (piece, counted) -> {
             meter.accepted(piece.readings());
-            pieces.accept(this, piece, counted);
+            if (job.output().route() instanceof OutputSpec.Route.Send) {
+                gatheredBytes += piece.content().bytes();
+                downloads.accept(piece, counted);
+            } else {
+                pieces.accept(this, piece, counted);
+            }
         };
-        main = new Attempt(splits, Set.of(), onPiece, whenDone);
+        main = new Attempt(splits, Set.of(), onPiece, () -> downloads.thenRun(whenDone));
         query.results().follow(main.tally);
         if (rollCall) {
             main.coordinator.rollCall();
         }
-        main.coordinator.start();
+        main.start();
+    }
+
+    /** A node's share of a shuffle is sent once and received once. Results this large double that for the gateway. */
+    private boolean isGatewayBusy() {
+        return shuffledBytes > query.sizes().mostBytesUnasked()
+                && gatheredBytes > 2 * shuffledBytes / query.nodeCount();
     }
 
     private void count(Counts counts) {
@@ -190,6 +216,7 @@ public final class Pass {
     /** One job over some of the pass's splits. */
     private final class Attempt implements StageScheduler.Client {
         final StageScheduler coordinator;
+        private final List<Split> splits;
         private final Set<Integer> shunned;
         private final BiConsumer<TaskOutput, int[]> onPiece;
         private final Runnable whenDone;
@@ -199,10 +226,18 @@ public final class Pass {
         Attempt(List<Split> splits, Set<Integer> shunned, BiConsumer<TaskOutput, int[]> onPiece, Runnable whenDone) {
             this.coordinator = query.coordinate(job, splits, this);
             this.tally = new PassProgress(job, splits);
+            this.splits = splits;
             this.shunned = shunned;
             this.onPiece = onPiece;
             this.whenDone = whenDone;
             this.recomputation = new Recomputation(query, Pass.this::holdings, coordinator::rerouted);
+        }
+
+        void start() {
+            if (!shuffled.isEmpty()) {
+                recomputation.remakeDoomed(shuffled().neededBy(splits.stream().map(Split::work)));
+            }
+            coordinator.start();
         }
 
         @Override
@@ -241,7 +276,8 @@ public final class Pass {
 
         @Override
         public boolean congested() {
-            return job.output().route() instanceof OutputSpec.Route.Send && query.isCongested();
+            return job.output().route() instanceof OutputSpec.Route.Send
+                    && (query.isCongested() || this == main && downloads.isBehind());
         }
 
         @Override
@@ -251,14 +287,25 @@ public final class Pass {
 
         @Override
         public Set<Integer> shunned() {
-            return shunned;
+            Set<Integer> failed = query.failedHolders().nodes();
+            if (failed.isEmpty() && !isGatewayBusy()) {
+                return shunned;
+            }
+            Set<Integer> all = new HashSet<>(shunned);
+            all.addAll(failed);
+            if (isGatewayBusy()) {
+                all.add(query.host().self());
+            }
+            return all;
         }
 
         @Override
         public ShuffleInputs shuffled() {
             Map<Integer, List<TaskOutput.Location>> located = new TreeMap<>();
             shuffled.forEach((input, holdings) -> located.put(input, MapOutput.locate(holdings, lotOf)));
-            return new ShuffleInputs(located);
+            Map<Integer, List<Integer>> keys = new TreeMap<>();
+            madeAs.forEach((input, output) -> keys.put(input, ((OutputSpec.Route.Hold) output.route()).keys()));
+            return new ShuffleInputs(located, keys);
         }
 
         @Override

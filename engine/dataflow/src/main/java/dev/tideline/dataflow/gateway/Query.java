@@ -18,6 +18,7 @@ import dev.tideline.dataflow.roster.SplitSource;
 import dev.tideline.dataflow.schedule.FailureDetector;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.schedule.StageScheduler;
+import dev.tideline.dataflow.shuffle.FetchRequests;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -43,6 +44,7 @@ public final class Query {
     private final List<Stage> newStages = new ArrayList<>();
     private final List<StageScheduler> coordinators = new ArrayList<>();
     private final AtomicLong unmergedBytes = new AtomicLong();
+    private final FailedHolders failedHolders = new FailedHolders(this);
     private final Analysis analysis;
     private final long startedAt;
     private long progressedAt;
@@ -174,6 +176,23 @@ public final class Query {
 
     FailureDetector suspicion() {
         return jobRegistry.suspicion();
+    }
+
+    FailedHolders failedHolders() {
+        return failedHolders;
+    }
+
+    FetchRequests fetchRequests() {
+        return jobRegistry.fetchRequests();
+    }
+
+    QueryId id() {
+        return id;
+    }
+
+    /** In the whole cluster, if its nodes are like this one. */
+    int cores() {
+        return nodeCount() * host().cores();
     }
 
     Job.Policy policy() {

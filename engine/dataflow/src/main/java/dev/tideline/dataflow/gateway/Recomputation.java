@@ -1,15 +1,21 @@
 package dev.tideline.dataflow.gateway;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
 
+import dev.tideline.dataflow.protocol.ShuffleInputs;
+import dev.tideline.dataflow.protocol.TaskOutput;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Has the pieces that one job's reducers cannot get made again, and tells them where those are now. */
 final class Recomputation {
     private static final long RESEND_LIST_AFTER = 100 * MILLISECOND;
+
+    private static final long ANNOUNCE_AFTER = SECOND;
 
     private final Query query;
     private final Supplier<Stream<MapOutput>> holdings;
@@ -32,7 +38,35 @@ final class Recomputation {
         if (late.size() < ids.size()) {
             resendList();
         }
-        late.forEach(holding -> holding.remake(lost, reroute));
+        late.forEach(holding -> {
+            query.failedHolders().add(holding.held().node());
+            remake(holding, lost);
+        });
+    }
+
+    /** Does not wait for reducers to ask nodes that are known to be down, or that have failed the query already. */
+    void remakeDoomed(ShuffleInputs needed) {
+        Set<Long> doomed = needed.all()
+                .filter(piece -> query.suspicion().isDown(piece.node())
+                        || query.failedHolders().nodes().contains(piece.node()))
+                .map(TaskOutput.Location::id)
+                .collect(Collectors.toSet());
+        holdings.get()
+                .filter(holding -> doomed.contains(holding.held().id()))
+                .toList()
+                .forEach(holding ->
+                        remake(holding, query.suspicion().isDown(holding.held().node())));
+    }
+
+    /** If it takes long the reducers are told, so that they keep what they have fetched and go on waiting. */
+    private void remake(MapOutput holding, boolean lost) {
+        if (holding.remake(lost, reroute)) {
+            query.host().controlAfter(ANNOUNCE_AFTER, () -> {
+                if (holding.isBeingRemade()) {
+                    reroute();
+                }
+            });
+        }
     }
 
     /** Someone waits for a piece that has been replaced, so the news of that may have been lost. */

@@ -14,21 +14,28 @@ final class ReducerPlacement {
     /** The rest of a cell is its relay and two stand-ins. */
     static final int PER_CELL = Cells.NODES_PER_CELL - 3;
 
+    private static final int GATEWAY_TIMES_LEAST_ROWS = 4;
+
     private final List<Integer> nodes = new ArrayList<>();
     private final List<List<Integer>> standIns = new ArrayList<>();
+    private final List<List<Integer>> cellmates = new ArrayList<>();
     private final int self;
 
     private ReducerPlacement(Query query) {
         this.self = query.host().self();
     }
 
-    static ReducerPlacement inCluster(Query query) {
+    /** The gateway has a seat only in a shuffle so large that scheduling it is little work by comparison. */
+    static ReducerPlacement inCluster(Query query, long rows) {
         int cells = Cells.count(query.nodeCount());
         if (cells > 1) {
             return inCells(query, 0, cells);
         }
         ReducerPlacement seats = new ReducerPlacement(query);
         seats.nodes.addAll(healthy(query, 0, query.nodeCount(), seats.self + 1));
+        if (rows >= GATEWAY_TIMES_LEAST_ROWS * query.sizes().leastReducerRows() * query.cores()) {
+            seats.nodes.add(seats.self);
+        }
         return seats;
     }
 
@@ -46,6 +53,7 @@ final class ReducerPlacement {
             int seated = Math.max(0, members.size() - 2);
             for (int node : members.subList(0, seated)) {
                 seats.nodes.add(node);
+                seats.cellmates.add(members);
                 seats.standIns.add(members.subList(seated, members.size()));
             }
         }
@@ -56,15 +64,20 @@ final class ReducerPlacement {
         return Math.max(1, nodes.size());
     }
 
-    /** Where one of so many splits may run, best first. */
+    /** Where one of so many splits may run, best first. If each seat has several, all its peers may share in redoing them. */
     List<Integer> replicas(int split, int outOf) {
         if (nodes.isEmpty()) {
             return List.of(self);
         }
         int seat = split % nodes.size();
-        Stream<Integer> others = standIns.isEmpty()
-                ? Stream.of(split + outOf, split + outOf + 1).map(next -> nodes.get(next % nodes.size()))
-                : standIns.get(seat).stream();
+        Stream<Integer> others;
+        if (outOf >= 2 * nodes.size()) {
+            others = (cellmates.isEmpty() ? nodes : cellmates.get(seat)).stream();
+        } else if (standIns.isEmpty()) {
+            others = Stream.of(split + outOf, split + outOf + 1).map(next -> nodes.get(next % nodes.size()));
+        } else {
+            others = standIns.get(seat).stream();
+        }
         return Stream.concat(Stream.of(nodes.get(seat)), others).distinct().toList();
     }
 

@@ -15,15 +15,26 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** Chooses a shuffle's reducers from its actual size: enough that each one's input fits, and more for a hot key. */
+/**
+ * Chooses a shuffle's reducers from its actual size: enough that each one's input fits, and more for a hot key. But
+ * there are never so many that they would read one another's pages, or swamp the scheduler. Past that point each takes
+ * more than fits, and cuts it again on its own disk.
+ */
 final class Reducers {
     /** Fetching and hashing a row costs about as much as scanning this many. */
     static final long WEIGHT_PER_ROW = 8;
+
+    private static final int MOST_SPLITS_PER_CORE = 16;
+    private static final int MOST_SPLITS_ANYWAY = 4096;
+
+    /** A split of fewer pages than this from each run must end where pages do. */
+    private static final int FEW_PAGES = 8;
 
     private final Query query;
     private final Map<Integer, List<MapOutput>> inputs;
     private final Set<Integer> divisible;
     private final Map<Integer, double[]> bytesByBucket = new TreeMap<>();
+    private final long mostRanges;
     private long rows;
     private long bytes;
 
@@ -31,6 +42,9 @@ final class Reducers {
         this.query = query;
         this.inputs = inputs;
         this.divisible = divisible;
+        this.mostRanges = Volume.of(
+                        inputs.values().stream().flatMap(List::stream).toList())
+                .mostRanges();
         inputs.forEach((input, holdings) -> {
             Volume volume = Volume.of(holdings);
             rows += volume.rows();
@@ -41,7 +55,7 @@ final class Reducers {
 
     /** @param stripes how the inputs are already cut, so that no reducer need lie across two stripes */
     List<Split> splits(OutputSpec output, int stripes) {
-        ReducerPlacement seats = ReducerPlacement.inCluster(query);
+        ReducerPlacement seats = ReducerPlacement.inCluster(query, rows);
         long mostBytes = query.sizes().memory().mostReducerBytes();
         // Every node's result may reach the gateway at the same moment.
         boolean sendsRows = output.route() instanceof OutputSpec.Route.Send && output.form() instanceof OutputForm.Rows;
@@ -70,32 +84,47 @@ final class Reducers {
                 .mapToDouble(this::bytesIn)
                 .sorted()
                 .toArray()[Buckets.COUNT / 2];
-        int parts = Math.clamp(
-                Math.max((long) Math.ceil(usualBucket / mostBytes), wanted / Buckets.COUNT), 1, Buckets.WIDTH);
         wanted *=
                 stripes > 1 ? 1 : Math.clamp(rows / wanted / cachedRows(cores), 1, Math.max(1, Buckets.COUNT / wanted));
+        wanted = fittedToPages(wanted, cores);
+        int parts = (int) Math.max(1, wanted / Buckets.COUNT);
         long weight = WEIGHT_PER_ROW * rows / wanted;
+        int slices = (int) Math.ceilDiv(needed, wanted) + 1;
         List<Buckets> work = new ArrayList<>();
         int from = 0;
         for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
             List<SplitData.Share> shares = shares(bucket, usualBucket, fairBytes);
             if (shares.size() > 1 && from < bucket) {
-                work.add(new Buckets(from * Buckets.WIDTH, bucket * Buckets.WIDTH, SplitData.Share.WHOLE, weight));
+                work.add(new Buckets(
+                        from * Buckets.WIDTH, bucket * Buckets.WIDTH, SplitData.Share.WHOLE, weight, slices));
                 from = bucket;
             }
             if (shares.size() > 1 || (bucket + 1) * wanted / Buckets.COUNT > bucket * wanted / Buckets.COUNT) {
                 int start = from * Buckets.WIDTH;
-                int width = (bucket + 1 - from) * Buckets.WIDTH;
+                long width = (long) (bucket + 1 - from) * Buckets.WIDTH;
                 for (int part = 0; part < parts; part++) {
                     for (SplitData.Share share : shares) {
                         work.add(new Buckets(
-                                start + part * width / parts, start + (part + 1) * width / parts, share, weight));
+                                start + (int) (part * width / parts),
+                                start + (int) ((part + 1) * width / parts),
+                                share,
+                                weight,
+                                slices));
                     }
                 }
                 from = bucket + 1;
             }
         }
         return work;
+    }
+
+    /** Many splits are made equal, and a power of two. Every core still gets one, whatever that costs the disks. */
+    private long fittedToPages(long wanted, int cores) {
+        if (wanted <= cores || wanted <= Math.min(Buckets.COUNT / 2, mostRanges / FEW_PAGES)) {
+            return wanted;
+        }
+        long most = Math.min(mostRanges, Math.max(MOST_SPLITS_ANYWAY, (long) MOST_SPLITS_PER_CORE * cores));
+        return Long.highestOneBit(2 * Math.min(wanted, Math.max(most, cores)) - 1);
     }
 
     /** Several small splits are quicker than one whose tables leave the cache, so long as each fetch is worth its message. */

@@ -5,7 +5,9 @@ import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.seal.Seal;
 import dev.tideline.plan.Expression;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -16,6 +18,10 @@ public final class Shuffle extends Side implements OutputConsumer {
 
     private final List<MapOutput> holdings = new ArrayList<>();
     private final List<Mark> marks = new ArrayList<>(List.of(new Mark(0, Expression.FALSE, new int[0])));
+
+    /** Passes over the same range share its holdings, so that those are made again only once. */
+    private final Map<List<Integer>, List<MapOutput>> joined = new HashMap<>();
+
     private final OutputSpec output;
     private final Optional<Seal> seal;
     private IntStream.Builder mergedSinceMark = IntStream.builder();
@@ -89,8 +95,9 @@ public final class Shuffle extends Side implements OutputConsumer {
     }
 
     List<MapOutput> holdings(int from, int to) {
-        return List.copyOf(
-                holdings.subList(marks.get(from).holdings(), marks.get(to).holdings()));
+        return joined.computeIfAbsent(
+                List.of(marks.get(from).holdings(), marks.get(to).holdings()),
+                range -> MapOutput.joined(holdings.subList(range.getFirst(), range.getLast())));
     }
 
     private void mark(Expression settled) {

@@ -1,9 +1,7 @@
 package dev.tideline.dataflow.protocol;
 
-import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlState;
 import java.util.List;
-import java.util.Map;
 
 /** All that nodes say to one another about queries. Any message may be lost, late or repeated. */
 public sealed interface Message {
@@ -44,11 +42,21 @@ public sealed interface Message {
 
     record Withdraw(JobId job) implements ToWorker {}
 
-    record Fetch(QueryId query, long request, List<Long> pieces, int from, int to) implements ToWorker {}
+    /** Asks a holder for more of the selected rows, from each range in turn, until the answer has so many bytes. */
+    record Fetch(QueryId query, long request, Selection selection, List<Range> ranges, long mostBytes)
+            implements ToWorker {
+        /** Pieces with consecutive ids, from where the last answer ended: at first, zero. */
+        public record Range(long firstId, int pieces, long cursor) {}
+    }
 
-    /** The asked buckets of each piece that the holder still has. */
-    record Fetched(QueryId query, long request, Map<Long, List<Batch>> slices, List<Long> missing)
-            implements ToWorker {}
+    /** Has a part for each of the request's first ranges. */
+    record Fetched(long request, List<Part> parts) implements Message {
+        /** @param cursor where to go on, or one of the constants */
+        public record Part(List<Page> pages, long cursor) {
+            public static final long END = -1;
+            public static final long GONE = -2;
+        }
+    }
 
     /** A worker is running low, as of the assignment with this sequence number. Rivals are other work waiting there. */
     record Progress(JobId job, int sequence, long remainingWeight, int rivals) implements ToCoordinator {}
@@ -69,6 +77,9 @@ public sealed interface Message {
     /** A reducer lacks these pieces, whose holders are slow or, if they are {@code gone}, no longer have them. */
     record Stalled(JobId job, List<Long> pieces, boolean gone) implements ToCoordinator {}
 
+    /** A reducer's core stood idle this long for want of one holder's rows, while the other holders had delivered. */
+    record Starved(JobId job, int holder, long nanos) implements ToCoordinator {}
+
     /** An error that any attempt would meet, so the query fails. */
     record Failed(JobId job, SqlState state, String message) implements ToCoordinator {}
 
@@ -79,7 +90,8 @@ public sealed interface Message {
             SplitListing splits,
             ShuffleInputs shuffled,
             boolean rollCall,
-            long queryAgeNanos)
+            long queryAgeNanos,
+            List<Integer> shunned)
             implements ToRelay {}
 
     /** Some pieces have been made again elsewhere. */

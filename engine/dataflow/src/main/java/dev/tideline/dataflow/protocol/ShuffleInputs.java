@@ -6,9 +6,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** For each of a job's shuffled inputs, the pieces that make it up, as now located. */
-public record ShuffleInputs(Map<Integer, List<TaskOutput.Location>> inputs) {
-    public static final ShuffleInputs NOTHING = new ShuffleInputs(Map.of());
+/** For each of a job's shuffled inputs, the pieces that make it up, as now located, and the columns that it is hashed by. */
+public record ShuffleInputs(Map<Integer, List<TaskOutput.Location>> inputs, Map<Integer, List<Integer>> keys) {
+    public static final ShuffleInputs NOTHING = new ShuffleInputs(Map.of(), Map.of());
 
     public Stream<TaskOutput.Location> all() {
         return inputs.values().stream().flatMap(List::stream);
@@ -26,7 +26,7 @@ public record ShuffleInputs(Map<Integer, List<TaskOutput.Location>> inputs) {
                 pieces.stream()
                         .filter(piece -> ranges.stream().anyMatch(range -> range.needs(input, piece)))
                         .toList()));
-        return new ShuffleInputs(needed);
+        return new ShuffleInputs(needed, keys);
     }
 
     /** Neighbouring splits as one, so that there are few to try each piece against. */
@@ -38,7 +38,9 @@ public record ShuffleInputs(Map<Integer, List<TaskOutput.Location>> inputs) {
                         && ranges.getLast().to() == next.from()
                         && ranges.getLast().share().equals(next.share());
                 ranges.add(
-                        follows ? new SplitData.Buckets(ranges.removeLast().from(), next.to(), next.share(), 0) : next);
+                        follows
+                                ? new SplitData.Buckets(ranges.removeLast().from(), next.to(), next.share(), 0, 1)
+                                : next);
             }
         }
         return ranges;

@@ -66,16 +66,26 @@ public sealed interface SplitData {
         }
     }
 
-    /** The shuffled rows whose hashes begin with a number in this range. */
-    record Buckets(int from, int to, Share share, long weight) implements SplitData {
-        /** A piece is held in this many buckets. A range may also be a part of one. */
+    /**
+     * The shuffled rows whose hashes have a position in this range.
+     *
+     * @param slices about how many times as many as a reducer takes at once
+     */
+    record Buckets(int from, int to, Share share, long weight, int slices) implements SplitData {
+        public static final int POSITION_BITS = 30;
+
+        /** The gateway knows a shuffle's size in this many buckets. A range may also be a part of one. */
         public static final int COUNT = 256;
 
-        public static final int WIDTH = 256;
+        public static final int WIDTH = (1 << POSITION_BITS) / COUNT;
 
         /** Where a hash falls, from zero up to {@code COUNT * WIDTH}. */
         public static int position(long hash) {
-            return (int) (hash >>> 48);
+            return (int) (hash >>> Long.SIZE - POSITION_BITS);
+        }
+
+        public Selection.Hashes selection() {
+            return new Selection.Hashes(from, to);
         }
 
         public boolean needs(int input, TaskOutput.Location piece) {

@@ -7,6 +7,7 @@ import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.roster.SplitSource;
+import dev.tideline.dataflow.shuffle.FetchRequests;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,11 +18,13 @@ public final class JobRegistry {
     private final FailureDetector suspicion;
     private final Map<JobId, StageScheduler> coordinators = new HashMap<>();
     private final Map<QueryId, BitSet> involved = new HashMap<>();
+    private final FetchRequests fetchRequests;
     private int nextNumber;
 
     public JobRegistry(Outbox post, FailureDetector suspicion) {
         this.post = post;
         this.suspicion = suspicion;
+        this.fetchRequests = new FetchRequests(post);
         // A restarted node must not take answers meant for its former self.
         this.nextNumber = (int) post.host().random();
     }
@@ -32,6 +35,10 @@ public final class JobRegistry {
 
     public Host host() {
         return post.host();
+    }
+
+    public FetchRequests fetchRequests() {
+        return fetchRequests;
     }
 
     public FailureDetector suspicion() {

@@ -29,6 +29,11 @@ record Lateness(double nanosPerWeight, double rivals, long now) {
         return now * Math.min(1 + rivals, MOST_PATIENCE) / 8;
     }
 
+    /** Shared among the other replicas of the splits, and dearer when other queries want the cores. */
+    double nanosToRedo(long weight) {
+        return weight * nanosPerWeight * Math.min(1 + rivals, MOST_PATIENCE) / 3;
+    }
+
     long dueAt(NodeProgress nodeProgress) {
         return nodeProgress.dueAt(TOLERANCE * nanosPerWeight);
     }

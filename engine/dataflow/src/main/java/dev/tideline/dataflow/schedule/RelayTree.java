@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeSet;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -277,7 +278,8 @@ public final class RelayTree implements StageScheduler {
                         branch.splits.listing(branch.lacking::get),
                         shuffled.neededBy(branch.splits.spelledWork()),
                         rollCall,
-                        client.queryAgeNanos()));
+                        client.queryAgeNanos(),
+                        List.copyOf(new TreeSet<>(client.shunned()))));
     }
 
     /** If three fail it, this node does the job itself. A relay for several cells is not also its own cell's. */

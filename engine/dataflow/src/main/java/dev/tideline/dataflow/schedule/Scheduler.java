@@ -79,7 +79,7 @@ public final class Scheduler implements StageScheduler {
         this.ledger = new Ledger(splits.size(), job.idempotent());
         this.backlog = new Backlog(this.splits, weights, jobRegistry.host());
         this.reachability = new Reachability(jobRegistry, job);
-        this.stragglers = new Stragglers(jobRegistry);
+        this.stragglers = new Stragglers(jobRegistry, weights);
         this.sparesCoordinators = id.coordinator() != query.gateway()
                 && jobRegistry.host().cores() <= 2
                 && job.fragment().table().isPresent();
@@ -121,9 +121,15 @@ public final class Scheduler implements StageScheduler {
                 }
             }
             case Message.Stalled stalled -> {
-                if (stalls.report(stalled)) {
+                if (stalls.report(stalled.pieces(), stalled.gone())) {
                     nodeProgress.restartTimer(clock.now());
                 }
+            }
+            case Message.Starved starved -> {
+                long reducers = assignees.values().stream()
+                        .filter(each -> !each.owed.isEmpty())
+                        .count();
+                stalls.starved(starved.holder(), starved.nanos() / Math.max(1, reducers));
             }
             case Message.Failed failed -> fail(new SqlException(failed.state(), failed.message()));
             case Message.Relayed _, Message.Stranded _, Message.Unserved _, Message.Lacking _ ->

@@ -4,7 +4,6 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Message;
-import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import java.util.List;
 import java.util.Set;
@@ -12,7 +11,7 @@ import java.util.Set;
 /** Gets every split of a job counted exactly once, or fails. Lives on the control thread. */
 public interface StageScheduler {
     /** Whoever wants the job done. */
-    interface Client {
+    interface Client extends Stalls.Client {
         /** The ledger has accepted a piece, which counts the given splits for the first time. */
         void accepted(TaskOutput piece, int[] counted);
 
@@ -42,21 +41,6 @@ public interface StageScheduler {
         /** Nodes to use only as a last resort. */
         default Set<Integer> shunned() {
             return Set.of();
-        }
-
-        /** Where the pieces of each shuffled input are now. */
-        default ShuffleInputs shuffled() {
-            return ShuffleInputs.NOTHING;
-        }
-
-        /** The holders of these pieces are slow, or else {@code lost}. */
-        default void unserved(List<Long> pieces, boolean lost) {}
-
-        /** Someone waits for a piece that is no longer among the {@link #shuffled}. */
-        default void outdated() {}
-
-        default long queryAgeNanos() {
-            return 0;
         }
     }
 

@@ -3,30 +3,63 @@ package dev.tideline.dataflow.schedule;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
-import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.TaskOutput;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
 /**
  * Answers reducers that are waiting for a piece. The fault may be the reducer's own, so its scheduler asks
  * the holder itself before it has anything made again. Otherwise one deaf reducer would redo the whole shuffle.
+ *
+ * <p>A holder that answers may still be slow to deliver. It is judged by how long it leaves reducers with nothing to do.
  */
-final class Stalls {
+public final class Stalls {
+    /** Whoever knows where pieces are, and can have them made again. */
+    public interface Client {
+        /** Where the pieces of each shuffled input are now. */
+        default ShuffleInputs shuffled() {
+            return ShuffleInputs.NOTHING;
+        }
+
+        /** The holders of these pieces are slow, or else {@code lost}. */
+        default void unserved(List<Long> pieces, boolean lost) {}
+
+        /** Someone waits for a piece that is no longer among the {@link #shuffled}. */
+        default void outdated() {}
+
+        default long queryAgeNanos() {
+            return 0;
+        }
+    }
+
+    private static final long LEAST_STARVATION = 10 * MILLISECOND;
+
+    /** Redoing all that one node of eight has done takes a seventh of the query's age. This much is waited first. */
+    private static final int AGE_PER_STARVATION = 24;
+
+    /** Some holder is always the last to answer. One that starves reducers for less than this part of the time is forgiven. */
+    private static final int TIME_PER_FORGIVEN = 8;
+
+    private record Starvation(long nanos, long at) {}
+
     private static final long HEDGE_AFTER = 5 * MILLISECOND;
 
     private final FailureDetector suspicion;
 
     private final boolean hedging;
-    private final StageScheduler.Client client;
+    private final Client client;
     private final Set<Integer> beingAsked = new HashSet<>();
     private final Set<Integer> answered = new HashSet<>();
+    private final Map<Integer, Starvation> starvations = new HashMap<>();
     private long firstStallAt = Long.MAX_VALUE;
     private boolean stopped;
 
-    Stalls(FailureDetector suspicion, boolean hedging, StageScheduler.Client client) {
+    public Stalls(FailureDetector suspicion, boolean hedging, Client client) {
         this.suspicion = suspicion;
 
         this.hedging = hedging;
@@ -34,24 +67,34 @@ final class Stalls {
     }
 
     /** Returns whether the reducer may be blameless. */
-    boolean report(Message.Stalled stall) {
-        Set<Long> unknown = new HashSet<>(stall.pieces());
+    public boolean report(List<Long> pieces, boolean gone) {
+        Set<Long> unknown = new HashSet<>(pieces);
         List<TaskOutput.Location> late = pieces(piece -> unknown.remove(piece.id()));
         if (!unknown.isEmpty()) {
             client.outdated();
         }
         unserved(
                 late.stream()
-                        .filter(piece -> stall.gone() || suspicion.isDown(piece.node()))
+                        .filter(piece -> gone || suspicion.isDown(piece.node()))
                         .toList(),
                 true);
-        late.stream()
-                .filter(piece -> !stall.gone() && !suspicion.isDown(piece.node()))
-                .forEach(piece -> ask(piece.node()));
-        return stall.gone() || late.stream().anyMatch(piece -> !answered.contains(piece.node()));
+        late.stream().filter(piece -> !gone && !suspicion.isDown(piece.node())).forEach(piece -> ask(piece.node()));
+        return gone || late.stream().anyMatch(piece -> piece.beingRemade() || !answered.contains(piece.node()));
     }
 
-    void stop() {
+    /** The average reducer has stood idle this much longer for want of the holder's rows. */
+    void starved(int holder, long nanos) {
+        long now = client.queryAgeNanos();
+        Starvation before = starvations.getOrDefault(holder, new Starvation(0, now));
+        long total = nanos + Math.max(0, before.nanos() - (now - before.at()) / TIME_PER_FORGIVEN);
+        starvations.put(holder, new Starvation(total, now));
+        if (hedging && total > LEAST_STARVATION + now / AGE_PER_STARVATION) {
+            starvations.remove(holder);
+            unserved(pieces(piece -> piece.node() == holder), false);
+        }
+    }
+
+    public void stop() {
         stopped = true;
     }
 
@@ -75,7 +118,7 @@ final class Stalls {
     }
 
     private void unserved(List<TaskOutput.Location> pieces, boolean lost) {
-        if (!pieces.isEmpty()) {
+        if (!pieces.isEmpty() && !stopped) {
             client.unserved(pieces.stream().map(TaskOutput.Location::id).toList(), lost);
         }
     }

@@ -20,9 +20,11 @@ final class Stragglers {
     private static final long NOT_YET = Long.MAX_VALUE;
 
     private final JobRegistry jobRegistry;
+    private final long[] weights;
     private long mostFinishedAt = NOT_YET;
 
-    Stragglers(JobRegistry jobRegistry) {
+    Stragglers(JobRegistry jobRegistry, long[] weights) {
+        this.weights = weights;
         this.jobRegistry = jobRegistry;
     }
 
@@ -51,9 +53,15 @@ final class Stragglers {
         return lateness.now() - nodeProgress.pingedAt > SLACK + lateness.patience();
     }
 
+    /** The others wait for it no longer than it would take them to redo what it owes, which in a long job is little. */
     private boolean isLeftBehind(NodeProgress nodeProgress, Lateness lateness) {
-        double grace = nodeProgress.hasBarelyBegun() ? 0 : 3 * lateness.patience();
-        return lateness.now() - Math.max(mostFinishedAt, lateness.dueAt(nodeProgress)) > SLACK + grace;
+        long overdue = lateness.now() - Math.max(mostFinishedAt, lateness.dueAt(nodeProgress));
+        if (overdue <= SLACK || nodeProgress.hasBarelyBegun()) {
+            return overdue > SLACK;
+        }
+        long owed =
+                nodeProgress.owed.stream().mapToLong(split -> weights[split]).sum();
+        return overdue > SLACK + Math.min(3 * lateness.patience(), lateness.nanosToRedo(owed));
     }
 
     /** With only one or two at work there is nobody to compare with, and another attempt costs little. */

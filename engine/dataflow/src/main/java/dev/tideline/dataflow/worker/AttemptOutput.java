@@ -3,51 +3,73 @@ package dev.tideline.dataflow.worker;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.RevocableMemory;
+import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.measure.Gauges;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.shuffle.Run;
+import dev.tideline.dataflow.shuffle.ShuffleStore;
 import dev.tideline.plan.physical.OutputForm;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One attempt's rows, kept apart until it has succeeded. A join can make a great many of them from one
- * morsel, so beyond a size they are combined as they come, if the output's form makes that worthwhile.
+ * One attempt's rows, kept apart until it has succeeded. A join can make a great many of them from one morsel. So
+ * beyond one size they are combined as they come, if the output's form makes that worthwhile, and beyond another they
+ * go to the shuffle store in parts, which nobody can read unless the attempt succeeds.
  */
-final class AttemptOutput {
-    private final OutputForm form;
+final class AttemptOutput implements AutoCloseable {
+    private final OutputSpec output;
+    private final ShuffleStore store;
     private final MemoryBudget budget;
     private final Gauges gauges;
+    private final boolean shrinks;
     private final long mostLooseBytes;
+    private final long mostCombinedBytes;
+    private final List<Run> parts = new ArrayList<>();
     private final List<Batch> loose = new ArrayList<>();
-    private long looseBytes;
+    private final RevocableMemory looseMemory;
+    private MemoryBudget combinedMemory;
     private Collector combined;
 
-    AttemptOutput(OutputForm form, MemoryBudget budget, Gauges gauges, long mostLooseBytes) {
-        this.gauges = gauges;
-        this.form = form;
+    AttemptOutput(Job job, ShuffleStore store, MemoryBudget budget, Gauges gauges, Sizes sizes) {
+        this.output = job.output();
+        this.store = store;
         this.budget = budget;
-        boolean shrinks = !(form instanceof OutputForm.Rows(long limit) && limit > Batch.USUAL_ROWS);
-        this.mostLooseBytes = shrinks ? mostLooseBytes : Long.MAX_VALUE;
+        this.gauges = gauges;
+        this.looseMemory = budget.revocable();
+        this.shrinks = !(output.form() instanceof OutputForm.Rows(long limit) && limit > Batch.USUAL_ROWS);
+        // The coordinator of a brief job takes only what is sent to it.
+        this.mostCombinedBytes =
+                job.policy().brief() ? Long.MAX_VALUE : sizes.memory().mostDraftBytes();
+        int copies =
+                output.route() instanceof OutputSpec.Route.Send ? Collector.Rows.COPIES : Collector.Rows.HELD_COPIES;
+        this.mostLooseBytes =
+                Math.min(mostCombinedBytes / copies, shrinks ? 4 * sizes.mostBytesUnasked() : Long.MAX_VALUE);
     }
 
     void add(Batch rows) {
         if (combined != null) {
+            if (combinedMemory.usedBytes() > mostCombinedBytes) {
+                storePart(combined.drain());
+                combinedMemory.close();
+                startCombining();
+            }
             combined.add(rows);
             return;
         }
         long bytes = Batches.bytes(rows);
-        budget.reserve(bytes);
-        loose.add(rows);
-        looseBytes += bytes;
-        long copyBytes = Collector.Rows.COPIES * looseBytes;
-        if (looseBytes + copyBytes > budget.limitBytes() && form.equals(OutputForm.Rows.ALL)) {
-            // These rows can never leave. Failing now spares the queries that would meanwhile find the budget empty.
-            budget.reserve(copyBytes);
-        }
-        if (looseBytes > mostLooseBytes) {
-            combined = Collector.of(form, budget);
-            loose.forEach(combined::add);
-            loose.clear();
-            budget.reserve(-looseBytes);
+        if (looseMemory.bytes() <= mostLooseBytes && looseMemory.tryResize(looseMemory.bytes() + bytes)) {
+            loose.add(rows);
+        } else if (shrinks || mostCombinedBytes == Long.MAX_VALUE) {
+            startCombining();
+            takeLoose().forEach(combined::add);
+            combined.add(rows);
+        } else {
+            storePart(takeLoose());
+            looseMemory.resize(bytes);
+            loose.add(rows);
         }
     }
 
@@ -55,19 +77,44 @@ final class AttemptOutput {
         return gauges;
     }
 
-    void discard() {
+    /** The rows that came first, which are the caller's from now on. */
+    List<Run> takeParts() {
+        List<Run> taken = List.copyOf(parts);
+        parts.clear();
+        return taken;
+    }
+
+    /** Gives the rest of the rows. */
+    void pourInto(Collector collector) {
+        takeLoose().forEach(collector::add);
+        if (combined != null) {
+            combined.drain().forEach(collector::merge);
+        }
+    }
+
+    /** Drops whatever has not been taken. */
+    @Override
+    public void close() {
+        store.discard(takeParts());
         loose.clear();
         combined = null;
     }
 
-    void pourInto(Collector collector) {
-        if (collector instanceof Collector.Rows && combined == null) {
-            // It keeps these very batches, and charges for them itself.
-            budget.reserve(-looseBytes);
+    private void startCombining() {
+        combinedMemory = budget.child();
+        combined = Collector.of(output.form(), combinedMemory);
+    }
+
+    private void storePart(List<Batch> batches) {
+        if (batches.stream().anyMatch(batch -> batch.size() > 0)) {
+            parts.add(store.write(batches, output.route()));
         }
-        loose.forEach(collector::add);
-        if (combined != null) {
-            combined.drain().forEach(collector::merge);
-        }
+    }
+
+    private List<Batch> takeLoose() {
+        List<Batch> taken = List.copyOf(loose);
+        loose.clear();
+        looseMemory.resize(0);
+        return taken;
     }
 }

@@ -1,11 +1,14 @@
 package dev.tideline.dataflow.worker;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
 
+import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.measure.Gauges;
 import dev.tideline.dataflow.protocol.Job;
@@ -15,6 +18,7 @@ import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.operators.scan.Scanner;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.plan.physical.OutputForm;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -24,6 +28,9 @@ import java.util.function.Supplier;
 final class Driver {
     /** A piece is all or nothing, so this bounds the work that a lost one wastes. */
     private static final long OLDEST_DRAFT = 500 * MILLISECOND;
+
+    /** A held piece is lost with its node anyway, so in a long job it may grow: larger ones are read in finer ranges. */
+    private static final long OLDEST_HELD_DRAFT = 8 * SECOND;
 
     private static final int SCANNERS_PER_BUDGET = 48;
     private static final long MOST_SENT_ROWS = 1 << 18;
@@ -51,8 +58,10 @@ final class Driver {
         Job job = taskQueue.fragment().job();
         InjectedFailure injectedFailure =
                 InjectedFailure.draw(host, job.policy().failureRate());
-        try (MemoryBudget scratch = taskQueue.budget().child()) {
-            AttemptOutput result = attempt(task, injectedFailure, scratch);
+        try (MemoryBudget scratch = taskQueue.budget().child();
+                AttemptOutput result = new AttemptOutput(
+                        job, taskQueue.shuffleStore(), scratch, Gauges.of(job, host::nanos), host.sizes())) {
+            attempt(task, injectedFailure, scratch, result);
             if (injectedFailure == InjectedFailure.AFTER_DELIVERY) {
                 taskQueue.giveBack(task.split(), Reason.FAILED);
                 OutputBuffer alone = newDraft();
@@ -65,7 +74,7 @@ final class Driver {
                 first = first == null ? newDraft() : first;
                 first.add(task.split(), result);
             }
-        } catch (InjectedFailure.Failure _) {
+        } catch (InjectedFailure.Failure | SpillLostException _) {
             taskQueue.giveBack(task.split(), Reason.FAILED);
         } catch (SegmentUnavailableException missing) {
             taskQueue.lacksCopy(task.split(), missing.getMessage());
@@ -100,28 +109,25 @@ final class Driver {
 
     private boolean isDue(OutputBuffer outputBuffer) {
         long age = host.nanos() - outputBuffer.startedAt();
-        return age > OLDEST_DRAFT
-                || outputBuffer.isLarge(host.sizes().memory().mostDraftBytes())
+        return outputBuffer.isLarge(host.sizes().memory().mostDraftBytes())
                 || switch (taskQueue.fragment().job().output().route()) {
                     case OutputSpec.Route.Send(boolean early) ->
-                        outputBuffer.rows() >= MOST_SENT_ROWS
+                        age > OLDEST_DRAFT
+                                || outputBuffer.rows() >= MOST_SENT_ROWS
                                 || early && outputBuffer.rows() > 0 && age >= earlyInterval;
-                    case OutputSpec.Route.Hold _ -> outputBuffer.rows() >= MOST_HELD_ROWS;
+                    case OutputSpec.Route.Hold _ ->
+                        age > Math.clamp(taskQueue.ageNanos() / 8, OLDEST_DRAFT, OLDEST_HELD_DRAFT)
+                                || outputBuffer.rows() >= MOST_HELD_ROWS;
                 };
     }
 
-    private AttemptOutput attempt(Task task, InjectedFailure injectedFailure, MemoryBudget scratch) {
+    private void attempt(Task task, InjectedFailure injectedFailure, MemoryBudget scratch, AttemptOutput result) {
         injectedFailure.failAt(InjectedFailure.BEFORE_READING);
         // Earlier splits' rows have been merged into groups, which keep none of the scanned arrays.
         if (scanner != null && taskQueue.fragment().job().output().form() instanceof OutputForm.Partials) {
             scanner.recycle();
         }
-        Gauges gauges = Gauges.of(taskQueue.fragment().job(), host::nanos);
-        AttemptOutput result = new AttemptOutput(
-                taskQueue.fragment().job().output().form(),
-                scratch,
-                gauges,
-                4 * host.sizes().mostBytesUnasked());
+        Gauges gauges = result.gauges();
         Sink out = Sink.of(
                 batch -> {
                     result.add(batch);
@@ -137,14 +143,17 @@ final class Driver {
             // A join may skip one side, but a split counts only where all its data is.
             scan.allMorsels().forEach(taskQueue.readAhead()::open);
         }
-        new FragmentRun(fragment, task.work(), task.shuffled(), scratch, gauges, new Reading(injectedFailure))
-                .run(gauges.leaving(out));
-        if (taskQueue.isRollCall()) {
-            result.discard();
-            return result;
+        for (Map<Integer, Iterable<Batch>> slice : task.slices()) {
+            try (MemoryBudget operators = scratch.child()) {
+                new FragmentRun(fragment, task.work(), slice, operators, gauges, new Reading(injectedFailure))
+                        .run(gauges.leaving(out));
+            }
+            if (taskQueue.isRollCall()) {
+                result.close();
+                return;
+            }
         }
         injectedFailure.failAt(InjectedFailure.BEFORE_DELIVERY);
-        return result;
     }
 
     /** Reads an attempt's morsels. */
@@ -187,6 +196,7 @@ final class Driver {
     }
 
     private OutputBuffer newDraft() {
-        return new OutputBuffer(taskQueue.fragment().job().output(), taskQueue.budget(), host.nanos());
+        return new OutputBuffer(
+                taskQueue.fragment().job().output(), taskQueue.shuffleStore(), taskQueue.budget(), host.nanos());
     }
 }

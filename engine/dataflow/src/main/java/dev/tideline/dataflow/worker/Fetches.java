@@ -1,64 +1,63 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.columns.MemoryBudget;
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.dataflow.shuffle.FetchRequests;
+import dev.tideline.dataflow.shuffle.Fetcher;
+import dev.tideline.dataflow.shuffle.TaskInput;
 import java.util.ArrayDeque;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
- * Fetches the inputs of one job's reduce splits, only a few at a time, and keeps them charged to the budget
- * until their task is over. Lives on the control thread.
+ * Fetches the inputs of one job's reduce splits, only a few at a time, and keeps each until its task is over. Lives on
+ * the control thread.
  */
 final class Fetches {
-    private record Wanted(int split, SplitData.Buckets buckets, boolean apart) {}
+    private static final long LEAST_REPORTED_NANOS = 4 * MILLISECOND;
 
+    private final FetchRequests requests;
     private final Outbox post;
     private final JobId job;
-    private final MemoryBudget budget;
-    private final Consumer<Task> whenReady;
-    private final ArrayDeque<Wanted> waiting = new ArrayDeque<>();
-    private final Map<Long, Fetcher> fetching = new LinkedHashMap<>();
-    private final Map<Task, MemoryBudget> ready = new IdentityHashMap<>();
+    private final TaskQueue tasks;
+    private final ArrayDeque<Fetch> waiting = new ArrayDeque<>();
+    private final List<Fetch> fetching = new ArrayList<>();
+    private final Map<Integer, Long> unreportedStarvation = new HashMap<>();
     private ShuffleInputs pieces = ShuffleInputs.NOTHING;
+    private int ready;
+    private long blamedUntil = Long.MIN_VALUE;
 
-    Fetches(Outbox post, JobId job, MemoryBudget budget, Consumer<Task> whenReady) {
-        this.post = post;
+    Fetches(FetchRequests requests, JobId job, TaskQueue tasks) {
+        this.requests = requests;
+        this.post = requests.post();
         this.job = job;
-        this.budget = budget;
-        this.whenReady = whenReady;
+        this.tasks = tasks;
     }
 
     void relocate(ShuffleInputs located) {
         pieces = located;
-        List.copyOf(fetching.values()).forEach(fetcher -> fetcher.need(located));
+        List.copyOf(fetching).forEach(Fetch::locate);
     }
 
     void add(int split, SplitData.Buckets buckets, boolean apart) {
-        waiting.add(new Wanted(split, buckets, apart));
+        waiting.add(new Fetch(split, buckets, apart));
         startMore();
-    }
-
-    /** Throws if the budget has no room for what came. */
-    void receive(Message.Fetched fetched) {
-        Fetcher fetcher = fetching.get(fetched.request());
-        if (fetcher != null) {
-            fetcher.receive(fetched);
-        }
     }
 
     /** A task has run, or never will. Any thread may call. */
     void release(Task task) {
-        if (task.work() instanceof SplitData.Buckets) {
+        if (task.fetched() != null) {
+            task.fetched().close();
             post.host().control(() -> {
-                ready.remove(task).close();
+                ready--;
                 startMore();
             });
         }
@@ -70,35 +69,79 @@ final class Fetches {
 
     void stop() {
         waiting.clear();
-        fetching.values().forEach(Fetcher::stop);
+        fetching.forEach(fetch -> fetch.fetcher.stop());
         fetching.clear();
     }
 
     /** One more than there are cores, so that the next split's input travels while this one's is in use. If memory is short, only one. */
     private void startMore() {
         while (!waiting.isEmpty()
-                && fetching.size() + ready.size()
-                        <= (budget.isTight() ? 0 : post.host().cores())) {
-            start(waiting.poll());
+                && fetching.size() + ready
+                        <= (tasks.budget().isTight() ? 0 : post.host().cores())) {
+            waiting.poll().start();
         }
     }
 
-    private void start(Wanted wanted) {
-        long request = post.host().random();
-        MemoryBudget arrived = budget.child();
-        Fetcher fetcher = new Fetcher(post, job, request, wanted.buckets(), arrived, inputs -> {
-            fetching.remove(request);
-            if (inputs.isPresent()) {
-                Task task = new Task(wanted.split(), wanted.buckets(), wanted.apart(), inputs.get());
-                ready.put(task, arrived);
-                whenReady.accept(task);
-            } else {
-                arrived.close();
-                post.reply(new Message.Returned(job, new int[] {wanted.split()}, Message.Returned.Reason.FAILED));
-                startMore();
+    private final class Fetch implements Fetcher.Client {
+        private final int split;
+        private final SplitData.Buckets buckets;
+        private final boolean apart;
+        private TaskInput input;
+        private Fetcher fetcher;
+
+        Fetch(int split, SplitData.Buckets buckets, boolean apart) {
+            this.split = split;
+            this.buckets = buckets;
+            this.apart = apart;
+        }
+
+        void start() {
+            input = new TaskInput(post.host(), tasks.budget(), buckets.selection(), pieces.keys(), buckets.slices());
+            fetcher = new Fetcher(requests, job.query(), input, this);
+            fetching.add(this);
+            locate();
+        }
+
+        void locate() {
+            fetcher.need(pieces.neededBy(Stream.of(buckets)).inputs());
+        }
+
+        @Override
+        public void fetched() {
+            fetching.remove(this);
+            ready++;
+            tasks.enqueue(new Task(split, buckets, apart, input));
+        }
+
+        @Override
+        public void stalled(List<Long> late, boolean gone) {
+            post.reply(new Message.Stalled(job, late, gone));
+        }
+
+        /** A lag costs nothing while the cores have other splits to work on, and no moment is blamed twice. */
+        @Override
+        public void lagged(int holder, long since) {
+            long now = post.host().nanos();
+            long from = Math.max(Math.max(since, blamedUntil), tasks.idleSince());
+            if (from < now) {
+                blamedUntil = now;
+                if (unreportedStarvation.merge(holder, now - from, Long::sum) >= LEAST_REPORTED_NANOS) {
+                    post.reply(new Message.Starved(job, holder, unreportedStarvation.remove(holder)));
+                }
             }
-        });
-        fetching.put(request, fetcher);
-        fetcher.need(pieces);
+        }
+
+        @Override
+        public void gaveUp() {
+            fetching.remove(this);
+            input.close();
+            tasks.giveUp(split, buckets);
+            startMore();
+        }
+
+        @Override
+        public void failed(Throwable failure) {
+            tasks.fail(failure);
+        }
     }
 }

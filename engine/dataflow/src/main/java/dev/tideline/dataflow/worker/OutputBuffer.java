@@ -5,31 +5,46 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.Readings;
 import dev.tideline.dataflow.protocol.TaskOutput;
+import dev.tideline.dataflow.shuffle.Run;
+import dev.tideline.dataflow.shuffle.ShuffleStore;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** A piece in the making. A split enters it whole or not at all. */
 final class OutputBuffer {
     private final OutputSpec output;
-    private final MemoryBudget memory;
-    private final Collector collector;
+    private final ShuffleStore store;
+    private final MemoryBudget budget;
+    private final List<Run> parts = new ArrayList<>();
     private final BitSet splits = new BitSet();
     private final long startedAt;
+    private MemoryBudget memory;
+    private Collector collector;
     private Readings readings = Readings.NONE;
 
-    OutputBuffer(OutputSpec output, MemoryBudget budget, long now) {
+    OutputBuffer(OutputSpec output, ShuffleStore store, MemoryBudget budget, long now) {
         this.output = output;
-        this.memory = budget.child();
-        this.collector = Collector.of(output, memory);
+        this.store = store;
+        this.budget = budget;
         this.startedAt = now;
+        startCollecting();
     }
 
     /** A repeated assignment can bring the same split twice, which the ledger could not see inside one piece. */
     void add(int split, AttemptOutput result) {
-        if (!splits.get(split)) {
-            splits.set(split);
-            readings = readings.plus(result.gauges().after(() -> result.pourInto(collector)));
+        if (splits.get(split)) {
+            return;
         }
+        splits.set(split);
+        List<Run> stored = result.takeParts();
+        if (!stored.isEmpty()) {
+            storeCollected();
+            startCollecting();
+            parts.addAll(stored);
+        }
+        readings = readings.plus(result.gauges().after(() -> result.pourInto(collector)));
     }
 
     long rows() {
@@ -38,20 +53,36 @@ final class OutputBuffer {
 
     /** The limit is lower while the node is short of memory. */
     boolean isLarge(long mostBytes) {
-        return memory.usedBytes() > (memory.isTight() ? mostBytes / 4 : mostBytes);
+        return !parts.isEmpty() || memory.usedBytes() > (memory.isTight() ? mostBytes / 4 : mostBytes);
     }
 
     long startedAt() {
         return startedAt;
     }
 
-    TaskOutput finish(ShuffleStore shuffleStore) {
-        List<Batch> batches = collector.drain();
-        TaskOutput.Content content = switch (output.route()) {
-            case OutputSpec.Route.Send _ -> new TaskOutput.Sent(batches);
-            case OutputSpec.Route.Hold(var keys) -> shuffleStore.hold(batches, keys);
-        };
-        memory.close();
+    /** Rows for the gateway are sent, unless they were too many for memory. Then it fetches them, as reducers do. */
+    TaskOutput finish(int self, LongSupplier newId) {
+        TaskOutput.Content content;
+        if (output.route() instanceof OutputSpec.Route.Send && parts.isEmpty()) {
+            content = new TaskOutput.Sent(collector.drain());
+            memory.close();
+        } else {
+            storeCollected();
+            content = parts.isEmpty() ? TaskOutput.Held.nothing(self) : store.hold(newId.getAsLong(), parts);
+        }
         return new TaskOutput(splits.stream().toArray(), content, readings);
+    }
+
+    private void startCollecting() {
+        memory = budget.child();
+        collector = Collector.of(output, memory);
+    }
+
+    private void storeCollected() {
+        List<Batch> batches = collector.drain();
+        if (batches.stream().anyMatch(batch -> batch.size() > 0)) {
+            parts.add(store.write(batches, output.route()));
+        }
+        memory.close();
     }
 }

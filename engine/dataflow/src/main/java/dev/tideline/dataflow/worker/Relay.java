@@ -15,7 +15,6 @@ import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.OutputSpec;
-import dev.tideline.dataflow.protocol.Readings;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.roster.SplitSource;
@@ -23,11 +22,11 @@ import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.schedule.RelayTree;
 import dev.tideline.dataflow.schedule.StageScheduler;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The middle of the merge tree: has the splits of a cell, or of a few, done under a ledger of its own, and passes them up merged. */
@@ -44,11 +43,13 @@ final class Relay implements StageScheduler.Client {
     private final long startedAt;
     private final long queryStartedAt;
     private final Map<Long, Long> complainedAt = new HashMap<>();
+    private final Set<Integer> shunned;
     private ShuffleInputs shuffled;
     private List<TaskOutput> gathered = new ArrayList<>();
     private Counts counts = Counts.NONE;
     private List<Delay> delays = List.of();
     private long reroutedAt;
+    private long passedHeldAt;
     private long bytesSinceAsked;
     private boolean sentRows;
     private boolean merging;
@@ -63,9 +64,11 @@ final class Relay implements StageScheduler.Client {
         this.job = job;
         this.budget = budget;
         this.shuffled = delegate.shuffled();
+        this.shunned = Set.copyOf(delegate.shunned());
         this.coordinator = jobRegistry.coordinate(id.query(), job, delegate.definition(), splits, this);
         this.startedAt = host.nanos();
         this.reroutedAt = startedAt;
+        this.passedHeldAt = startedAt;
         this.queryStartedAt = startedAt - delegate.queryAgeNanos();
     }
 
@@ -112,8 +115,9 @@ final class Relay implements StageScheduler.Client {
     @Override
     public void accepted(TaskOutput piece, int[] counted) {
         gathered.add(piece);
-        if (piece.content() instanceof TaskOutput.Sent sent && !sent.batches().isEmpty()) {
-            bytesSinceAsked += sent.bytes();
+        if (job.output().route() instanceof OutputSpec.Route.Send
+                && piece.content().bytes() > 0) {
+            bytesSinceAsked += piece.content().bytes();
             if (!sentRows && job.output().route().equals(new OutputSpec.Route.Send(true))) {
                 sentRows = true;
                 passUp();
@@ -153,6 +157,11 @@ final class Relay implements StageScheduler.Client {
     @Override
     public boolean congested() {
         return bytesSinceAsked > host.sizes().mostBytesUnasked();
+    }
+
+    @Override
+    public Set<Integer> shunned() {
+        return shunned;
     }
 
     @Override
@@ -200,10 +209,14 @@ final class Relay implements StageScheduler.Client {
         if (merging || stopped) {
             return;
         }
+        if (job.output().route() instanceof OutputSpec.Route.Hold) {
+            passUpHeld();
+            return;
+        }
         List<TaskOutput> pieces = gathered;
         boolean last = complete;
         gathered = new ArrayList<>();
-        if (pieces.size() < 2 || job.output().route() instanceof OutputSpec.Route.Hold) {
+        if (pieces.size() < 2 || pieces.stream().anyMatch(piece -> piece.content() instanceof TaskOutput.Held)) {
             report(pieces, last);
             return;
         }
@@ -220,6 +233,18 @@ final class Relay implements StageScheduler.Client {
         });
     }
 
+    /** Ever less often, so that a long job's pieces reach the gateway as a few ranges for each holder. */
+    private void passUpHeld() {
+        long now = host.nanos();
+        if (complete || now - passedHeldAt >= (now - startedAt) / 8 || now - startedAt < Durations.SECOND) {
+            passedHeldAt = now;
+            report(TaskOutput.joined(gathered, 0), complete);
+            gathered = new ArrayList<>();
+        } else {
+            report(List.of(), false);
+        }
+    }
+
     /** Merging here only saves the gateway work, so if it fails the pieces go up as they are. */
     private List<TaskOutput> mergeOrBypass(List<TaskOutput> pieces) {
         if (InjectedFailure.draw(host, job.policy().failureRate()) != InjectedFailure.NOWHERE) {
@@ -229,12 +254,7 @@ final class Relay implements StageScheduler.Client {
             Collector collector = Collector.of(job.output().form(), scratch);
             pieces.forEach(
                     piece -> ((TaskOutput.Sent) piece.content()).batches().forEach(collector::merge));
-            int[] splits = pieces.stream()
-                    .flatMapToInt(piece -> Arrays.stream(piece.splits()))
-                    .distinct()
-                    .toArray();
-            Readings readings = pieces.stream().map(TaskOutput::readings).reduce(Readings.NONE, Readings::plus);
-            return List.of(new TaskOutput(splits, new TaskOutput.Sent(collector.drain()), readings));
+            return List.of(TaskOutput.together(pieces, new TaskOutput.Sent(collector.drain())));
         } catch (RuntimeException _) {
             return pieces;
         } catch (OutOfMemoryError failure) {

@@ -121,7 +121,8 @@ record ShuffledInputs(
     }
 
     private Operator operator(PlanFragment node, Sink out) {
-        return Operators.of((Operation.Local) node.operation(), budget, out);
+        // A step that spilled would give the earlier passes' rows late, and so a second time.
+        return Operators.of((Operation.Local) node.operation(), budget.pinned(), out);
     }
 
     private void feedAll(PlanFragment exchange, Sink sink) {

@@ -2,8 +2,18 @@ package dev.tideline.dataflow.worker;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.dataflow.shuffle.TaskInput;
 import java.util.List;
 import java.util.Map;
 
-/** One attempt at a split, ready to run: a reduce split's inputs have been fetched. */
-record Task(int split, SplitData work, boolean apart, Map<Integer, List<Batch>> shuffled) {}
+/**
+ * One attempt at a split, ready to run.
+ *
+ * @param fetched a reduce split's input, and otherwise null
+ */
+record Task(int split, SplitData work, boolean apart, TaskInput fetched) {
+    /** The operators are run once for each of these. */
+    List<Map<Integer, Iterable<Batch>>> slices() {
+        return fetched == null ? List.of(Map.of()) : fetched.slices();
+    }
+}

@@ -12,11 +12,15 @@ import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Message.Returned.Reason;
 import dev.tideline.dataflow.protocol.Outbox;
+import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.TaskOutput;
+import dev.tideline.dataflow.shuffle.FetchRequests;
+import dev.tideline.dataflow.shuffle.ShuffleStore;
 import java.util.ArrayDeque;
-import java.util.Map;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +36,11 @@ final class TaskQueue {
     private final MemoryBudget budget;
     private final ShuffleStore shuffleStore;
     private final Fetches fetches;
+    private final long startedAt;
+
+    /** Consecutive, so that the gateway can name all that this node holds for the job as one range. */
+    private final AtomicLong nextPieceId;
+
     private final Object building = new Object();
     private volatile Fragment fragment;
     private volatile boolean rollCall;
@@ -44,23 +53,27 @@ final class TaskQueue {
     private long queuedWeight;
     private long reportBelowWeight;
     private long bytesSinceAsked;
+    private long idleSince;
     private volatile boolean lackedCopy;
 
     TaskQueue(
-            Outbox post,
+            FetchRequests requests,
             JobId id,
             byte[] definition,
             SegmentSource segments,
             MemoryBudget budget,
             ShuffleStore shuffleStore) {
-        this.post = post;
+        this.post = requests.post();
         this.host = post.host();
         this.id = id;
         this.definition = definition;
         this.readAhead = new ReadAhead(host::read, host.cores(), segments, budget);
         this.budget = budget;
         this.shuffleStore = shuffleStore;
-        this.fetches = new Fetches(post, id, budget, this::enqueue);
+        this.fetches = new Fetches(requests, id, this);
+        this.startedAt = host.nanos();
+        this.idleSince = startedAt;
+        this.nextPieceId = new AtomicLong(host.random() >>> 1);
         for (int core = 0; core < host.cores(); core++) {
             idleDrivers.add(new Driver(this, host));
         }
@@ -74,23 +87,44 @@ final class TaskQueue {
         }
         for (int i = 0; i < assign.splits().length; i++) {
             int split = assign.splits()[i];
+            queuedWeight += assign.work().get(i).weight();
             switch (assign.work().get(i)) {
                 case SplitData.Scan _, SplitData.Inline _ ->
-                    enqueue(new Task(split, assign.work().get(i), assign.apart(), Map.of()));
+                    enqueue(new Task(split, assign.work().get(i), assign.apart(), null));
                 case SplitData.Buckets buckets -> fetches.add(split, buckets, assign.apart());
             }
         }
         // Asking early keeps the queue from running dry while the answer travels.
-        reportBelowWeight = queuedWeight / 3;
+        reportBelowWeight = Math.max(queuedWeight / 3, weightToFetchAhead(assign.work()));
         bytesSinceAsked = 0;
     }
 
-    void receive(Message.Fetched fetched) {
-        try {
-            fetches.receive(fetched);
-        } catch (SqlException noRoom) {
-            fail(noRoom);
-        }
+    /** A large reduce split may be a whole portion. The next must be known while it runs, or no fetch would overlap it. */
+    private long weightToFetchAhead(List<SplitData> work) {
+        return !work.isEmpty()
+                        && work.getLast() instanceof SplitData.Buckets split
+                        && split.weight() >= host.sizes().leastPortionRows()
+                ? split.weight() * Math.ceilDiv(host.cores(), 2)
+                : 0;
+    }
+
+    /** Since when some core has had no task of this job. The future, if all have one. */
+    synchronized long idleSince() {
+        return idleDrivers.isEmpty() ? Long.MAX_VALUE : idleSince;
+    }
+
+    long ageNanos() {
+        return host.nanos() - startedAt;
+    }
+
+    ShuffleStore shuffleStore() {
+        return shuffleStore;
+    }
+
+    /** For a split whose input could not be fetched. */
+    synchronized void giveUp(int split, SplitData work) {
+        queuedWeight -= work.weight();
+        giveBack(split, Reason.FAILED);
     }
 
     synchronized boolean isIdle() {
@@ -160,10 +194,10 @@ final class TaskQueue {
     }
 
     void deliver(OutputBuffer outputBuffer) {
-        TaskOutput piece = outputBuffer.finish(shuffleStore);
+        TaskOutput piece = outputBuffer.finish(host.self(), nextPieceId::getAndIncrement);
         post.reply(new Message.Delivered(id, piece));
-        if (piece.content() instanceof TaskOutput.Sent sent) {
-            countSent(sent.bytes());
+        if (fragment().job().output().route() instanceof OutputSpec.Route.Send) {
+            countSent(piece.content().bytes());
         }
     }
 
@@ -174,19 +208,18 @@ final class TaskQueue {
                     id, queue.stream().mapToInt(Task::split).toArray(), Reason.NOT_STARTED));
             queue.forEach(fetches::release);
             queue.forEach(readAhead::release);
+            queue.forEach(task -> queuedWeight -= task.work().weight());
             queue.clear();
-            queuedWeight = 0;
         }
     }
 
-    private synchronized void enqueue(Task task) {
+    synchronized void enqueue(Task task) {
         // Second attempts are already late.
         if (task.apart()) {
             queue.addFirst(task);
         } else {
             queue.addLast(task);
         }
-        queuedWeight += task.work().weight();
         Driver driver = idleDrivers.poll();
         if (driver != null) {
             host.computeFirst(() -> step(driver));
@@ -223,7 +256,7 @@ final class TaskQueue {
         }
     }
 
-    private void fail(Throwable failure) {
+    void fail(Throwable failure) {
         // Work that was told to stop may give up with an error, which is no news to the gateway.
         if (!stopped) {
             stopped = true;
@@ -253,6 +286,7 @@ final class TaskQueue {
     }
 
     private synchronized boolean retire(Driver driver) {
+        idleSince = idleDrivers.isEmpty() ? host.nanos() : idleSince;
         return queue.isEmpty() && idleDrivers.add(driver);
     }
 }

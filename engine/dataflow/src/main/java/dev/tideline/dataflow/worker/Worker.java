@@ -9,6 +9,7 @@ import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.schedule.JobRegistry;
+import dev.tideline.dataflow.shuffle.ShuffleStore;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -61,15 +62,9 @@ public final class Worker {
             case Message.Fetch fetch -> {
                 Visit visit = visits.get(fetch.query());
                 if (visit == null) {
-                    post.send(from, new Message.Fetched(fetch.query(), fetch.request(), Map.of(), fetch.pieces()));
+                    post.send(from, ShuffleStore.allGone(fetch));
                 } else {
                     visit.shuffleStore.serve(from, fetch);
-                }
-            }
-            case Message.Fetched fetched -> {
-                Visit visit = visits.get(fetched.query());
-                if (visit != null) {
-                    visit.assignments.values().forEach(assignment -> assignment.receive(fetched));
                 }
             }
         }
@@ -105,7 +100,7 @@ public final class Worker {
         if (visit != null) {
             visit.assignments.values().forEach(TaskQueue::stop);
             visit.relays.values().forEach(Relay::stop);
-            visit.shuffleStore.close();
+
             visit.budget.close();
         }
     }
@@ -122,7 +117,8 @@ public final class Worker {
         TaskQueue assignment = assignment(job);
         if (assignment == null && definition.length > 0) {
             Visit visit = visit(job);
-            assignment = new TaskQueue(post, job, definition, segments, visit.budget.child(), visit.shuffleStore);
+            assignment = new TaskQueue(
+                    jobRegistry.fetchRequests(), job, definition, segments, visit.budget.child(), visit.shuffleStore);
             visit.assignments.put(job, assignment);
         }
         return assignment;

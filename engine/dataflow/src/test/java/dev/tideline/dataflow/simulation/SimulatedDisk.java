@@ -3,23 +3,30 @@ package dev.tideline.dataflow.simulation;
 import dev.tideline.columns.SpillFile;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** One node's spill files, in memory, and what can go wrong with them. */
 public final class SimulatedDisk {
-    private final List<Map<Long, byte[]>> files = new ArrayList<>();
+    /** Each has what was appended to it, by where that begins. */
+    private final List<TreeMap<Long, byte[]>> files = new ArrayList<>();
+
     private final Set<byte[]> damaged = new HashSet<>();
     private int damages;
     private long writtenBytes;
+    private long readBytes;
     private long damagedReads;
     private boolean full;
 
     public long writtenBytes() {
         return writtenBytes;
+    }
+
+    public long readBytes() {
+        return readBytes;
     }
 
     public long damagedReads() {
@@ -36,7 +43,7 @@ public final class SimulatedDisk {
 
     /** Flips a bit in everything that has been written so far. */
     public void damage() {
-        files.forEach(blocks -> blocks.replaceAll((position, bytes) -> {
+        files.forEach(writes -> writes.replaceAll((position, bytes) -> {
             byte[] changed = bytes.clone();
             changed[changed.length - 1] ^= (byte) (1 << damages % 8);
             damaged.add(changed);
@@ -50,27 +57,45 @@ public final class SimulatedDisk {
     }
 
     SpillFile newFile() {
-        Map<Long, byte[]> blocks = new HashMap<>();
-        files.add(blocks);
+        TreeMap<Long, byte[]> writes = new TreeMap<>();
+        files.add(writes);
         return new SpillFile() {
+            private long size;
+
             @Override
             public long append(byte[] bytes) throws IOException {
                 if (full) {
                     throw new IOException("the disk is full");
                 }
-                blocks.put(writtenBytes += bytes.length, bytes);
-                return writtenBytes;
+                writes.put(size, bytes);
+                size += bytes.length;
+                writtenBytes += bytes.length;
+                return size - bytes.length;
             }
 
             @Override
-            public byte[] read(long position, int length) {
-                damagedReads += damaged.contains(blocks.get(position)) ? 1 : 0;
-                return blocks.get(position);
+            public byte[] read(long position, int length) throws IOException {
+                byte[] bytes = new byte[length];
+                boolean anyDamage = false;
+                for (int at = 0; at < length; ) {
+                    Map.Entry<Long, byte[]> write = writes.floorEntry(position + at);
+                    if (write == null) {
+                        throw new IOException("the file has been deleted");
+                    }
+                    int offset = (int) (position + at - write.getKey());
+                    int count = Math.min(length - at, write.getValue().length - offset);
+                    System.arraycopy(write.getValue(), offset, bytes, at, count);
+                    anyDamage |= damaged.contains(write.getValue()) && offset + count == write.getValue().length;
+                    at += count;
+                }
+                damagedReads += anyDamage ? 1 : 0;
+                readBytes += length;
+                return bytes;
             }
 
             @Override
             public void delete() {
-                blocks.clear();
+                writes.clear();
             }
         };
     }

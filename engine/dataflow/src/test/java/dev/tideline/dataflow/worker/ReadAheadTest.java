@@ -20,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -41,7 +40,7 @@ class ReadAheadTest {
                             List.of(new SplitData.Morsel(
                                     1, 0, stripe * Chunk.MAX_ROWS, (stripe + 1) * Chunk.MAX_ROWS))),
                     false,
-                    Map.of()))
+                    null))
             .toList();
     private Path file;
     private ReadAhead readAhead;

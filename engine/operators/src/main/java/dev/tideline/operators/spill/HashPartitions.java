@@ -88,7 +88,7 @@ public final class HashPartitions implements AutoCloseable {
         if (buffered.isEmpty()) {
             return;
         }
-        byte[] piles = new byte[buffered.stream().mapToInt(Batch::size).sum()];
+        char[] piles = new char[buffered.stream().mapToInt(Batch::size).sum()];
         int[] starts = new int[COUNT + 1];
         // The rows of one task already agree in some bits of their hashes, which placed them in a bucket or partition.
         long salt = RowHash.mix(level + 1);
@@ -96,7 +96,7 @@ public final class HashPartitions implements AutoCloseable {
         for (Batch rows : buffered) {
             for (long hash : RowHash.of(rows.columns(keys), rows.size())) {
                 int pile = (int) (RowHash.mix(hash ^ salt) >>> Long.SIZE - BITS);
-                piles[at++] = (byte) pile;
+                piles[at++] = (char) pile;
                 starts[pile + 1]++;
             }
         }

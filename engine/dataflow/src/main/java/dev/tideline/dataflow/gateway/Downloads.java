@@ -1,0 +1,244 @@
+package dev.tideline.dataflow.gateway;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.spill.SpillLostException;
+import dev.tideline.dataflow.protocol.Errors;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.Readings;
+import dev.tideline.dataflow.protocol.Selection;
+import dev.tideline.dataflow.protocol.ShuffleInputs;
+import dev.tideline.dataflow.protocol.TaskOutput;
+import dev.tideline.dataflow.schedule.Stalls;
+import dev.tideline.dataflow.shuffle.Fetcher;
+import dev.tideline.dataflow.shuffle.TaskInput;
+import dev.tideline.operators.state.Room;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/**
+ * Gives the gateway a pass's rows, including those of pieces that were too large to be sent. Such a piece is fetched
+ * whole, to disk if need be, before any of its rows is used: if its holder were lost halfway, its rows would be made
+ * again in another order, and nobody could tell which had left. Then it is read back at the client's pace.
+ */
+final class Downloads {
+    private static final int AT_ONCE = 2;
+    private static final long MOST_BYTES_AT_ONCE = 1 << 20;
+
+    private final Query query;
+    private final Pass pass;
+    private final BiConsumer<TaskOutput, int[]> consumer;
+    private final ArrayDeque<Download> waiting = new ArrayDeque<>();
+    private int active;
+    private int unfinished;
+    private Runnable whenAllGiven = () -> {};
+
+    /** @param consumer gets only sent rows, in order, and the splits that they count with the last of them */
+    Downloads(Query query, Pass pass, BiConsumer<TaskOutput, int[]> consumer) {
+        this.query = query;
+        this.pass = pass;
+        this.consumer = consumer;
+    }
+
+    void accept(TaskOutput piece, int[] counted) {
+        if (piece.content() instanceof TaskOutput.Sent) {
+            consumer.accept(piece, counted);
+            return;
+        }
+        unfinished++;
+        download(piece, () -> {
+            consumer.accept(sent(piece.splits(), List.of()), counted);
+            if (--unfinished == 0) {
+                whenAllGiven.run();
+            }
+        });
+    }
+
+    /** Whether the workers are so far ahead that they should make no more for now. */
+    boolean isBehind() {
+        return waiting.size() >= query.nodeCount();
+    }
+
+    /** Call once no more pieces will come. */
+    void thenRun(Runnable whenDone) {
+        whenAllGiven = whenDone;
+        if (unfinished == 0) {
+            whenDone.run();
+        }
+    }
+
+    private void download(TaskOutput piece, Runnable whenGiven) {
+        waiting.add(new Download(piece, whenGiven));
+        startMore();
+    }
+
+    private void startMore() {
+        while (active < AT_ONCE && !waiting.isEmpty()) {
+            active++;
+            waiting.poll().fetch();
+        }
+    }
+
+    private static TaskOutput sent(int[] splits, List<Batch> batches) {
+        return new TaskOutput(splits, new TaskOutput.Sent(batches), Readings.NONE);
+    }
+
+    private final class Download implements Fetcher.Client, Stalls.Client {
+        private final TaskOutput piece;
+        private final Runnable whenGiven;
+        private Stalls stalls;
+        private TaskInput input;
+        private Fetcher fetcher;
+        private long givenRows;
+        private int remadeToGive;
+
+        Download(TaskOutput piece, Runnable whenGiven) {
+            this.piece = piece;
+            this.whenGiven = whenGiven;
+        }
+
+        void fetch() {
+            stalls = new Stalls(query.suspicion(), query.options().hedging(), this);
+            input = new TaskInput(
+                    query.host(),
+                    query.budget(),
+                    new Selection.All(),
+                    shuffled().keys(),
+                    1);
+            fetcher = new Fetcher(query.fetchRequests(), query.id(), input, this);
+            fetcher.need(shuffled().inputs());
+        }
+
+        @Override
+        public ShuffleInputs shuffled() {
+            return new ShuffleInputs(
+                    Map.of(Job.UNPLANNED, List.of(piece.held().located(0, false))), Map.of(Job.UNPLANNED, List.of()));
+        }
+
+        @Override
+        public long queryAgeNanos() {
+            return query.ageNanos();
+        }
+
+        @Override
+        public void stalled(List<Long> pieces, boolean gone) {
+            if (query.isOver()) {
+                stop();
+            } else {
+                stalls.report(pieces, gone);
+            }
+        }
+
+        @Override
+        public void unserved(List<Long> pieces, boolean lost) {
+            if (givenRows > 0 && !lost) {
+                return;
+            }
+            stop();
+            if (givenRows > 0) {
+                query.fail(new SqlException(
+                        SqlState.UNREACHABLE,
+                        "A large part of the result was damaged on the gateway's disk, and its other copy, on node %d, is lost. Rows already delivered are correct, but the result is incomplete. Run the query again."
+                                .formatted(piece.held().node())));
+                return;
+            }
+            remadeToGive = 1;
+            query.decide(() -> {
+                pass.redo(piece.splits(), piece.held().node(), lost, this::giveRemade, this::gaveRemade);
+                makeWay();
+            });
+        }
+
+        @Override
+        public void gaveUp() {
+            // The piece has just been reported as gone.
+        }
+
+        @Override
+        public void failed(Throwable failure) {
+            stop();
+            query.fail(Errors.forClient(query.id().toString(), failure));
+        }
+
+        @Override
+        public void fetched() {
+            stalls.stop();
+            giveLater(input.slices().getFirst().get(Job.UNPLANNED).iterator(), 0);
+        }
+
+        private void giveLater(Iterator<Batch> rows, long position) {
+            query.whenThereIsRoom(() -> {
+                try {
+                    give(rows, position);
+                } catch (SpillLostException damaged) {
+                    // The holder has the same rows in the same order.
+                    query.decide(() -> {
+                        stop();
+                        fetch();
+                    });
+                }
+            });
+        }
+
+        /** On the strand. Rows before {@link #givenRows} left before the gateway's copy was found damaged. */
+        private void give(Iterator<Batch> rows, long from) {
+            List<Batch> batches = new ArrayList<>();
+            long position = from;
+            for (long room = Math.min(query.sizes().mostBytesUnasked(), MOST_BYTES_AT_ONCE);
+                    room > 0 && rows.hasNext(); ) {
+                Batch batch = rows.next();
+                int given = Math.clamp(givenRows - position, 0, batch.size());
+                if (given < batch.size()) {
+                    batches.add(Batches.slice(batch, given, batch.size() - given));
+                }
+                position += batch.size();
+                room -= Batches.bytes(batch);
+            }
+            long end = position;
+            query.decide(() -> {
+                givenRows = Math.max(givenRows, end);
+                query.progressed();
+                consumer.accept(sent(Room.NO_INTS, batches), Room.NO_INTS);
+                if (end < piece.held().rows() && !pass.isRollCall()) {
+                    giveLater(rows, end);
+                } else {
+                    stop();
+                    whenGiven.run();
+                    makeWay();
+                }
+            });
+        }
+
+        private void giveRemade(TaskOutput part) {
+            if (part.content() instanceof TaskOutput.Sent) {
+                consumer.accept(part, Room.NO_INTS);
+            } else {
+                remadeToGive++;
+                download(part, this::gaveRemade);
+            }
+        }
+
+        private void gaveRemade() {
+            if (--remadeToGive == 0) {
+                whenGiven.run();
+            }
+        }
+
+        private void stop() {
+            stalls.stop();
+            fetcher.stop();
+            input.close();
+        }
+
+        private void makeWay() {
+            active--;
+            startMore();
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package dev.tideline.dataflow.protocol;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.spill.Spill;
+
+/** A batch on its way from a holder. One that was on disk travels as it was stored, and is decoded only for use. */
+public sealed interface Page {
+    /** Roughly what its rows take once they are decoded. */
+    long rowBytes();
+
+    long retainedBytes();
+
+    Batch rows();
+
+    record Plain(Batch rows) implements Page {
+        @Override
+        public long rowBytes() {
+            return Batches.rowBytes(rows);
+        }
+
+        @Override
+        public long retainedBytes() {
+            return Batches.bytes(rows);
+        }
+    }
+
+    record Encoded(byte[] bytes, long rowBytes) implements Page {
+        @Override
+        public long retainedBytes() {
+            return bytes.length;
+        }
+
+        @Override
+        public Batch rows() {
+            return Spill.decode(bytes);
+        }
+    }
+}

@@ -1,0 +1,317 @@
+package dev.tideline.dataflow.shuffle;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Message.Fetched.Part;
+import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.dataflow.protocol.TaskOutput.Location;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Fills one {@link TaskInput} from the nodes that hold its rows. Each holder is asked for a bounded amount at a time,
+ * and for no more while the input is busy with the disk. If a holder is slow, the gateway has its pieces made again
+ * elsewhere and sends a new list; what has arrived from the others is kept. Lives on the control thread.
+ */
+public final class Fetcher {
+    public interface Client {
+        void fetched();
+
+        /** These pieces are late, or else {@code gone}. */
+        void stalled(List<Long> pieces, boolean gone);
+
+        /** Since the given time, this holder has kept the fetch waiting far longer than the others did. */
+        default void lagged(int holder, long since) {}
+
+        /** Nothing has come for long. Perhaps only this node cannot reach the holders. */
+        void gaveUp();
+
+        void failed(Throwable failure);
+    }
+
+    static final long MOST_MESSAGE_BYTES = 1 << 20;
+
+    private static final long FIRST_PATIENCE = 8 * MILLISECOND;
+    private static final long GIVE_UP = 3 * SECOND;
+    private static final int FEW_HOLDERS = 2;
+    private static final long ASK_AGAIN = 250 * MILLISECOND;
+    private static final int LAGGING_TIMES_USUAL = 3;
+
+    private record Key(int input, long id) {}
+
+    /** How far one location has been read. */
+    private static final class Transfer {
+        final TaskInput.Source source;
+        Location location;
+        long cursor;
+        boolean asked;
+        boolean dropped;
+
+        Transfer(int input) {
+            this.source = new TaskInput.Source(input);
+        }
+    }
+
+    private record Request(int holder, Message.Fetch message, List<Transfer> transfers, long sentAt) {}
+
+    private final FetchRequests requests;
+    private final Host host;
+    private final QueryId query;
+    private final TaskInput input;
+    private final Client client;
+    private final Map<Key, Transfer> transfers = new LinkedHashMap<>();
+    private final List<Request> open = new ArrayList<>();
+
+    /** How long each holder took over its first answer. */
+    private final Map<Integer, Long> firstLatency = new HashMap<>();
+
+    private Map<Integer, List<Location>> needed;
+    private int holders;
+    private long waited;
+    private long lastArrivalAt;
+    private boolean storing;
+    private boolean mustStartOver;
+    private boolean over;
+
+    public Fetcher(FetchRequests requests, QueryId query, TaskInput input, Client client) {
+        this.requests = requests;
+        this.host = requests.post().host();
+        this.query = query;
+        this.input = input;
+        this.client = client;
+    }
+
+    /** Starts, or carries on with a new list of the pieces that make up each input. */
+    public void need(Map<Integer, List<Location>> locations) {
+        if (needed == null) {
+            checkAfter(FIRST_PATIENCE);
+        }
+        needed = locations;
+        Map<Key, Transfer> replaced = new LinkedHashMap<>(transfers);
+        transfers.clear();
+        locations.forEach((number, all) -> all.forEach(location -> {
+            Key key = new Key(number, location.id());
+            Transfer known = replaced.remove(key);
+            Transfer transfer = known == null ? new Transfer(number) : known;
+            transfer.location = location;
+            transfers.put(key, transfer);
+        }));
+        for (Transfer transfer : replaced.values()) {
+            transfer.dropped = true;
+            mustStartOver |= !input.remove(transfer.source);
+        }
+        for (Request request : List.copyOf(open)) {
+            if (request.transfers().stream().allMatch(transfer -> transfer.dropped)) {
+                requests.forget(request.message());
+                open.remove(request);
+            }
+        }
+        holders = holdersOf(transfers.values());
+        advance();
+    }
+
+    public void stop() {
+        over = true;
+        open.forEach(request -> requests.forget(request.message()));
+        open.clear();
+    }
+
+    private void advance() {
+        if (over || storing) {
+            return;
+        }
+        if (mustStartOver) {
+            mustStartOver = false;
+            transfers.values().forEach(transfer -> transfer.dropped = true);
+            transfers.clear();
+            input.clear();
+            need(needed);
+        } else if (input.isBufferFull()) {
+            store();
+        } else if (transfers.values().stream().allMatch(transfer -> transfer.cursor == Part.END)) {
+            stop();
+            client.fetched();
+        } else {
+            ask();
+        }
+    }
+
+    private void ask() {
+        Map<Integer, List<Transfer>> byHolder = new TreeMap<>();
+        for (Transfer transfer : transfers.values()) {
+            if (!transfer.asked && transfer.cursor >= 0) {
+                transfer.asked = true;
+                byHolder.computeIfAbsent(transfer.location.node(), _ -> new ArrayList<>())
+                        .add(transfer);
+            }
+        }
+        long mostBytes = Math.clamp(input.mostBufferedBytes() / 2 / holders, 1, MOST_MESSAGE_BYTES);
+        byHolder.forEach((holder, its) -> {
+            List<Message.Fetch.Range> ranges = its.stream()
+                    .map(each -> new Message.Fetch.Range(each.location.id(), each.location.pieces(), each.cursor))
+                    .toList();
+            Request request = new Request(
+                    holder,
+                    new Message.Fetch(query, host.random(), input.selection(), ranges, mostBytes),
+                    its,
+                    host.nanos());
+            open.add(request);
+            send(request);
+        });
+    }
+
+    private void send(Request request) {
+        requests.send(request.holder(), request.message(), answer -> {
+            try {
+                receive(request, answer.parts());
+            } catch (SqlException noRoom) {
+                fail(noRoom);
+            }
+        });
+    }
+
+    private void receive(Request request, List<Part> parts) {
+        noteIfLagging(request);
+        open.removeIf(other -> other == request);
+        firstLatency.putIfAbsent(request.holder(), host.nanos() - request.sentAt());
+        request.transfers().forEach(transfer -> transfer.asked = false);
+        List<Long> gone = new ArrayList<>();
+        for (int index = 0; index < parts.size(); index++) {
+            Transfer transfer = request.transfers().get(index);
+            if (transfer.dropped) {
+                continue;
+            }
+            transfer.cursor = parts.get(index).cursor();
+            if (transfer.cursor == Part.GONE) {
+                gone.add(transfer.location.id());
+            } else {
+                input.add(transfer.source, parts.get(index).pages());
+                lastArrivalAt = waited;
+            }
+        }
+        if (!gone.isEmpty()) {
+            client.stalled(gone, true);
+        }
+        advance();
+    }
+
+    private void store() {
+        storing = true;
+        Runnable work = input.takeBuffer();
+        host.read(() -> {
+            try {
+                work.run();
+                host.control(() -> {
+                    storing = false;
+                    advance();
+                });
+            } catch (RuntimeException | Error failure) {
+                host.control(() -> fail(failure));
+            }
+        });
+    }
+
+    private void fail(Throwable failure) {
+        if (!over) {
+            stop();
+            client.failed(failure);
+        }
+    }
+
+    /** A holder is judged by its peers: if most are late, it is more likely this node that is slow. */
+    private void noteIfLagging(Request request) {
+        if (firstLatency.size() * 2 < holders
+                || open.size() > Math.max(1, holders / 4)
+                || request.holder() == host.self()) {
+            return;
+        }
+        long[] others = firstLatency.entrySet().stream()
+                .filter(entry -> entry.getKey() != request.holder())
+                .mapToLong(Map.Entry::getValue)
+                .sorted()
+                .toArray();
+        if (others.length > 0) {
+            client.lagged(request.holder(), request.sentAt() + LAGGING_TIMES_USUAL * others[others.length / 2]);
+        }
+    }
+
+    private void checkAfter(long delay) {
+        host.controlAfter(delay, () -> check(delay));
+    }
+
+    private void check(long delay) {
+        if (over) {
+            return;
+        }
+        waited += delay;
+        List<Transfer> outstanding = transfers.values().stream()
+                .filter(transfer -> transfer.cursor != Part.END)
+                .toList();
+        if (storing
+                || outstanding.stream().allMatch(transfer -> transfer.location.beingRemade())
+                        && waited - lastArrivalAt > GIVE_UP) {
+            lastArrivalAt = waited;
+        }
+        if (waited - lastArrivalAt > GIVE_UP) {
+            // If the holders are few, perhaps only the gateway can reach them.
+            stop();
+            if (holdersOf(outstanding) <= FEW_HOLDERS) {
+                report(outstanding, true);
+            }
+            client.gaveUp();
+            return;
+        }
+        if (!storing) {
+            open.forEach(this::noteIfLagging);
+            report(
+                    outstanding.stream()
+                            .filter(transfer -> transfer.cursor == Part.GONE)
+                            .toList(),
+                    true);
+            if (2 * outstanding.size() <= transfers.size() || waited > 4 * FIRST_PATIENCE) {
+                report(unanswered(), false);
+            }
+        }
+        // While answers keep coming the rest are probably on their way, and a second copy would only take room.
+        if (!over && delay >= ASK_AGAIN && waited - lastArrivalAt > ASK_AGAIN) {
+            open.forEach(this::send);
+        }
+        checkAfter(Math.min(waited, ASK_AGAIN));
+    }
+
+    /** Those whose holders have had time to answer. A long transfer that is making headway is not stalled. */
+    private List<Transfer> unanswered() {
+        return open.stream()
+                .filter(request -> host.nanos() - request.sentAt() >= FIRST_PATIENCE / 2)
+                .flatMap(request -> request.transfers().stream())
+                .filter(transfer -> !transfer.dropped)
+                .toList();
+    }
+
+    private void report(List<Transfer> late, boolean gone) {
+        if (!late.isEmpty()) {
+            client.stalled(
+                    late.stream()
+                            .map(transfer -> transfer.location.id())
+                            .distinct()
+                            .toList(),
+                    gone);
+        }
+    }
+
+    private static int holdersOf(Collection<Transfer> some) {
+        return (int) some.stream()
+                .mapToInt(transfer -> transfer.location.node())
+                .distinct()
+                .count();
+    }
+}

@@ -1,0 +1,120 @@
+package dev.tideline.dataflow.shuffle;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.RadixPartitioner;
+import dev.tideline.columns.RowHash;
+import dev.tideline.dataflow.protocol.Selection;
+import dev.tideline.dataflow.protocol.SplitData.Buckets;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Rows in the order of their keys' hashes, so that a range of hashes is a range of rows. The buckets cover only the
+ * hashes that occur, and their width is a power of two, so the cuts of different runs coincide.
+ *
+ * @param shift a row's bucket is its hash's position, shifted right by this
+ * @param starts bucket {@code first + n} begins at row {@code starts[n]}
+ * @param pageShift likewise for pages, each of which has whole buckets
+ */
+record HashIndex(List<Integer> keys, int shift, int first, int[] starts, int pageShift) implements RowIndex {
+    static final int MOST_BUCKETS = 1 << 16;
+
+    /** @param leastPageRows buckets with fewer rows than this, on average, share a page */
+    static Indexed of(List<Batch> batches, List<Integer> keys, int mostBuckets, int leastPageRows) {
+        int[] positions =
+                new int[Math.toIntExact(batches.stream().mapToLong(Batch::size).sum())];
+        int least = Integer.MAX_VALUE;
+        int greatest = 0;
+        int rows = 0;
+        for (Batch batch : batches) {
+            for (long hash : RowHash.of(batch.columns(keys), batch.size())) {
+                int position = Buckets.position(hash);
+                positions[rows++] = position;
+                least = Math.min(least, position);
+                greatest = Math.max(greatest, position);
+            }
+        }
+        int shift = shiftFor(least, greatest, mostBuckets);
+        int first = least >> shift;
+        int[] starts = new int[(greatest >> shift) - first + 2];
+        char[] buckets = new char[rows];
+        for (int row = 0; row < rows; row++) {
+            int bucket = (positions[row] >> shift) - first;
+            buckets[row] = (char) bucket;
+            starts[bucket + 1]++;
+        }
+        for (int bucket = 1; bucket < starts.length; bucket++) {
+            starts[bucket] += starts[bucket - 1];
+        }
+        int pageShift = leastPageRows == 0
+                ? shift
+                : Math.max(shift, shiftFor(least, greatest, Math.max(1, rows / leastPageRows)));
+        return new Indexed(
+                new RadixPartitioner(buckets, starts).deal(batches),
+                new HashIndex(keys, shift, first, starts, pageShift));
+    }
+
+    /** The narrowest buckets of which so many reach from the least position to the greatest. */
+    static int shiftFor(int least, int greatest, int buckets) {
+        int shift = 0;
+        while ((greatest >> shift) - (least >> shift) >= buckets) {
+            shift++;
+        }
+        return shift;
+    }
+
+    /** A bucket that an end of the range cuts through is filtered. */
+    @Override
+    public List<Span> find(Selection selection) {
+        Selection.Hashes range = (Selection.Hashes) selection;
+        int width = 1 << shift;
+        int from = rowAt(range.from());
+        int to = rowAt(range.to() + width - 1);
+        int wholeFrom = rowAt(range.from() + width - 1);
+        int wholeTo = Math.max(wholeFrom, rowAt(range.to()));
+        UnaryOperator<Batch> filter = rows -> within(rows, range);
+        return List.of(
+                new Span(from, wholeFrom, filter), new Span(wholeFrom, wholeTo, null), new Span(wholeTo, to, filter));
+    }
+
+    @Override
+    public int[] boundaries() {
+        int last = first + starts.length - 2;
+        return IntStream.rangeClosed(first >> pageShift - shift, (last >> pageShift - shift) + 1)
+                .map(page -> rowAt(page << pageShift))
+                .distinct()
+                .toArray();
+    }
+
+    @Override
+    public long retainedBytes() {
+        return (long) Integer.BYTES * starts.length;
+    }
+
+    /** Exact if both ends lie between buckets. */
+    int rowsIn(int fromPosition, int toPosition) {
+        return rowAt(toPosition) - rowAt(fromPosition);
+    }
+
+    /** All hashes can be read in two to the power of this many equal ranges, and no page twice. */
+    int grain() {
+        return Buckets.POSITION_BITS - pageShift;
+    }
+
+    private int rowAt(int position) {
+        return starts[Math.clamp((position >> shift) - first, 0, starts.length - 1)];
+    }
+
+    private Batch within(Batch rows, Selection.Hashes range) {
+        long[] hashes = RowHash.of(rows.columns(keys), rows.size());
+        int[] chosen = new int[rows.size()];
+        int count = 0;
+        for (int row = 0; row < rows.size(); row++) {
+            int position = Buckets.position(hashes[row]);
+            chosen[count] = row;
+            count += position >= range.from() && position < range.to() ? 1 : 0;
+        }
+        return rows.gather(chosen, count);
+    }
+}

@@ -1,0 +1,47 @@
+package dev.tideline.dataflow.shuffle;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.dataflow.protocol.Selection;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Finds selected rows among those of one run. It deals in row numbers, and knows nothing of where rows are stored. */
+interface RowIndex {
+    /** Rows in the order that their index needs. */
+    record Indexed(Batch rows, RowIndex index) {}
+
+    /** @param filter picks the selected rows, or is null if all are */
+    record Span(int from, int to, UnaryOperator<Batch> filter) {}
+
+    /** In rising order. */
+    List<Span> find(Selection selection);
+
+    /** The rows at which selections are likely to begin, from zero up, and then the number of rows. Pages break there. */
+    int[] boundaries();
+
+    long retainedBytes();
+
+    /** For rows that are read whole, in the order in which they were made. */
+    record InOrder(int rows) implements RowIndex {
+        static Indexed of(List<Batch> batches) {
+            Batch rows = Batches.concatenate(batches);
+            return new Indexed(rows, new InOrder(rows.size()));
+        }
+
+        @Override
+        public List<Span> find(Selection selection) {
+            return List.of(new Span(0, rows, null));
+        }
+
+        @Override
+        public int[] boundaries() {
+            return new int[] {0, rows};
+        }
+
+        @Override
+        public long retainedBytes() {
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tideline.dataflow.shuffle;
+
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.RevocableMemory;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.spill.Spill;
+import dev.tideline.dataflow.host.Host;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps runs in memory while there is room, and on disk beyond that or when the memory is revoked. Closing the budget
+ * frees both. Thread-safe.
+ */
+final class RunStore {
+    private static final Logger LOG = LoggerFactory.getLogger(RunStore.class);
+    private static final long MOST_PAGE_BYTES = 256 << 10;
+    private static final long LEAST_PAGE_BYTES = 1 << 10;
+
+    private final MemoryBudget budget;
+    private final long mostMemoryBytes;
+    private final long mostPageBytes;
+    private final Spill file;
+
+    // Guarded by this.
+    private final RevocableMemory memory;
+    private final Set<Run> inMemory = new LinkedHashSet<>();
+
+    RunStore(Host host, MemoryBudget budget, long mostMemoryBytes) {
+        this.budget = budget;
+        this.mostMemoryBytes = mostMemoryBytes;
+        this.mostPageBytes = Math.clamp(host.sizes().memory().mostDraftBytes() / 16, LEAST_PAGE_BYTES, MOST_PAGE_BYTES);
+        this.file = new Spill(budget);
+        this.memory = budget.revocable(() -> host.read(this::evict));
+    }
+
+    /** May wait for the disk. Throws if there is room neither there nor in memory. */
+    Run add(RowIndex.Indexed rows) {
+        Run run = new Run(rows, mostPageBytes);
+        budget.reserve(run.index().retainedBytes());
+        if (!tryToKeep(run) && !tryToWrite(run)) {
+            try {
+                budget.reserve(run.bytes());
+            } catch (SqlException noRoom) {
+                throw explain(noRoom);
+            }
+        }
+        return run;
+    }
+
+    /** Nobody will read this run. Its part of the file stays until the end. */
+    synchronized void drop(Run run) {
+        if (inMemory.remove(run)) {
+            memory.resize(memory.bytes() - run.bytes());
+        }
+    }
+
+    SqlException explain(SqlException error) {
+        return file.explain(error);
+    }
+
+    private synchronized boolean tryToKeep(Run run) {
+        long bytes = memory.bytes() + run.bytes();
+        return bytes <= mostMemoryBytes && !budget.isTight() && memory.tryResize(bytes) && inMemory.add(run);
+    }
+
+    private boolean tryToWrite(Run run) {
+        try {
+            budget.reserve(run.moveTo(file));
+            return true;
+        } catch (IOException failure) {
+            LOG.debug("Rows stay in memory, if they fit, since {}", failure.getMessage());
+            return false;
+        }
+    }
+
+    /** Whoever adds a run meanwhile waits, which is as it should be while memory is short. */
+    private synchronized void evict() {
+        try {
+            long bytes = memory.bytes();
+            for (Iterator<Run> runs = inMemory.iterator(); runs.hasNext(); ) {
+                Run run = runs.next();
+                if (run.isOnDisk() || tryToWrite(run)) {
+                    runs.remove();
+                    bytes -= run.bytes();
+                }
+            }
+            if (bytes < memory.bytes()) {
+                memory.resize(bytes);
+            }
+        } catch (SqlException noRoom) {
+            LOG.debug("Rows stay in memory, since {}", noRoom.getMessage());
+        }
+    }
+}

@@ -1,0 +1,204 @@
+package dev.tideline.dataflow.shuffle;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.RevocableMemory;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.Page;
+import dev.tideline.dataflow.protocol.Selection;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * What has been fetched for one split. It stays as it arrived if it is small. Otherwise it becomes runs on
+ * disk, and hashed rows are cut once more, so that they can be taken a slice at a time.
+ *
+ * <p>One thread at a time may use it, except that {@link #takeBuffer}'s work runs beside the fetching.
+ */
+public final class TaskInput implements AutoCloseable {
+    /** The rows of one location. */
+    static final class Source {
+        final int input;
+        private List<Page> pages = new ArrayList<>();
+        private boolean inRuns;
+
+        Source(int input) {
+            this.input = input;
+        }
+    }
+
+    private static final int BUCKETS_PER_SLICE = 4;
+    private static final int LEAST_BUCKETS = 16;
+
+    private final Host host;
+    private final MemoryBudget parent;
+    private final Selection selection;
+    private final Map<Integer, List<Integer>> keys;
+    private final int buckets;
+    private final long sliceBytes;
+    private final long mostBufferedBytes;
+    private final Set<Source> sources = new LinkedHashSet<>();
+    private final Map<Integer, List<Run>> runs = new TreeMap<>();
+    private MemoryBudget budget;
+    private RevocableMemory buffer;
+    private boolean refusedMemory;
+    private RunStore store;
+    private long bufferedBytes;
+
+    /**
+     * @param keys has an entry for each input
+     * @param slices about how many there will be
+     */
+    public TaskInput(
+            Host host, MemoryBudget parent, Selection selection, Map<Integer, List<Integer>> keys, int slices) {
+        this.host = host;
+        this.parent = parent;
+        this.selection = selection;
+        this.keys = keys;
+        this.buckets = Math.clamp((long) BUCKETS_PER_SLICE * slices, LEAST_BUCKETS, HashIndex.MOST_BUCKETS);
+        this.sliceBytes = host.sizes().memory().mostReducerBytes();
+        this.mostBufferedBytes = Math.max(2 * sliceBytes, host.sizes().memory().mostDraftBytes() / 2);
+        this.budget = parent.child();
+        this.buffer = budget.revocable();
+    }
+
+    /**
+     * Each slice has every input, and all rows of the keys that it has. They may be read any number of times. Call when
+     * all has arrived, on a thread that may wait for the disk.
+     */
+    public List<Map<Integer, Iterable<Batch>>> slices() {
+        if (!(selection instanceof Selection.Hashes range) || runs.isEmpty() && bufferedBytes <= 2 * sliceBytes) {
+            return List.of(select(selection));
+        }
+        takeBuffer().run();
+        List<Map<Integer, Iterable<Batch>>> slices = new ArrayList<>();
+        int width = 1 << HashIndex.shiftFor(range.from(), range.to() - 1, buckets);
+        int from = range.from();
+        long bytes = 0;
+        for (int at = from, next; at < range.to(); at = next) {
+            next = Math.min(range.to(), (at / width + 1) * width);
+            long more = bytesIn(new Selection.Hashes(at, next));
+            if (bytes > 0 && more > 0 && bytes + more > sliceBytes) {
+                slices.add(select(new Selection.Hashes(from, at)));
+                from = at;
+                bytes = 0;
+            }
+            bytes += more;
+        }
+        slices.add(select(new Selection.Hashes(from, range.to())));
+        return slices;
+    }
+
+    @Override
+    public void close() {
+        budget.close();
+    }
+
+    Selection selection() {
+        return selection;
+    }
+
+    long mostBufferedBytes() {
+        return mostBufferedBytes;
+    }
+
+    void add(Source source, List<Page> pages) {
+        long bytes = buffer.bytes() + retainedBytes(pages);
+        if (!buffer.tryResize(bytes)) {
+            refusedMemory = true;
+            buffer.resize(bytes);
+        }
+        sources.add(source);
+        source.pages.addAll(pages);
+        bufferedBytes += rowBytes(pages);
+    }
+
+    /** Takes a source's rows out again. Returns false if they have been mixed with others, so that only {@link #clear} can. */
+    boolean remove(Source source) {
+        if (!source.inRuns && sources.remove(source)) {
+            buffer.resize(buffer.bytes() - retainedBytes(source.pages));
+            bufferedBytes -= rowBytes(source.pages);
+        }
+        return !source.inRuns;
+    }
+
+    /** Call only while no buffer is being stored. */
+    void clear() {
+        budget.close();
+        budget = parent.child();
+        buffer = budget.revocable();
+        store = null;
+        sources.clear();
+        runs.clear();
+        bufferedBytes = 0;
+    }
+
+    boolean isBufferFull() {
+        return refusedMemory || bufferedBytes > mostBufferedBytes;
+    }
+
+    /** Empties the buffer, and returns the work of storing what was in it, which may wait for the disk. */
+    Runnable takeBuffer() {
+        Map<Integer, List<Page>> taken = new TreeMap<>();
+        for (Source source : sources) {
+            if (!source.pages.isEmpty()) {
+                taken.computeIfAbsent(source.input, _ -> new ArrayList<>()).addAll(source.pages);
+                source.pages = new ArrayList<>();
+                source.inRuns = true;
+            }
+        }
+        bufferedBytes = 0;
+        refusedMemory = false;
+        RevocableMemory memory = buffer;
+        buffer = budget.revocable();
+        store = store != null ? store : new RunStore(host, budget, 0);
+        return () -> taken.forEach((input, pages) -> {
+            long bytes = retainedBytes(pages);
+            RowIndex.Indexed indexed = indexed(input, pages);
+            memory.resize(memory.bytes() - bytes);
+            runs.computeIfAbsent(input, _ -> new ArrayList<>()).add(store.add(indexed));
+        });
+    }
+
+    private RowIndex.Indexed indexed(int input, List<Page> pages) {
+        List<Batch> batches = pages.stream().map(Page::rows).toList();
+        pages.clear();
+        return selection instanceof Selection.Hashes
+                ? HashIndex.of(batches, keys.get(input), buckets, 0)
+                : RowIndex.InOrder.of(batches);
+    }
+
+    private long bytesIn(Selection part) {
+        return runs.values().stream()
+                .flatMap(List::stream)
+                .mapToLong(run -> run.bytesIn(part))
+                .sum();
+    }
+
+    private Map<Integer, Iterable<Batch>> select(Selection part) {
+        Map<Integer, Iterable<Batch>> inputs = new TreeMap<>();
+        for (int input : keys.keySet()) {
+            List<Page> buffered = sources.stream()
+                    .filter(source -> source.input == input)
+                    .flatMap(source -> source.pages.stream())
+                    .toList();
+            inputs.put(
+                    input,
+                    new RunReader(runs.getOrDefault(input, List.of()), part)
+                            .followedBy(buffered, Math.min(budget.workingBytes(), Fetcher.MOST_MESSAGE_BYTES)));
+        }
+        return inputs;
+    }
+
+    private static long rowBytes(List<Page> pages) {
+        return pages.stream().mapToLong(Page::rowBytes).sum();
+    }
+
+    private static long retainedBytes(List<Page> pages) {
+        return pages.stream().mapToLong(Page::retainedBytes).sum();
+    }
+}
