@@ -30,7 +30,7 @@ final class FaultTargets {
 
     static void steps(LargeStudy study, TargetRow row) throws Exception {
         for (Template.Instance query : study.heavy()) {
-            Measurement healthy = study.baseline(query).median();
+            Measurement healthy = study.yardstick(query);
             if (row.accept(healthy)) {
                 row.accept(study.run("failing", LargeStudy.FAILING, query, Mishap.Kind.NONE, 0));
                 row.accept(study.run("slow", LargeStudy.HEALTHY, query, Mishap.Kind.SLOW, 0));
