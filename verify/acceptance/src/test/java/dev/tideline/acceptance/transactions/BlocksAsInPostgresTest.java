@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.acceptance.SharedCluster;
 import dev.tideline.acceptance.sql.Postgres;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.Test;
 /** The same messages go to PostgreSQL and to Tideline, and the same tags, rows, codes and statuses must come back. */
 class BlocksAsInPostgresTest extends SharedCluster {
     private static final int RANDOM_MESSAGES = Integer.getInteger("messages", 600);
+
+    private static final String DROP_ALL = "DROP TABLE IF EXISTS blocks, blocks_t1, blocks_t2 CASCADE";
 
     /** A second session reads after each message. It names only the table that is never dropped, so nothing locks. */
     private static final String LOOK = "SELECT count(*), sum(x) FROM blocks";
@@ -92,8 +95,9 @@ class BlocksAsInPostgresTest extends SharedCluster {
     }
 
     @AfterAll
-    static void stopPostgres() {
+    static void stopPostgres() throws SQLException {
         postgres.close();
+        CLUSTER.execute(0, DROP_ALL);
     }
 
     @BeforeEach
@@ -102,7 +106,7 @@ class BlocksAsInPostgresTest extends SharedCluster {
             ours.add(new WireSession(CLUSTER.url(node)));
             theirs.add(new WireSession(postgres.url()));
         }
-        play("DROP TABLE IF EXISTS blocks, blocks_t1, blocks_t2 CASCADE; CREATE TABLE blocks (x INTEGER NOT NULL)");
+        play(DROP_ALL + "; CREATE TABLE blocks (x INTEGER NOT NULL)");
     }
 
     @AfterEach

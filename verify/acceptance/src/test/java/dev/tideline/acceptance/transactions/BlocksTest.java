@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.acceptance.SharedCluster;
 import dev.tideline.cli.client.Connections;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,17 +26,21 @@ class BlocksTest extends SharedCluster {
         first = new WireSession(CLUSTER.url(0));
         second = new WireSession(CLUSTER.url(1));
         assertThat(first.query("""
-                DROP TABLE IF EXISTS tx_a, tx_b, tx_new, tx_witness CASCADE; DROP VIEW IF EXISTS tx_view;
-                DROP USER IF EXISTS tx_user; CREATE USER tx_user;
+                CREATE USER tx_user;
                 CREATE TABLE tx_a (x INTEGER) PARTITION BY HASH (x) PARTITIONS 4; CREATE TABLE tx_b (x INTEGER);
                 CREATE TABLE tx_witness (x INTEGER); CREATE VIEW tx_view AS SELECT 1 AS x
                 """)).doesNotContain("error");
     }
 
     @AfterEach
-    void disconnect() throws IOException {
+    void disconnect() throws IOException, SQLException {
         first.close();
         second.close();
+        CLUSTER.execute(
+                0,
+                "DROP VIEW IF EXISTS tx_view",
+                "DROP TABLE IF EXISTS tx_a, tx_b, tx_new, tx_witness",
+                "DROP USER tx_user");
     }
 
     @ParameterizedTest

@@ -44,6 +44,7 @@ class SparkWriterTest extends SharedCluster {
         assertThat(spark.output()).contains("the first attempt fails");
         assertThat(CLUSTER.query(0, "SELECT count(*), count(DISTINCT id) FROM from_spark"))
                 .containsExactly("10000|10000");
+        CLUSTER.execute(0, "DROP TABLE from_spark");
     }
 
     /** Spark is kept off the tests' own class path, where its libraries would displace ours. */
