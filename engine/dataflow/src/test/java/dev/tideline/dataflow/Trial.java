@@ -34,11 +34,21 @@ final class Trial {
     static final Sizes BROADCAST = new Sizes(20, 1000, 1000, 0, 0, 1 << 20, 20, 1 << 16, Memory.USUAL);
     private static final int WORKERS = 5;
 
-    final Dataset dataset = new Dataset();
+    final Dataset dataset;
+ private final long seed;
     private Snapshot snapshot;
     SimulatedCluster cluster;
 
-    Trial table(String name, int rows, int partitions) {
+    Trial() {
+ this(new Dataset(), 1);
+}
+
+Trial(Dataset dataset, long seed) {
+ this.dataset = dataset;
+ this.seed = seed;
+}
+
+ Trial table(String name, int rows, int partitions) {
         return table(name, rows, partitions, rows);
     }
 
@@ -72,7 +82,7 @@ final class Trial {
 
     Trial on(Sizes sizes, int nodes, long memoryBytes, Function<Segment, List<Integer>> replicas) {
         snapshot = dataset.place(replicas);
-        cluster = new SimulatedCluster(1, nodes, dataset, snapshot, sizes, Network.RELIABLE, memoryBytes);
+        cluster = new SimulatedCluster(seed, nodes, dataset, snapshot, sizes, Network.RELIABLE, memoryBytes);
         return this;
     }
 

@@ -33,6 +33,7 @@ public final class SimulatedCluster {
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::time).thenComparingLong(Event::order));
     boolean someCatalogsLag = true;
+ Costs costs;
     private long now;
     private long eventCount;
     private long messageCount;
@@ -73,6 +74,12 @@ public final class SimulatedCluster {
 
     public void letEveryCatalogCatchUp() {
         someCatalogsLag = false;
+    }
+
+    /** Call before the first query. */
+    public void charge(Costs model) {
+        costs = model;
+        nodes.forEach(SimulatedNode::restart);
     }
 
     public long now() {

@@ -14,6 +14,8 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.List;
+import java.util.ArrayList;
 
 /** One machine, and the faults that it can suffer. */
 public final class SimulatedNode {
@@ -29,6 +31,7 @@ public final class SimulatedNode {
     private long deafUntil;
     private int slowness = 1;
     private boolean diskLost;
+ private long busyNanos;
     private Traffic traffic = new Traffic();
 
     SimulatedNode(SimulatedCluster cluster, int number, int cores) {
@@ -51,6 +54,11 @@ public final class SimulatedNode {
         Traffic past = traffic;
         traffic = new Traffic();
         return past;
+    }
+
+    /** How long its cores have worked, under {@link Costs}. */
+    public long busyNanos() {
+        return busyNanos;
     }
 
     public SimulatedDisk spills() {
@@ -113,6 +121,7 @@ public final class SimulatedNode {
         Process sender = from.process;
         if (receiver != null) {
             traffic.count(from.number, message);
+ receiver.owedNanos += cluster.costs == null ? 0 : message.length * cluster.costs.nanosPerByteReceived();
             receiver.control(() -> receiver.engine.receive(from.number, message));
         } else if (sender != null && number % 2 == 0) {
             // A killed process refuses connections; a machine without power says nothing.
@@ -127,6 +136,11 @@ public final class SimulatedNode {
         private final ArrayDeque<Runnable> due = new ArrayDeque<>();
         private int busyCores;
 
+        // Only under Costs.
+        private long owedNanos;
+        private long sendingUntil;
+        private List<Runnable> effectsOfTask;
+
         @Override
         public int self() {
             return number;
@@ -139,7 +153,7 @@ public final class SimulatedNode {
 
         @Override
         public int cores() {
-            return cores;
+ return cluster.costs == null ? cores : cluster.costs.cores();
         }
 
         @Override
@@ -160,12 +174,16 @@ public final class SimulatedNode {
         @Override
         public void send(int node, byte[] message) {
             traffic.count(node, message);
-            cluster.transmit(SimulatedNode.this, node, message);
+            if (cluster.costs == null) {
+                cluster.transmit(SimulatedNode.this, node, message);
+            } else {
+                afterTask(() -> sendAtCost(node, message));
+            }
         }
 
         @Override
         public void control(Runnable task) {
-            controlAfter(0, task);
+            afterTask(() -> controlAfter(0, task));
         }
 
         @Override
@@ -178,19 +196,27 @@ public final class SimulatedNode {
 
         @Override
         public void compute(Runnable task) {
-            waiting.addLast(task);
-            useFreeCores();
+            afterTask(() -> {
+waiting.addLast(task);
+ useFreeCores();
+});
         }
 
         @Override
         public void computeFirst(Runnable task) {
-            waiting.addFirst(task);
-            useFreeCores();
+            afterTask(() -> {
+waiting.addFirst(task);
+ useFreeCores();
+});
         }
 
         @Override
         public void read(Runnable task) {
-            compute(task);
+ if (cluster.costs == null) {
+ compute(task);
+} else {
+ control(task);
+}
         }
 
         @Override
@@ -223,10 +249,14 @@ public final class SimulatedNode {
         }
 
         private void useFreeCores() {
-            while (busyCores < cores && !waiting.isEmpty()) {
+            while (busyCores < cores() && !waiting.isEmpty()) {
                 Runnable task = waiting.poll();
                 busyCores++;
-                controlAfter(slowness * cluster.random.nextLong(MILLISECOND / 2, MILLISECOND), () -> {
+ if (cluster.costs != null) {
+ control(() -> runAtCost(task));
+ continue;
+}
+ controlAfter(slowness * cluster.random.nextLong(MILLISECOND / 2, MILLISECOND), () -> {
                     task.run();
                     busyCores--;
                     useFreeCores();
@@ -234,7 +264,50 @@ public final class SimulatedNode {
             }
         }
 
+        /** The task runs at once, to learn what it costs, but nobody sees its effects until that time has passed. */
+        private void runAtCost(Runnable task) {
+            List<Runnable> effects = new ArrayList<>();
+            effectsOfTask = effects;
+            task.run();
+            effectsOfTask = null;
+            long nanos = owedNanos + MILLISECOND / 20;
+            owedNanos = 0;
+            busyNanos += nanos;
+            work(nanos, () -> {
+                effects.forEach(Runnable::run);
+                busyCores--;
+                useFreeCores();
+            });
+        }
+
+        /** In steps, so that a node may turn slow in the middle of a task. */
+        private void work(long nanos, Runnable then) {
+            long step = Math.min(nanos, 2 * MILLISECOND);
+            controlAfter(slowness * step, step == nanos ? then : () -> work(nanos - step, then));
+        }
+
+        /** Large messages wait for one another. Small ones, such as answers to pings, are prompt even on a slow node. */
+        private void sendAtCost(int node, byte[] message) {
+            long nanos = message.length * cluster.costs.nanosPerByteSent();
+            owedNanos += nanos;
+            long delay = 0;
+            if (message.length > 1000) {
+                sendingUntil = Math.max(sendingUntil, cluster.now()) + slowness * nanos;
+                delay = sendingUntil - cluster.now();
+            }
+            controlAfter(delay, () -> cluster.transmit(SimulatedNode.this, node, message));
+        }
+
+        private void afterTask(Runnable effect) {
+            if (effectsOfTask == null) {
+                effect.run();
+            } else {
+                effectsOfTask.add(effect);
+            }
+        }
+
         private SegmentReader open(long id, long checksum) {
+            owedNanos += cluster.costs == null ? 0 : cluster.costs.nanosPerMorsel();
             if (diskLost) {
                 throw new SegmentUnavailableException("The disk is gone");
             }
