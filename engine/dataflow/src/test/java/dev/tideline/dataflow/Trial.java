@@ -35,20 +35,20 @@ final class Trial {
     private static final int WORKERS = 5;
 
     final Dataset dataset;
- private final long seed;
+    private final long seed;
     private Snapshot snapshot;
     SimulatedCluster cluster;
 
     Trial() {
- this(new Dataset(), 1);
-}
+        this(new Dataset(), 1);
+    }
 
-Trial(Dataset dataset, long seed) {
- this.dataset = dataset;
- this.seed = seed;
-}
+    Trial(Dataset dataset, long seed) {
+        this.dataset = dataset;
+        this.seed = seed;
+    }
 
- Trial table(String name, int rows, int partitions) {
+    Trial table(String name, int rows, int partitions) {
         return table(name, rows, partitions, rows);
     }
 

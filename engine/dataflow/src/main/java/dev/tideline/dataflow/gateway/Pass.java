@@ -286,6 +286,11 @@ public final class Pass {
         }
 
         @Override
+        public void failing(int node) {
+            query.failedHolders().add(node);
+        }
+
+        @Override
         public Set<Integer> shunned() {
             Set<Integer> failed = query.failedHolders().nodes();
             if (failed.isEmpty() && !isGatewayBusy()) {

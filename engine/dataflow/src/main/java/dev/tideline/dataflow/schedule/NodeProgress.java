@@ -24,6 +24,12 @@ final class NodeProgress {
     /** It is overdue, so what it owes is also given to others. */
     boolean straggling;
 
+    /** When it was due, as of the last time that it was found straggling. */
+    long wasDueAt;
+
+    /** It has been relieved once for failing the query elsewhere. What it is given after that, nobody else could do. */
+    boolean relieved;
+
     long polledAt;
 
     /** While it is late: the question that it has yet to answer, and when that was asked. */

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.schedule;
 
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Counts;
@@ -28,6 +30,7 @@ import java.util.function.ToIntFunction;
  */
 public final class Scheduler implements StageScheduler {
     private static final int MOST_FAILURES = 500;
+    private static final long LEAST_FAILING_NANOS = 100 * MILLISECOND;
     private static final byte[] ALREADY_SENT = new byte[0];
 
     private final JobRegistry jobRegistry;
@@ -127,7 +130,7 @@ public final class Scheduler implements StageScheduler {
             }
             case Message.Starved starved -> {
                 long reducers = assignees.values().stream()
-                        .filter(each -> !each.owed.isEmpty())
+                        .filter(each -> !each.owed.isEmpty() && !each.straggling && each.node != starved.holder())
                         .count();
                 stalls.starved(starved.holder(), starved.nanos() / Math.max(1, reducers));
             }
@@ -194,8 +197,12 @@ public final class Scheduler implements StageScheduler {
 
     private void noteOvertaken(int split) {
         for (int node : splits.get(split).replicas()) {
-            if (assignees.get(node).straggling && assignees.get(node).owed.get(split)) {
+            NodeProgress replica = assignees.get(node);
+            if (replica.straggling && replica.owed.get(split)) {
                 suspicion.overtaken(node);
+                if (clock.now() - replica.wasDueAt > LEAST_FAILING_NANOS + client.queryAgeNanos() / 8) {
+                    client.failing(node);
+                }
             }
         }
     }
@@ -324,6 +331,7 @@ public final class Scheduler implements StageScheduler {
         long now = clock.now();
         if (job.policy().hedging()) {
             stragglers.find(assignees.values(), backlog.isEmpty(), now, this::hedge);
+            relieveShunned();
         }
         for (NodeProgress nodeProgress : assignees.values()) {
             if (suspicion.isDown(nodeProgress.node)) {
@@ -351,8 +359,21 @@ public final class Scheduler implements StageScheduler {
         clock.scheduleTick(this::tick);
     }
 
+    /** A node that has been too slow to deliver its held pieces will be no quicker with its splits. */
+    private void relieveShunned() {
+        for (int node : client.shunned()) {
+            NodeProgress shunned = assignees.get(node);
+            if (shunned != null && node != id.coordinator() && !shunned.relieved && !shunned.owed.isEmpty()) {
+                shunned.relieved = true;
+                hedge(shunned);
+            }
+        }
+    }
+
     private void hedge(NodeProgress straggler) {
         straggler.straggling = true;
+        straggler.wasDueAt = Math.min(
+                clock.now(), Lateness.of(assignees.values(), clock.now()).dueAt(straggler));
         justHedged = true;
         uncovered.or(straggler.owed);
     }

@@ -38,6 +38,9 @@ public interface StageScheduler {
         /** No copy of any split that is left can be reached from here, though the deadline has not passed. */
         default void stranded() {}
 
+        /** This node is far behind with work that others have now done, so what it holds is unlikely to be served. */
+        default void failing(int node) {}
+
         /** Nodes to use only as a last resort. */
         default Set<Integer> shunned() {
             return Set.of();

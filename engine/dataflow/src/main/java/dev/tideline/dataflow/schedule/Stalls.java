@@ -56,7 +56,7 @@ public final class Stalls {
     private final Set<Integer> beingAsked = new HashSet<>();
     private final Set<Integer> answered = new HashSet<>();
     private final Map<Integer, Starvation> starvations = new HashMap<>();
-    private long firstStallAt = Long.MAX_VALUE;
+    private long firstSilenceAt = Long.MAX_VALUE;
     private boolean stopped;
 
     public Stalls(FailureDetector suspicion, boolean hedging, Client client) {
@@ -104,14 +104,15 @@ public final class Stalls {
         }
         // Patience grows with the trouble, or a lossy network would have remade pieces remade without end.
         long now = client.queryAgeNanos();
-        firstStallAt = Math.min(firstStallAt, now);
-        long patience = hedging ? Math.min(HEDGE_AFTER + firstStallAt / 8 + now - firstStallAt, SECOND) : SECOND;
+        long usual = HEDGE_AFTER + Math.min(now / 8, LEAST_STARVATION + now / AGE_PER_STARVATION);
+        long patience = hedging ? Math.min(usual + Math.max(0, now - firstSilenceAt), SECOND) : SECOND;
         suspicion.challenge(holder, patience, prompt -> {
             beingAsked.remove(holder);
             if (prompt) {
                 answered.add(holder);
             } else if (!stopped) {
                 answered.remove(holder);
+                firstSilenceAt = Math.min(firstSilenceAt, now);
                 unserved(pieces(piece -> piece.node() == holder), !hedging);
             }
         });

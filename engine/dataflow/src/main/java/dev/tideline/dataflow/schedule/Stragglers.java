@@ -36,7 +36,7 @@ final class Stragglers {
             if (nodeProgress.straggling || !lateness.isLate(nodeProgress)) {
                 nodeProgress.pingedAt = NOT_YET;
             } else if (isSilent(nodeProgress, lateness) && (allHandedOut || mostFinishedAt != NOT_YET)
-                    || isLeftBehind(nodeProgress, lateness)) {
+                    || isLeftBehind(nodeProgress, lateness, assignees)) {
                 found.accept(nodeProgress);
             }
         }
@@ -50,18 +50,37 @@ final class Stragglers {
                     .suspicion()
                     .pingUnlessWithin(nodeProgress.node, Math.min(lateness.now() / 4, MOST_PING_AGE));
         }
-        return lateness.now() - nodeProgress.pingedAt > SLACK + lateness.patience();
+        return lateness.now() - nodeProgress.pingedAt
+                > SLACK + Math.min(lateness.patience(), nanosToRedo(nodeProgress, lateness));
     }
 
-    /** The others wait for it no longer than it would take them to redo what it owes, which in a long job is little. */
-    private boolean isLeftBehind(NodeProgress nodeProgress, Lateness lateness) {
-        long overdue = lateness.now() - Math.max(mostFinishedAt, lateness.dueAt(nodeProgress));
-        if (overdue <= SLACK || nodeProgress.hasBarelyBegun()) {
-            return overdue > SLACK;
+    /**
+     * The others wait for it no longer than it would take them to redo what it owes, which in a long job is little. They
+     * do not wait at all if it was due long before they finished, and they were on time themselves.
+     */
+    private boolean isLeftBehind(NodeProgress nodeProgress, Lateness lateness, Collection<NodeProgress> assignees) {
+        if (mostFinishedAt == NOT_YET) {
+            return false;
         }
-        long owed =
-                nodeProgress.owed.stream().mapToLong(split -> weights[split]).sum();
-        return overdue > SLACK + Math.min(3 * lateness.patience(), lateness.nanosToRedo(owed));
+        double grace = nodeProgress.hasBarelyBegun()
+                ? 0
+                : Math.min(3 * lateness.patience(), nanosToRedo(nodeProgress, lateness));
+        long dueAt = lateness.dueAt(nodeProgress);
+        long[] peersDueAt = assignees.stream()
+                .filter(peer -> peer.sequence > 0 && peer.owed.isEmpty())
+                .mapToLong(lateness::dueAt)
+                .sorted()
+                .toArray();
+        long peersOverdue = peersDueAt.length == 0
+                ? lateness.now()
+                : Math.max(0, mostFinishedAt - peersDueAt[peersDueAt.length / 2]);
+        return lateness.now() - Math.max(mostFinishedAt, dueAt) > SLACK + grace
+                || lateness.now() - dueAt > 2 * (SLACK + grace + peersOverdue);
+    }
+
+    private double nanosToRedo(NodeProgress nodeProgress, Lateness lateness) {
+        return lateness.nanosToRedo(
+                nodeProgress.owed.stream().mapToLong(split -> weights[split]).sum());
     }
 
     /** With only one or two at work there is nobody to compare with, and another attempt costs little. */

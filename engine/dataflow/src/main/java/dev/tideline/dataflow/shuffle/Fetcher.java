@@ -94,6 +94,7 @@ public final class Fetcher {
     public void need(Map<Integer, List<Location>> locations) {
         if (needed == null) {
             checkAfter(FIRST_PATIENCE);
+            watchForLag(0);
         }
         needed = locations;
         Map<Key, Transfer> replaced = new LinkedHashMap<>(transfers);
@@ -231,7 +232,9 @@ public final class Fetcher {
     private void noteIfLagging(Request request) {
         if (firstLatency.size() * 2 < holders
                 || open.size() > Math.max(1, holders / 4)
-                || request.holder() == host.self()) {
+                || request.holder() == host.self()
+                || request.transfers().stream()
+                        .allMatch(transfer -> transfer.dropped || transfer.location.beingRemade())) {
             return;
         }
         long[] others = firstLatency.entrySet().stream()
@@ -242,6 +245,16 @@ public final class Fetcher {
         if (others.length > 0) {
             client.lagged(request.holder(), request.sentAt() + LAGGING_TIMES_USUAL * others[others.length / 2]);
         }
+    }
+
+    private void watchForLag(long age) {
+        long delay = Math.clamp(age / 4, FIRST_PATIENCE, ASK_AGAIN);
+        host.controlAfter(delay, () -> {
+            if (!over) {
+                open.forEach(this::noteIfLagging);
+                watchForLag(age + delay);
+            }
+        });
     }
 
     private void checkAfter(long delay) {
@@ -271,7 +284,6 @@ public final class Fetcher {
             return;
         }
         if (!storing) {
-            open.forEach(this::noteIfLagging);
             report(
                     outstanding.stream()
                             .filter(transfer -> transfer.cursor == Part.GONE)

@@ -33,7 +33,7 @@ public final class SimulatedCluster {
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::time).thenComparingLong(Event::order));
     boolean someCatalogsLag = true;
- Costs costs;
+    Costs costs;
     private long now;
     private long eventCount;
     private long messageCount;

@@ -14,8 +14,6 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.List;
-import java.util.ArrayList;
 
 /** One machine, and the faults that it can suffer. */
 public final class SimulatedNode {
@@ -31,7 +29,7 @@ public final class SimulatedNode {
     private long deafUntil;
     private int slowness = 1;
     private boolean diskLost;
- private long busyNanos;
+    private long busyNanos;
     private Traffic traffic = new Traffic();
 
     SimulatedNode(SimulatedCluster cluster, int number, int cores) {
@@ -121,7 +119,7 @@ public final class SimulatedNode {
         Process sender = from.process;
         if (receiver != null) {
             traffic.count(from.number, message);
- receiver.owedNanos += cluster.costs == null ? 0 : message.length * cluster.costs.nanosPerByteReceived();
+            receiver.owedNanos += cluster.costs == null ? 0 : message.length * cluster.costs.nanosPerByteReceived();
             receiver.control(() -> receiver.engine.receive(from.number, message));
         } else if (sender != null && number % 2 == 0) {
             // A killed process refuses connections; a machine without power says nothing.
@@ -139,7 +137,6 @@ public final class SimulatedNode {
         // Only under Costs.
         private long owedNanos;
         private long sendingUntil;
-        private List<Runnable> effectsOfTask;
 
         @Override
         public int self() {
@@ -153,7 +150,7 @@ public final class SimulatedNode {
 
         @Override
         public int cores() {
- return cluster.costs == null ? cores : cluster.costs.cores();
+            return cluster.costs == null ? cores : cluster.costs.cores();
         }
 
         @Override
@@ -177,13 +174,13 @@ public final class SimulatedNode {
             if (cluster.costs == null) {
                 cluster.transmit(SimulatedNode.this, node, message);
             } else {
-                afterTask(() -> sendAtCost(node, message));
+                sendAtCost(node, message);
             }
         }
 
         @Override
         public void control(Runnable task) {
-            afterTask(() -> controlAfter(0, task));
+            controlAfter(0, task);
         }
 
         @Override
@@ -196,27 +193,23 @@ public final class SimulatedNode {
 
         @Override
         public void compute(Runnable task) {
-            afterTask(() -> {
-waiting.addLast(task);
- useFreeCores();
-});
+            waiting.addLast(task);
+            useFreeCores();
         }
 
         @Override
         public void computeFirst(Runnable task) {
-            afterTask(() -> {
-waiting.addFirst(task);
- useFreeCores();
-});
+            waiting.addFirst(task);
+            useFreeCores();
         }
 
         @Override
         public void read(Runnable task) {
- if (cluster.costs == null) {
- compute(task);
-} else {
- control(task);
-}
+            if (cluster.costs == null) {
+                compute(task);
+            } else {
+                control(task);
+            }
         }
 
         @Override
@@ -252,11 +245,11 @@ waiting.addFirst(task);
             while (busyCores < cores() && !waiting.isEmpty()) {
                 Runnable task = waiting.poll();
                 busyCores++;
- if (cluster.costs != null) {
- control(() -> runAtCost(task));
- continue;
-}
- controlAfter(slowness * cluster.random.nextLong(MILLISECOND / 2, MILLISECOND), () -> {
+                if (cluster.costs != null) {
+                    runAtCost(task);
+                    continue;
+                }
+                controlAfter(slowness * cluster.random.nextLong(MILLISECOND / 2, MILLISECOND), () -> {
                     task.run();
                     busyCores--;
                     useFreeCores();
@@ -264,17 +257,13 @@ waiting.addFirst(task);
             }
         }
 
-        /** The task runs at once, to learn what it costs, but nobody sees its effects until that time has passed. */
+        /** What a task costs is known only once it has run, so each waits for the one before, and for what has arrived. */
         private void runAtCost(Runnable task) {
-            List<Runnable> effects = new ArrayList<>();
-            effectsOfTask = effects;
-            task.run();
-            effectsOfTask = null;
             long nanos = owedNanos + MILLISECOND / 20;
             owedNanos = 0;
             busyNanos += nanos;
             work(nanos, () -> {
-                effects.forEach(Runnable::run);
+                task.run();
                 busyCores--;
                 useFreeCores();
             });
@@ -296,14 +285,6 @@ waiting.addFirst(task);
                 delay = sendingUntil - cluster.now();
             }
             controlAfter(delay, () -> cluster.transmit(SimulatedNode.this, node, message));
-        }
-
-        private void afterTask(Runnable effect) {
-            if (effectsOfTask == null) {
-                effect.run();
-            } else {
-                effectsOfTask.add(effect);
-            }
         }
 
         private SegmentReader open(long id, long checksum) {
