@@ -7,7 +7,8 @@
  * no changes the log is one write. The claim is that no node whose log lacks a committed entry can be elected.
  *
  * A node that is down, cut off or late just takes no steps and is not heard. A restart with a good disk is left out,
- * since it only weakens a node's report. Reports are read at one moment, which Canvass's second round is for.
+ * since it only weakens a node's report. Reports are read at one moment, but with ROUNDS (and no changes) node 0 also
+ * gathers all five one by one, while others restart and catch up.
  * Not modelled: a change that is logged and then abandoned, which is why the code asks the old group too.
  */
 #ifndef CHANGES
@@ -31,12 +32,20 @@
 /* On disk. */
 byte log[NODES];
 byte bookmark[NODES];
-byte whole = BIT(NODES) - 1; /* whose disks look whole */
+byte whole = GROUP(0); /* whose disks look whole */
 
 /* In memory. */
-byte fenced; /* who has no floor yet */
-byte current = BIT(NODES) - 1;
+byte fenced = BIT(NODES) - 1 - GROUP(0); /* who has no floor yet */
+byte current = GROUP(0);
 byte lowest[NODES]; /* the floor */
+
+#ifdef ROUNDS
+byte steady;    /* who answered node 0's first round, and has not started again since */
+bool lastRound = ROUNDS == 1;
+byte answered;  /* in the last round */
+byte wereWhole;
+byte latest;
+#endif
 
 /* What really happened. */
 byte bad;
@@ -46,7 +55,7 @@ byte committed;
 #define WHO(test) (WHO_(test, 0) | WHO_(test, 1) | WHO_(test, 2) | WHO_(test, 3) | WHO_(test, 4) | WHO_(test, 5) | WHO_(test, 6))
 #define IS(set, n) ((set) >> (n) & 1)
 
-hidden byte freshest, heard, old, new, voting;
+hidden byte freshest, heard, old, new, voting, spare;
 
 /* The rule, for one group. */
 #if defined(OLD_RULE)
@@ -95,7 +104,18 @@ inline noteCaughtUp(n) {
     fi
 }
 
+inline forgetRounds() {
+    steady = 0; lastRound = ROUNDS == 1; answered = 0; wereWhole = 0; latest = 0
+}
+
 inline restart(n, entries, looksWhole) {
+#ifdef ROUNDS
+    steady = steady & ~BIT(n);
+    if
+    :: n == 0 -> forgetRounds()
+    :: else
+    fi;
+#endif
     log[n] = entries; bookmark[n] = 0; lowest[n] = 0;
     whole = whole & ~BIT(n) | looksWhole << n;
     bad = bad | BIT(n); fenced = fenced | BIT(n); current = current & ~BIT(n)
@@ -116,9 +136,28 @@ inline checkNobodyBehindCanLead() {
     skip
 }
 
+/* Nodes 2, 3 and 4 always vote, and are alike. Keeping them in order saves five states in six. */
+#define RANK(n) (((((log[n] * 8 + lowest[n]) * 2 + IS(whole, n)) * 2 + IS(fenced, n)) * 2 + IS(current, n)) * 2 + IS(bad, n))
+#define SWAP(array, a, b) spare = array[a]; array[a] = array[b]; array[b] = spare
+#define SWAP_BITS(s, a, b) s = (IS(s, a) == IS(s, b) -> s : s ^ BIT(a) ^ BIT(b))
+
+inline order(a, b) {
+    if
+    :: RANK(a) < RANK(b) ->
+        SWAP(log, a, b); SWAP(lowest, a, b);
+        SWAP_BITS(whole, a, b); SWAP_BITS(fenced, a, b); SWAP_BITS(current, a, b); SWAP_BITS(bad, a, b)
+    :: else
+    fi
+}
+
+#ifdef ROUNDS
 #define STEP(when, action) :: d_step { when -> action; checkNobodyBehindCanLead() }
-#define MAY_GO_BAD(n) (SIZE(bad | BIT(n)) <= BAD_DISKS)
+#else
+#define STEP(when, action) :: d_step { when -> action; order(2, 3); order(3, 4); order(2, 3); checkNobodyBehindCanLead() }
+#endif
 #define MAY_VOTE_SOON(n) IS(OLD_GROUP(committed) | NEW_GROUP(committed + 1), n)
+#define WAS_REPLACED(n) (n < CHANGES && committed >= 2 * n + 2)
+#define MAY_GO_BAD(n) (SIZE(bad | BIT(n)) <= BAD_DISKS && (MAY_VOTE_SOON(n) || WAS_REPLACED(n)))
 
 active [NODES] proctype node() {
 end: do
@@ -128,8 +167,17 @@ end: do
     STEP(MAY_GO_BAD(_pid), restart(_pid, 0, 1))
     /* Again and again, this gives any older log. */
     STEP(MAY_GO_BAD(_pid) && IS(whole, _pid) && log[_pid] > 0, restart(_pid, log[_pid] - 1, 1))
-    STEP(IS(fenced, _pid), canvass(_pid))
-    /* A node that does not vote has caught up once it has read the catalog and saved its bookmark. It gets no log. */
-    STEP(IS(bad, _pid) && !MAY_VOTE_SOON(_pid), bookmark[_pid] = committed; bad = bad & ~BIT(_pid))
+#ifndef ROUNDS
+    STEP(IS(fenced, _pid) && (MAY_VOTE_SOON(_pid) || WAS_REPLACED(_pid)), canvass(_pid))
+#else
+    STEP(_pid > 0 && IS(fenced, _pid), canvass(_pid))
+    STEP(IS(fenced, 0) && !lastRound, steady = steady | BIT(_pid); lastRound = steady == GROUP(0))
+    STEP(IS(fenced, 0) && lastRound && (ROUNDS == 1 || IS(steady, _pid)) && !IS(answered, _pid),
+         answered = answered | BIT(_pid); wereWhole = wereWhole | whole & BIT(_pid); latest = (log[_pid] > latest -> log[_pid] : latest))
+    STEP(_pid == 0 && IS(fenced, 0) && answered == GROUP(0) && SIZE(wereWhole) >= 3,
+         fenced = fenced & ~BIT(0); lowest[0] = latest; forgetRounds(); noteCaughtUp(0))
+#endif
+    /* A former voter has caught up once it has saved a bookmark, which is at least as late as its replacement. It gets no log. */
+    STEP(IS(bad, _pid) && WAS_REPLACED(_pid), bookmark[_pid] = 2 * _pid + 2; bad = bad & ~BIT(_pid))
     od
 }

@@ -52,6 +52,12 @@ class FenceModelTest {
         assertHolds("voters", "CHANGES=2");
     }
 
+    @Test
+    void reportsFromAllFiveAreEnoughOnlyWithASecondRound() throws Exception {
+        assertFails("voters", "CHANGES=0 ROUNDS=1");
+        assertHolds("voters", "CHANGES=0 ROUNDS=2");
+    }
+
     /** The earlier rule was three other voters and three whole disks. It is right for just the case that was modelled then. */
     @Test
     void theEarlierRuleLosesACommitToTwoBadDisksOrToOneAndAChangeOfVoters() throws Exception {
