@@ -141,11 +141,11 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                     + self() + "; start this node with the cluster's first list of seeds, and it will join");
         }
         check.accept(state);
-        bookmarkFile.follow(copy);
         while (copy.state().voters().contains(self()) && !(reads.vouches() && voter.hasSettled())) {
             Thread.sleep(10);
             checkOpen();
         }
+        bookmarkFile.follow(copy);
         liveness.startServing().join();
     }
 

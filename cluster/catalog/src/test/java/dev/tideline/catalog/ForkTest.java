@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.columns.SqlException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,6 +53,14 @@ class ForkTest {
                 assertThat(cluster.disk(voter).resolve("raft-damaged")).doesNotExist();
             }
 
+            await(() -> IntStream.range(0, 5)
+                    .allMatch(voter -> Files.exists(cluster.disk(voter).resolve("has-met-a-fork"))));
+            cluster.stopAll();
+            cluster.start(0, 1, 2, 3, 4);
+            await(() -> cluster.node(0).whyNotReady().contains("waiting for an operator"));
+            assertThatThrownBy(() -> cluster.node(0).read(Duration.ofSeconds(4)))
+                    .isInstanceOf(SqlException.class);
+
             cluster.stopAll();
             for (int voter = 0; voter < 5; voter++) {
                 cluster.start(voter, true);
@@ -56,6 +68,10 @@ class ForkTest {
             cluster.awaitReady(0, 1, 2, 3, 4);
             cluster.start(5);
             cluster.awaitReady(5);
+            assertThat(cluster.tables(5)).containsExactlyInAnyOrder("before", "forked");
+
+            cluster.stopAll();
+            cluster.startAll();
             assertThat(cluster.tables(5)).containsExactlyInAnyOrder("before", "forked");
         }
     }

@@ -83,6 +83,20 @@ class LateStartersTest {
         }
     }
 
+    @Test
+    void aSeedThatNeverStartsHoldsTheVotersUpOnlyForThatWhile() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
+            cluster.create(0, "acknowledged");
+            cluster.stopAll();
+            cluster.wipe(0);
+            cluster.wipe(1);
+            cluster.replaceVoterAfter = Duration.ofSeconds(3);
+
+            cluster.start(0, 1, 2, 3, 4);
+            assertEveryNodeHolds(cluster, 5, "acknowledged");
+        }
+    }
+
     /** All five are needed, so the two must learn their numbers and each other's addresses with no catalog to ask. */
     @Test
     void wipedVotersThatAreNotSeedsFindTheirWayBack() throws Exception {

@@ -115,7 +115,11 @@ final class Canvass {
         if (overriding) {
             return passed(beganNanos, WAIT_BEFORE_OVERRIDE) ? takeTheOperatorsWord(heard) : null;
         }
-        if (heard.hasNoDiskToSpare() && !passed(insufficientNanos, patienceForSeeds)) {
+        if (run.hasMetFork()) {
+            return waitBecause("stopped because the catalog had forked, and is waiting for an operator to choose a"
+                    + " history, by starting its voters with --trust-disk.");
+        }
+        if (unconfirmed == null && heard.hasNoDiskToSpare() && !passed(insufficientNanos, patienceForSeeds)) {
             List<Integer> silent =
                     otherSeeds.askAllBut(transport.self(), heard.voters().keySet());
             if (!silent.isEmpty()) {

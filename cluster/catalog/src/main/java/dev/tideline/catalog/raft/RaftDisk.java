@@ -56,6 +56,20 @@ final class RaftDisk {
         return directory.resolve("raft-damaged");
     }
 
+    private Path forkMarker() {
+        return directory.resolve("has-met-a-fork");
+    }
+
+    /** Outlasts the process, or voters that are restarted automatically would go on with either history. */
+    void markForked() throws IOException {
+        Files.createDirectories(directory);
+        replace(forkMarker());
+    }
+
+    boolean hasMetFork() {
+        return Files.exists(forkMarker());
+    }
+
     boolean exists() {
         return Files.exists(storage());
     }
@@ -68,6 +82,7 @@ final class RaftDisk {
     }
 
     void markWhole() throws IOException {
+        Files.deleteIfExists(forkMarker());
         if (!Files.exists(wholeMarker())) {
             Files.createFile(wholeMarker());
             for (Path made :

@@ -148,6 +148,10 @@ final class RaftRun implements AutoCloseable {
                 committed);
     }
 
+    boolean hasMetFork() {
+        return disk.hasMetFork();
+    }
+
     /** Notes that the disk is whole again, if it has reached the floor. */
     void checkCaughtUp() throws IOException {
         if (fence.isReachedBy(division.getInfo().getCurrentTerm(), last())) {

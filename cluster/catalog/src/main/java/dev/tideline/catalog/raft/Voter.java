@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.liveness.Liveness;
 import dev.tideline.catalog.raft.RaftMessage.Reply;
@@ -154,6 +155,9 @@ public final class Voter implements AutoCloseable {
             try {
                 if (isWanted()) {
                     live();
+                }
+                if (copy.fork() instanceof Fork fork && !fork.oursWasGivenUp() && !disk.hasMetFork()) {
+                    disk.markForked();
                 }
                 pause(TICK_MILLIS);
             } catch (Exception | OutOfMemoryError e) {
