@@ -51,6 +51,8 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 ## Keeping data
 - [The fence](the-fence.md): Raft with voters whose disks may be old or empty.
 - [Formats that can grow](formats-that-can-grow.md): tags as bits and names as hashes, old folders read in place, and what an earlier build refuses.
+- [Any two bad disks](any-two-bad-disks.md): why a restart waits for all five voters, and what a former voter must remember.
+- [Chaining versions by hash](chaining-versions.md): telling a fork from a lag, and stopping.
 - [A catalog that came up empty](a-catalog-that-came-up-empty.md): a skipped commit, and two ways to found a cluster over old data.
 - [Quorum reads](quorum-reads.md): a snapshot without the leader, which may be the slow node.
 - [A million segments](a-million-segments.md): packed pages with summaries, shared between snapshots.

@@ -1,5 +1,8 @@
 # The fence: Raft with disks that may lie
 
+*Partly replaced on 2027-01-05. "Three of the four" loses writes to two bad disks, and to one after a change of voters: see
+[any two bad disks](any-two-bad-disks.md). The floor and the tokens stand.*
+
 Raft assumes that a voter remembers what it wrote. We promise more: a node may come back with an old disk or
 none. `StockRatisTest` shows what that does to Ratis. Three voters commit a write, one of them comes back with
 an earlier disk, it elects a leader with the two that never had the write, and the write is gone.

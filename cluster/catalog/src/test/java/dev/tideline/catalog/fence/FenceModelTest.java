@@ -48,6 +48,7 @@ class FenceModelTest {
 
     @Test
     @Tag("long")
+    @Timeout(3600)
     void anyTwoBadDisksAreSafeThroughTwoChangesOfVoters() throws Exception {
         assertHolds("voters", "CHANGES=2");
     }
