@@ -26,6 +26,9 @@ public final class Grouping {
     private final boolean streamsPassingKeys;
     private final SpillingTable<GroupTable> groups;
 
+    /** Null unless some aggregate cannot be merged. Such a grouping takes only rows, and gives groups only at the end. */
+    private final OrderedFolds folds;
+
     /** Null unless groups are {@linkplain #releaseOnSight released on sight}. */
     private Evaluator settledOnSight;
 
@@ -36,15 +39,17 @@ public final class Grouping {
         Evaluator condition = plan instanceof Plan.Having having ? Evaluator.of(having.condition()) : null;
         streamsNewKeys = atOnce && condition == null && plan.calls().isEmpty();
         streamsPassingKeys = atOnce && condition != null;
+        folds = plan.unmergeable().isPresent() ? new OrderedFolds(plan, budget, this::addPartials) : null;
+        Plan.Grouped merged = folds == null ? plan : folds.rest();
         groups = new SpillingTable<>(
                 keyColumns,
-                new GroupTable(Groups.factory(plan).get(), condition, out),
-                () -> new GroupTable(Groups.factory(plan, false).get(), condition, out),
+                new GroupTable(Groups.factory(merged).get(), condition, out),
+                () -> new GroupTable(Groups.factory(merged, false).get(), condition, out),
                 budget);
     }
 
     public void addRows(Batch rows) {
-        added(groups.current().addRows(rows), rows.size());
+        added(groups.current().addRows(folds == null ? rows : folds.add(rows)), rows.size());
     }
 
     /** Merges what a {@link PartialGrouping} of the same plan drained. */
@@ -76,6 +81,9 @@ public final class Grouping {
     }
 
     public void finish() {
+        if (folds != null) {
+            folds.finish();
+        }
         groups.current().ensureGroupWithoutKeys();
         groups.drain(GroupTable::closeAll);
         out.finish();

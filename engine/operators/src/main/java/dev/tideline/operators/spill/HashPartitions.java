@@ -48,11 +48,7 @@ public final class HashPartitions implements AutoCloseable {
         if (rows.size() == 0) {
             return;
         }
-        buffered.add(new Batch(
-                rows.size(),
-                rows.columns().stream()
-                        .map(column -> Batches.slice(column, 0, rows.size()))
-                        .toList()));
+        buffered.add(Batches.copy(rows));
         bufferedBytes += Batches.bytes(rows);
         // Dealing them out takes as much again.
         memory.resize(2 * bufferedBytes);

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.algebra.AggregateFunction;
+import dev.tideline.algebra.defined.Definition;
+import dev.tideline.algebra.defined.Formula;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.LongVector;
@@ -155,6 +158,44 @@ class GroupingTest {
         assertThat(out.finished()).isTrue();
         assertThat(small.usedBytes()).isZero();
         assertThat(disk.openFiles).isZero();
+    }
+
+    /** Subtraction shows any change of order or of brackets. The group with half the rows is many times the pool. */
+    @Property(tries = 6)
+    void anUnprovedAggregateFoldsInOrderInAnyMemory(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        Formula first = new Formula.Variable(0);
+        Formula difference = Formula.apply(Formula.Operation.SUBTRACT, new Formula.Variable(1), first);
+        Definition definition = new Definition(
+                "zigzag", List.of(NUMBER), List.of(NUMBER), List.of(first), List.of(difference), first, Type.BIGINT);
+        AggregateCall zigzag =
+                new AggregateCall(new AggregateFunction.Defined(definition, List.of(), "not so"), List.of(1), NUMBER);
+        List<Integer> keys = random.below(3) == 0 ? List.of() : List.of(0);
+        Recording out = new Recording();
+        Grouping grouping = new Grouping(
+                new Plan.Aggregate(RandomRows.input(PAIR), keys, List.of(COUNT, zigzag, SUM)),
+                false,
+                new MemoryBudget(1 << 20).spillingTo(new FakeDisk(), 1 << 19),
+                out);
+        Map<List<Object>, List<Long>> groups = new HashMap<>();
+        for (int row = 0; row < 40_000; row += 2) {
+            Batch two = pairs(-1L, (long) random.below(1_000_000), (long) random.below(9000), (long) row);
+            grouping.addRows(two);
+            for (List<Object> pair : List.of(two.row(0), two.row(1))) {
+                groups.computeIfAbsent(pair.subList(0, keys.size()), _ -> new ArrayList<>()).add((Long) pair.get(1));
+            }
+        }
+        grouping.finish();
+
+        List<List<Object>> expected = new ArrayList<>();
+        groups.forEach((key, values) -> {
+            List<Object> row = new ArrayList<>(key);
+            row.add((long) values.size());
+            row.add(values.stream().sorted().reduce((state, next) -> next - state).orElseThrow());
+            row.add(values.stream().reduce(0L, Long::sum));
+            expected.add(row);
+        });
+        assertThat(out.bag()).isEqualTo(RandomRows.bag(expected));
     }
 
     @Example
