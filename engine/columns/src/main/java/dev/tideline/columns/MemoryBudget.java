@@ -15,15 +15,23 @@ import java.util.function.LongConsumer;
  * bounded size. State that grows with the data is {@linkplain #revocable revocable}, and goes to disk on demand.
  */
 public final class MemoryBudget implements AutoCloseable {
+    /**
+     * What a budget passes on to its children.
+     *
+     * @param query stands for the query whose memory this is; null above the queries
+     * @param givesWay whether the work is cheap to start again
+     */
+    record Terms(SpillSpace space, long mostStateBytes, Object query, boolean givesWay) {}
+
     private final MemoryPool pool;
     private final MemoryBudget parent;
-    private final SpillSpace space;
-    private final long mostStateBytes;
+    private final Terms terms;
 
     /** Counted as used from the start, so that it is there when the work needs it. */
     private final long grantedBytes;
 
     private volatile boolean closed;
+    private volatile boolean hasSpilled;
 
     // Guarded by the pool.
     private long usedBytes;
@@ -37,41 +45,53 @@ public final class MemoryBudget implements AutoCloseable {
 
     /** @param cache lives in what queries leave of the pool, and is told how much that is; it must not call back */
     public MemoryBudget(long limitBytes, LongConsumer cache) {
-        this(new MemoryPool(limitBytes, cache), null, SpillSpace.NONE, limitBytes, 0);
+        this(new MemoryPool(limitBytes, cache), null, new Terms(SpillSpace.NONE, limitBytes, null, false), 0);
     }
 
-    private MemoryBudget(
-            MemoryPool pool, MemoryBudget parent, SpillSpace space, long mostStateBytes, long grantedBytes) {
+    private MemoryBudget(MemoryPool pool, MemoryBudget parent, Terms terms, long grantedBytes) {
         this.pool = pool;
         this.parent = parent;
-        this.space = space;
-        this.mostStateBytes = mostStateBytes;
+        this.terms = terms;
         this.grantedBytes = grantedBytes;
     }
 
     /** A share whose reservations count here too, until it is closed. */
     public MemoryBudget child() {
-        return new MemoryBudget(pool, this, space, mostStateBytes, 0);
+        return new MemoryBudget(pool, this, terms, 0);
+    }
+
+    /** A child for one query's work. The pool counts all those with an equal name together. It must be closed. */
+    public MemoryBudget forQuery(Object name) {
+        MemoryBudget child = child(new Terms(terms.space, terms.mostStateBytes, name, terms.givesWay));
+        pool.enter(child);
+        return child;
+    }
+
+    /** A child for work that is cheap to start again, which is crowded out before the pool is quite full. */
+    public MemoryBudget givingWay() {
+        return child(new Terms(terms.space, terms.mostStateBytes, terms.query, true));
     }
 
     /** A child with a disk. No one holder of revocable memory beneath it gets more than {@code mostStateBytes}. */
     public MemoryBudget spillingTo(SpillSpace disk, long mostStateBytes) {
-        return new MemoryBudget(pool, this, disk, mostStateBytes, 0);
+        return child(new Terms(disk, mostStateBytes, terms.query, terms.givesWay));
     }
 
     /** A child in which no one holder of revocable memory gets more than this. */
     public MemoryBudget spillingPast(long bytes) {
-        return spillingTo(space, Math.min(bytes, mostStateBytes));
+        return spillingTo(terms.space, Math.min(bytes, terms.mostStateBytes));
     }
 
     /** A child in which nothing spills: what would be revocable is reserved. */
     public MemoryBudget pinned() {
-        return spillingTo(SpillSpace.NONE, mostStateBytes);
+        return spillingTo(SpillSpace.NONE, terms.mostStateBytes);
     }
 
     /**
      * Reserves more bytes, or gives some back if the number is negative. Holders of revocable memory are asked to make
      * room, so this fails only if the pool is full of memory that cannot be revoked.
+     *
+     * @throws CrowdedOutException if other queries are the reason
      */
     public void reserve(long bytes) {
         if (bytes > 0) {
@@ -102,17 +122,30 @@ public final class MemoryBudget implements AutoCloseable {
      *     schedule the work. It never runs if this budget is closed first.
      */
     public void grant(long bytes, Consumer<MemoryBudget> whenGranted) {
-        pool.request(new MemoryBudget(pool, this, space, mostStateBytes, pool.grantable(bytes)), whenGranted);
+        pool.request(new MemoryBudget(pool, this, terms, pool.grantable(bytes)), whenGranted);
     }
 
     /** An empty file, which is deleted when this budget is closed. It may wait for the disk. */
     public SpillFile newSpillFile() throws IOException {
-        SpillFile file = space.newFile();
+        SpillFile file = terms.space.newFile();
         if (!remember(file, () -> delete(file))) {
             file.delete();
             throw new IOException("the query has ended");
         }
+        for (MemoryBudget each = this; each != null; each = each.parent) {
+            each.hasSpilled = true;
+        }
         return file;
+    }
+
+    /** Whether anything beneath it has gone to disk, so that {@link #usedBytes} does not tell its size. */
+    public boolean hasSpilled() {
+        return hasSpilled;
+    }
+
+    /** Tells whoever is then refused memory why the disk is no help. Null says that it has taken rows again. */
+    public void diskRefused(String why) {
+        pool.refusal = why;
     }
 
     public long limitBytes() {
@@ -121,7 +154,7 @@ public final class MemoryBudget implements AutoCloseable {
 
     /** What an operator may use for buffers while it spills, however full the pool is. */
     public long workingBytes() {
-        return Math.min(pool.workingBytes(), mostStateBytes / 2);
+        return Math.min(pool.workingBytes(), terms.mostStateBytes / 2);
     }
 
     public long usedBytes() {
@@ -150,9 +183,7 @@ public final class MemoryBudget implements AutoCloseable {
             }
             charge(-usedBytes);
             closed = true;
-            if (grantedBytes > 0) {
-                pool.withdraw(this);
-            }
+            pool.withdraw(this);
             releases = dependents == null ? List.of() : List.copyOf(dependents.values());
         }
         releases.forEach(Runnable::run);
@@ -165,11 +196,20 @@ public final class MemoryBudget implements AutoCloseable {
     }
 
     boolean hasDisk() {
-        return space != SpillSpace.NONE;
+        return terms.space != SpillSpace.NONE;
     }
 
-    long mostStateBytes() {
-        return mostStateBytes;
+    private MemoryBudget child(Terms other) {
+        return new MemoryBudget(pool, this, other, 0);
+    }
+
+    Terms terms() {
+        return terms;
+    }
+
+    /** The part of its grant that is not in use. Call with the pool locked. */
+    long idleBytes() {
+        return isClosed() ? 0 : Math.max(0, grantedBytes - usedBytes);
     }
 
     long grantedBytes() {

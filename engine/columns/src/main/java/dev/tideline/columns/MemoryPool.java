@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 
 /**
  * Decides who gets a node's memory for queries. While there is room, whoever asks gets it, and the cache shrinks
@@ -28,11 +30,22 @@ final class MemoryPool {
     // Guarded by this. The collections keep their order, so that a simulation replays exactly.
     private final Set<RevocableMemory> holders = new LinkedHashSet<>();
     private final Map<MemoryBudget, Consumer<MemoryBudget>> waiting = new LinkedHashMap<>();
+    private final Set<MemoryBudget> grants = new LinkedHashSet<>();
+    private final Set<MemoryBudget> queries = new LinkedHashSet<>();
     private long revocableBytes;
     private long grantedBytes;
-    private long usedWhenCacheWasTold;
+    private long occupiedWhenCacheWasTold;
+
+    /** With the whole of every grant. */
     private volatile long usedBytes;
+
+    /** Without the idle part of grants, where the cache may stay meanwhile. */
+    private volatile long occupiedBytes;
+
     private volatile boolean anyWaiting;
+
+    /** Why the disk refused the latest write. Null if it did not. */
+    volatile String refusal;
 
     MemoryPool(long limitBytes, LongConsumer cache) {
         this.cache = cache;
@@ -49,7 +62,7 @@ final class MemoryPool {
     }
 
     boolean isTight() {
-        return usedBytes > limitBytes / 2;
+        return occupiedBytes > limitBytes / 2;
     }
 
     /** Grants together take at most half of the pool, which leaves the rest to work that needs none. */
@@ -59,11 +72,8 @@ final class MemoryPool {
 
     void reserve(MemoryBudget budget, long bytes) {
         synchronized (this) {
-            if (bytes > 0 && usedBytes - revocableBytes > limitBytes - bytes && !budget.isClosed()) {
-                throw new SqlException(
-                        SqlState.RESOURCE_LIMIT,
-                        "The query needs more than the %d MB that a node has for queries. Filter earlier, or give the nodes more memory."
-                                .formatted(limitBytes >> 20));
+            if (bytes > 0 && !budget.isClosed()) {
+                checkRoom(budget.terms(), bytes);
             }
             budget.charge(bytes);
         }
@@ -103,21 +113,34 @@ final class MemoryPool {
         settle();
     }
 
-    /** Ends a grant, or the wait for one. Call with this locked. */
-    void withdraw(MemoryBudget grant) {
-        grant.parent().forget(grant);
-        if (waiting.remove(grant) == null) {
-            grantedBytes -= grant.grantedBytes();
-            grant.parent().charge(-grant.grantedBytes());
+    synchronized void enter(MemoryBudget query) {
+        queries.add(query);
+    }
+
+    /** Forgets a budget that has been closed, and ends its grant or its wait for one. Call with this locked. */
+    void withdraw(MemoryBudget budget) {
+        queries.remove(budget);
+        if (budget.grantedBytes() > 0) {
+            budget.parent().forget(budget);
+            waiting.remove(budget);
+            if (grants.remove(budget)) {
+                grantedBytes -= budget.grantedBytes();
+                budget.parent().charge(-budget.grantedBytes());
+                count(0);
+            }
         }
     }
 
     /** Call with this locked. */
     void count(long bytes) {
-        usedBytes += bytes;
-        if (Math.abs(usedBytes - usedWhenCacheWasTold) > limitBytes / CACHE_STEPS) {
-            usedWhenCacheWasTold = usedBytes;
-            cache.accept(limitBytes - usedBytes);
+        long occupied = usedBytes += bytes;
+        for (MemoryBudget grant : grants) {
+            occupied -= grant.idleBytes();
+        }
+        occupiedBytes = occupied;
+        if (Math.abs(occupied - occupiedWhenCacheWasTold) > limitBytes / CACHE_STEPS) {
+            occupiedWhenCacheWasTold = occupied;
+            cache.accept(limitBytes - occupied);
         }
     }
 
@@ -133,12 +156,42 @@ final class MemoryPool {
         }
     }
 
+    private void checkRoom(MemoryBudget.Terms terms, long bytes) {
+        long reserved = occupiedBytes - revocableBytes;
+        if (reserved <= (terms.givesWay() ? highWaterBytes : limitBytes) - bytes) {
+            return;
+        }
+        // Some of the rest belongs to no query, so a query that needs nearly all might wait for ever.
+        if (terms.query() != null && reservedBy(terms.query()) + bytes <= limitBytes / 4 * 3) {
+            throw new CrowdedOutException();
+        }
+        if (reserved > limitBytes - bytes) {
+            throw new SqlException(
+                    SqlState.RESOURCE_LIMIT,
+                    "%sThe query needs more than the %d MB that a node has for queries. Filter earlier, or give the nodes more memory."
+                            .formatted(refusal == null ? "" : "Rows could not be spilled, since " + refusal + ". ", limitBytes >> 20));
+        }
+    }
+
+    private long reservedBy(Object query) {
+        return sum(queries, budget -> budget, query, MemoryBudget::usedBytes)
+                - sum(grants, budget -> budget, query, MemoryBudget::idleBytes)
+                - sum(holders, holder -> holder.budget, query, RevocableMemory::bytes);
+    }
+
+    private static <T> long sum(Set<T> all, Function<T, MemoryBudget> budgetOf, Object query, ToLongFunction<T> bytes) {
+        return all.stream()
+                .filter(each -> query.equals(budgetOf.apply(each).terms().query()))
+                .mapToLong(bytes)
+                .sum();
+    }
+
     private boolean allows(RevocableMemory holder, long bytes) {
         long growth = bytes - holder.bytes;
         if (bytes <= holder.budget.workingBytes()) {
             return true;
         }
-        if (holder.revoked || bytes > holder.budget.mostStateBytes()) {
+        if (holder.revoked || bytes > holder.budget.terms().mostStateBytes()) {
             return false;
         }
         return growth <= 0
@@ -165,6 +218,7 @@ final class MemoryPool {
                 break;
             }
             Consumer<MemoryBudget> whenGranted = waiting.remove(next);
+            grants.add(next);
             grantedBytes += bytes;
             next.parent().charge(bytes);
             if (!next.isClosed()) {

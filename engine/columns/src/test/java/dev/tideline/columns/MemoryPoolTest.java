@@ -48,6 +48,17 @@ class MemoryPoolTest {
     }
 
     @Test
+    void aQueryThatWouldFitAloneIsOnlyCrowdedOut() {
+        node.forQuery("other").reserve(70_000);
+        node.forQuery("this").reserve(30_000);
+        MemoryBudget work = node.forQuery("this");
+        assertThatThrownBy(() -> work.givingWay().reserve(20_000)).isInstanceOf(CrowdedOutException.class);
+        assertThatThrownBy(() -> work.reserve(30_000)).isInstanceOf(CrowdedOutException.class);
+        assertThatThrownBy(() -> work.reserve(100_000)).isExactlyInstanceOf(SqlException.class);
+        work.reserve(20_000);
+    }
+
+    @Test
     void grantsComeInTurnAndCannotBeRevoked() {
         List<MemoryBudget> granted = new ArrayList<>();
         MemoryBudget cancelled = node.child();
@@ -98,7 +109,7 @@ class MemoryPoolTest {
                 next.grant(LIMIT / 4, granted::add);
                 next.grant(LIMIT / 4, granted::add);
                 assertThat(granted).hasSize(2);
-                next.reserve(LIMIT / 2);
+                next.reserve(LIMIT);
                 assertThatThrownBy(() -> next.reserve(1)).isInstanceOf(SqlException.class);
             }
         }

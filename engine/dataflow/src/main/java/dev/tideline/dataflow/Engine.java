@@ -45,7 +45,7 @@ public final class Engine {
 
     public Engine(Host host, SegmentSource segments, MemoryBudget pool) {
         this.host = host;
-        this.budget = pool.spillingTo(host::newSpillFile, pool.limitBytes() / 2);
+        this.budget = pool.spillingTo(host::newSpillFile, host.sizes().memory().mostStateBytes());
         this.post = new Outbox(host, message -> handle(host.self(), message));
         this.suspicion = new FailureDetector(post);
         this.jobRegistry = new JobRegistry(post, suspicion);

@@ -22,8 +22,7 @@ final class Barrier implements Sink {
 
     @Override
     public void finish() {
-        held.forEach(out::accept);
-        held.close();
+        held.drain(out::accept);
         out.finish();
     }
 }

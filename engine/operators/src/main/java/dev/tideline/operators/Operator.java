@@ -13,4 +13,7 @@ public interface Operator {
      * safe, so an operator may ignore it.
      */
     default void seal(Expression settled) {}
+
+    /** Gives the rows that are certain by now, but that spilling has held back. */
+    default void flush() {}
 }

@@ -5,7 +5,7 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.operators.group.Grouping;
 import dev.tideline.operators.join.SetOperator;
-import dev.tideline.operators.join.StreamingJoin;
+import dev.tideline.operators.join.HashJoin;
 import dev.tideline.operators.sort.BestSoFar;
 import dev.tideline.operators.window.Windowing;
 import dev.tideline.plan.Expression;
@@ -31,12 +31,12 @@ public final class Operators {
             case Operation.Best(var step) -> taking(new BestSoFar(step.keys(), out));
             case Operation.Barrier _ -> taking(new Barrier(budget, out));
             case Operation.Join(var step, var _) -> {
-                StreamingJoin join = new StreamingJoin(step, budget, out);
+                HashJoin join = new HashJoin(step, budget, out);
                 yield taking(join.left(), join.right());
             }
             case Operation.SetOperation(var step) -> {
                 SetOperator operator = new SetOperator(step, budget, out);
-                yield taking(operator.left(), operator.right());
+                yield new Holding(List.of(operator.left(), operator.right()), _ -> {}, operator::flush);
             }
         };
     }
@@ -47,9 +47,7 @@ public final class Operators {
         if (aggregate.onSight() == Operation.Aggregate.OnSight.DECIDED) {
             grouping.releaseOnSight(decided(step));
         }
-        return sealing(
-                Sink.of(aggregate.mergesStates() ? grouping::addPartials : grouping::addRows, grouping::finish),
-                grouping::release);
+        return new Holding(List.of(Sink.of(aggregate.mergesStates() ? grouping::addPartials : grouping::addRows, grouping::finish)), grouping::release, grouping::flush);
     }
 
     /** That every BOOL_OR is true, and every BOOL_AND false. No row can change that. */
@@ -78,24 +76,28 @@ public final class Operators {
             release.accept(Expression.TRUE);
             out.finish();
         };
-        return sealing(Sink.of(waiting::add, finish), release);
+        return new Holding(List.of(Sink.of(waiting::add, finish)), release, () -> {});
     }
 
     private static Operator taking(Sink... inputs) {
         return index -> inputs[index];
     }
 
-    private static Operator sealing(Sink input, Consumer<Expression> onSeal) {
-        return new Operator() {
-            @Override
-            public Sink input(int index) {
-                return input;
-            }
+    /** An operator that may hold rows back, and be told to let some go. */
+    private record Holding(List<Sink> inputs, Consumer<Expression> onSeal, Runnable onFlush) implements Operator {
+        @Override
+        public Sink input(int index) {
+            return inputs.get(index);
+        }
 
-            @Override
-            public void seal(Expression settled) {
-                onSeal.accept(settled);
-            }
-        };
+        @Override
+        public void seal(Expression settled) {
+            onSeal.accept(settled);
+        }
+
+        @Override
+        public void flush() {
+            onFlush.run();
+        }
     }
 }

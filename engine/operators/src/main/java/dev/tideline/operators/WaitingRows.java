@@ -4,7 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.operators.expression.Evaluator;
-import dev.tideline.operators.state.Reservation;
+import dev.tideline.columns.spill.RowBuffer;
 import dev.tideline.plan.Expression;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,45 +14,41 @@ import java.util.stream.IntStream;
 
 /** Rows that are kept until some condition says that they are settled. */
 public final class WaitingRows {
-    private final Reservation memory;
-    private List<Batch> batches = new ArrayList<>();
-    private long bytes;
+    private final MemoryBudget budget;
+    private RowBuffer rows;
 
     public WaitingRows(MemoryBudget budget) {
-        this.memory = new Reservation(budget);
+        this.budget = budget;
+        this.rows = new RowBuffer(budget);
     }
 
     public void add(Batch batch) {
-        if (batch.size() > 0) {
-            batches.add(batch);
-            memory.resize(bytes += Batches.bytes(batch));
-        }
+        rows.add(batch);
     }
 
     public long bytes() {
-        return bytes;
+        return rows.bytes();
     }
 
     /** Hands over the rows that meet the condition, and keeps the others. */
     public void take(Expression settled, Consumer<Batch> out) {
         Evaluator test = Evaluator.of(settled);
-        List<Batch> all = batches;
-        batches = new ArrayList<>();
-        memory.resize(bytes = 0);
-        for (Batch batch : all) {
-            int[] rows = new int[batch.size()];
-            int count = test.select(batch, rows);
+        RowBuffer all = rows;
+        rows = new RowBuffer(budget);
+        all.drain(batch -> {
+            int[] chosen = new int[batch.size()];
+            int count = test.select(batch, chosen);
             if (count == 0) {
                 add(batch);
             } else if (count == batch.size()) {
                 out.accept(batch);
             } else {
-                out.accept(batch.gather(rows, count));
+                out.accept(batch.gather(chosen, count));
                 int[] others = IntStream.range(0, batch.size())
-                        .filter(row -> Arrays.binarySearch(rows, 0, count, row) < 0)
+                        .filter(row -> Arrays.binarySearch(chosen, 0, count, row) < 0)
                         .toArray();
                 add(batch.gather(others, others.length));
             }
-        }
+        });
     }
 }

@@ -29,15 +29,13 @@ public final class BlockStore implements AutoCloseable {
         Spill spill = file = file == null ? new Spill(budget) : file;
         try {
             Spill.Block block = spill.write(rows);
+            budget.diskRefused(null);
             return () -> read(spill, block);
-        } catch (IOException _) {
+        } catch (IOException refusal) {
             // The disk may be full, and yet the pool may have room.
+            budget.diskRefused(budget.isClosed() ? null : refusal.getMessage());
         }
-        try {
-            budget.reserve(Batches.bytes(rows));
-        } catch (SqlException noRoom) {
-            throw spill.explain(noRoom);
-        }
+        budget.reserve(Batches.bytes(rows));
         return () -> rows;
     }
 

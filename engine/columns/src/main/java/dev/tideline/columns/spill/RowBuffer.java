@@ -41,6 +41,10 @@ public final class RowBuffer implements AutoCloseable {
         }
     }
 
+    public boolean hasSpilled() {
+        return !spilled.isEmpty();
+    }
+
     public long rows() {
         return rows;
     }
@@ -63,6 +67,17 @@ public final class RowBuffer implements AutoCloseable {
             }
             out.accept(next < spilled.size() ? spilled.get(next).read() : held.get(next - spilled.size()));
         }
+    }
+
+    /** Gives all the rows for the last time, and closes. Each batch's memory is free for whoever keeps it next. */
+    public void drain(Consumer<Batch> out) {
+        spilled.forEach(block -> out.accept(block.read()));
+        for (int next = 0; next < held.size(); next++) {
+            Batch batch = held.set(next, null);
+            memory.resize(heldBytes -= Batches.bytes(batch));
+            out.accept(batch);
+        }
+        close();
     }
 
     /** Moves what is in memory to disk. */

@@ -88,7 +88,7 @@ public final class GatewayOperators {
             case Operation.Local local ->
                 connectStateful(node, out, (budget, sink) -> Operators.of(local, budget, sink));
             case Operation.Sort sort ->
-                connectStateful(node, out, (budget, sink) -> new GatewaySort(query, sort, replanning, budget, sink));
+                connectStateful(node, out, (budget, sink) -> new GatewaySort(query, sort, budget, sink));
             case Operation.Limit(var limit) -> {
                 List<Runnable> stoppers = new ArrayList<>();
                 Sink limiter =
@@ -104,7 +104,8 @@ public final class GatewayOperators {
     }
 
     private void connectStateful(PhysicalNode node, Downstream out, BiFunction<MemoryBudget, Sink, Operator> make) {
-        MemoryBudget kept = query.budget().child();
+        // A recursion ends when its step has no more rows to give, so nothing in the step may hold any back on disk.
+        MemoryBudget kept = readsWorkTable(node) || !replanning.trustsDisk() ? query.budget().pinned() : query.budget().child();
         Operator operator = make.apply(kept, replanning.untilFinished(node, out.sink()));
         Optional<Consumer<int[]>> whenMerged = Optional.empty();
         if (node.operation() instanceof Operation.Sealable step && step.seal().isPresent()) {
@@ -116,6 +117,15 @@ public final class GatewayOperators {
             Sink input = replanning.watchMemory(node, kept, operator.input(index));
             connect(node.inputs().get(index), new Downstream(input, whenMerged, new ArrayList<>()));
         }
+    }
+
+    /** Whether it is in the step of a recursion above it, and depends on what that has found. */
+    private static boolean readsWorkTable(PhysicalNode node) {
+        return switch (node.operation()) {
+            case Operation.WorkTable _ -> true;
+            case Operation.Recursion _ -> readsWorkTable(node.input());
+            default -> node.inputs().stream().anyMatch(GatewayOperators::readsWorkTable);
+        };
     }
 
     private static void emit(Plan.Rows rows, Sink sink) {

@@ -4,7 +4,6 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.gateway.Query;
-import dev.tideline.dataflow.spill.ExternalSort;
 import dev.tideline.operators.Operator;
 import dev.tideline.operators.WaitingRows;
 import dev.tideline.operators.sort.Sorter;
@@ -15,12 +14,8 @@ import java.util.Optional;
 
 /** A sort on the gateway. Under a seal it sends the rows that precede everything in the unmerged segments. */
 final class GatewaySort implements Operator, Sink {
-    /** A generous guess, used only to tell a top few rows from a sort that may need the disk. */
-    private static final int BYTES_PER_TOP_ROW = 256;
-
     private final Query query;
     private final Plan.Sort sort;
-    private final Replanning replanning;
     private final MemoryBudget budget;
     private final Sink out;
     private final WaitingRows waiting;
@@ -30,10 +25,9 @@ final class GatewaySort implements Operator, Sink {
     /** Takes all further rows, once there is no seal, or so many rows are waiting that the scan's order is no help. */
     private Sink rest;
 
-    GatewaySort(Query query, Operation.Sort operation, Replanning replanning, MemoryBudget budget, Sink out) {
+    GatewaySort(Query query, Operation.Sort operation, MemoryBudget budget, Sink out) {
         this.query = query;
         this.sort = operation.step();
-        this.replanning = replanning;
         this.budget = budget;
         this.out = out;
         this.waiting = new WaitingRows(budget);
@@ -80,16 +74,7 @@ final class GatewaySort implements Operator, Sink {
     }
 
     private void handOver() {
-        rest = rowsWanted < Math.max(1, mostBytes() / BYTES_PER_TOP_ROW)
-                ? new Sorter(remaining(), budget, out)
-                : new ExternalSort(
-                        remaining(),
-                        mostBytes(),
-                        () -> replanning.trustsDisk() ? Optional.of(query.newSpill()) : Optional.empty(),
-                        budget.child(),
-                        query::whenThereIsRoom,
-                        replanning::spillWasLost,
-                        out);
+        rest = new Sorter(remaining(), budget.spillingPast(2 * mostBytes()), query::whenThereIsRoom, out);
         waiting.take(Expression.TRUE, rest::accept);
     }
 

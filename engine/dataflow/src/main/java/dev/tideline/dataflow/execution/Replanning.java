@@ -4,7 +4,9 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.dataflow.host.Durations;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
@@ -18,20 +20,25 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Starts a query over when a step outgrows the place that it was given, or the gateway loses what it spilled. The new
+ * Starts a query over when a step outgrows the place that it was given, the gateway loses what it spilled, or other queries leave it no room. The new
  * plan knows which steps are large, and {@link SentRows} keeps it from repeating what the client already has. One of
  * these serves one run of the query, on its strand.
  */
 public final class Replanning {
     /** What the earlier runs of a query have learnt, and sent. */
-    public record Past(LargeSteps large, SentRows sent, int lostSpills) {
+    public record Past(LargeSteps large, SentRows sent, int lostSpills, int crowdings) {
         public static Past none() {
-            return new Past(LargeSteps.NONE, new SentRows(), 0);
+            return new Past(LargeSteps.NONE, new SentRows(), 0, 0);
         }
     }
 
     /** After this many losses the disk is not trusted again, and the rows must fit in memory. */
     private static final int MOST_LOST_SPILLS = 3;
+
+    /** A query that others crowd out lets go of everything, and waits ever longer before it tries again. */
+    private static final long FIRST_PAUSE = 20 * Durations.MILLISECOND;
+
+    private static final int MOST_DOUBLINGS = 8;
 
     private final Query query;
     private final Past past;
@@ -50,6 +57,7 @@ public final class Replanning {
 
     void follow(PhysicalPlan plan) {
         point = ResumePoint.of(plan);
+        query.ifSetBack(this::recover);
         // The gateway cannot watch what workers keep, so if one has no room, every hope about them is given up.
         query.ifOutOfRoom(() -> startOverIfNews(plan.root().subtree().stream().filter(node -> !node.isOnGateway())));
     }
@@ -73,7 +81,7 @@ public final class Replanning {
                 : Sink.of(
                         batch -> {
                             input.accept(batch);
-                            check(node, kept.usedBytes());
+                            check(node, kept.hasSpilled() ? Long.MAX_VALUE : kept.usedBytes());
                         },
                         input::finish);
     }
@@ -121,12 +129,17 @@ public final class Replanning {
         return past.lostSpills() < MOST_LOST_SPILLS;
     }
 
-    /** Does not return. */
-    void spillWasLost() {
-        if (!canStartOver()) {
-            throw SentRows.cannotResume();
+    private void recover(RuntimeException setback) {
+        if (setback instanceof SpillLostException) {
+            if (!canStartOver()) {
+                throw SentRows.cannotResume();
+            }
+            query.startOver(() -> runAgain.accept(new Past(past.large(), past.sent(), past.lostSpills() + 1, past.crowdings())));
+        } else if (canStartOver()) {
+            Past more = new Past(past.large(), past.sent(), past.lostSpills(), past.crowdings() + 1);
+            long pause = FIRST_PAUSE << Math.min(past.crowdings(), MOST_DOUBLINGS);
+            query.startOver(() -> query.afterPause(pause, () -> runAgain.accept(more)));
         }
-        query.startOver(() -> runAgain.accept(new Past(past.large(), past.sent(), past.lostSpills() + 1)));
     }
 
     /** A client that gets this many rows loses little by a safer plan, and without one they could not be remembered. */
@@ -161,7 +174,7 @@ public final class Replanning {
         List<Plan> steps =
                 nodes.flatMap(node -> node.origin().thoughtSmall().stream()).toList();
         if (!steps.stream().allMatch(past.large()::contains) && canStartOver()) {
-            query.startOver(() -> runAgain.accept(new Past(past.large().plus(steps), past.sent(), past.lostSpills())));
+            query.startOver(() -> runAgain.accept(new Past(past.large().plus(steps), past.sent(), past.lostSpills(), past.crowdings())));
         }
     }
 

@@ -4,7 +4,11 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.spill.Spill;
+import dev.tideline.columns.spill.SpillLostException;
+import dev.tideline.columns.CrowdedOutException;
+import dev.tideline.columns.SpillFile;
+import java.io.IOException;
+import java.util.function.Consumer;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Sizes;
@@ -39,7 +43,6 @@ public final class Query {
     private final Runnable whenOver;
     private final Strand strand;
     private final RunningQuery results;
-    private final Queue<Spill> spills = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> fallbacks = new ConcurrentLinkedQueue<>();
     private final List<Stage> newStages = new ArrayList<>();
     private final List<StageScheduler> coordinators = new ArrayList<>();
@@ -48,6 +51,7 @@ public final class Query {
     private final Analysis analysis;
     private final long startedAt;
     private long progressedAt;
+    private Consumer<RuntimeException> recovery = _ -> {};
     private boolean over;
     private volatile boolean superseded;
 
@@ -62,9 +66,9 @@ public final class Query {
         this.id = id;
         this.jobRegistry = jobRegistry;
         this.options = options;
-        this.budget = nodeBudget.child();
+        this.budget = nodeBudget.spillingTo(this::newSpillFile, sizes().memory().mostStateBytes()).forQuery(id);
         this.whenOver = whenOver;
-        this.strand = new Strand(host(), results::throwIfFailed, this::failNow);
+        this.strand = new Strand(host(), results::throwIfFailed, this::recoverOrFail);
         this.results = results;
         this.startedAt = host().nanos();
         this.progressedAt = startedAt;
@@ -95,12 +99,17 @@ public final class Query {
         fallbacks.add(fallback);
     }
 
-    /** A file that is deleted with the query, if not before. */
-    public Spill newSpill() {
-        note(Tactic.SPILL);
-        Spill spill = new Spill(budget);
-        spills.add(spill);
-        return spill;
+    /**
+     * Call while wiring. If the gateway loses what it spilled, or other queries leave it no room, this runs on the strand,
+     * and may start the query over.
+     */
+    public void ifSetBack(Consumer<RuntimeException> recovery) {
+        this.recovery = recovery;
+    }
+
+    /** Runs something on the control thread after a random part of this time, even though the query is over. */
+    public void afterPause(long mostNanos, Runnable task) {
+        host().controlAfter(Math.floorMod(host().random(), mostNanos), task);
     }
 
     /** Like {@link #later}, once the client has caught up. */
@@ -160,6 +169,8 @@ public final class Query {
                 if (!over) {
                     decision.run();
                 }
+            } catch (CrowdedOutException noRoom) {
+                fail(noRoom);
             } catch (RuntimeException | Error failure) {
                 failNow(failure);
             }
@@ -257,10 +268,10 @@ public final class Query {
     /** Fails once the pieces already accepted have given their rows. */
     void fail(SqlException error) {
         later(() -> {
-            if (error.state() == SqlState.RESOURCE_LIMIT) {
+            if (error.state() == SqlState.RESOURCE_LIMIT && !(error instanceof CrowdedOutException)) {
                 fallbacks.forEach(Runnable::run);
             }
-            failNow(error);
+            throw error;
         });
     }
 
@@ -271,11 +282,25 @@ public final class Query {
         return added;
     }
 
+    private SpillFile newSpillFile() throws IOException {
+        note(Tactic.SPILL);
+        return host().newSpillFile();
+    }
+
+    private void recoverOrFail(Throwable failure) {
+        try {
+            if (failure instanceof SpillLostException || failure instanceof CrowdedOutException) {
+                recovery.accept((RuntimeException) failure);
+            }
+            failNow(failure);
+        } catch (RuntimeException instead) {
+            failNow(instead);
+        }
+    }
+
     private void failNow(Throwable failure) {
         if (!superseded) {
-            SqlException error = Errors.forClient(id.toString(), failure);
-            Spill full = spills.stream().filter(Spill::hasRefused).findFirst().orElse(null);
-            results.fail(full == null ? error : full.explain(error));
+            results.fail(Errors.forClient(id.toString(), failure));
             end();
         }
     }

@@ -8,11 +8,20 @@ package dev.tideline.dataflow.host;
  * @param mostShelvedBytes a query's further pieces are held on disk
  * @param mostReducerBytes more input is split among more reducers
  * @param mostGatewayBytes a larger grouping, join or broadcast leaves the gateway, and a larger sort goes to disk
+ * @param mostStateBytes an operator with more spills, even if the pool has room
  */
-public record Memory(long mostDraftBytes, long mostShelvedBytes, long mostReducerBytes, long mostGatewayBytes) {
+public record Memory(long mostDraftBytes, long mostShelvedBytes, long mostReducerBytes, long mostGatewayBytes, long mostStateBytes) {
     private static final long MEGABYTE = 1 << 20;
 
+    /** Beyond this, an operator's arrays would be too long to index. */
+    private static final long MOST_STATE_BYTES = 2048 * MEGABYTE;
+
     public static final Memory USUAL = of(384 * MEGABYTE, 1);
+
+    /** Operators spill only when the pool is short. */
+    public Memory(long mostDraftBytes, long mostShelvedBytes, long mostReducerBytes, long mostGatewayBytes) {
+        this(mostDraftBytes, mostShelvedBytes, mostReducerBytes, mostGatewayBytes, MOST_STATE_BYTES);
+    }
 
     /** For a node with this budget for queries. All of a query's parts together leave room for others. */
     public static Memory of(long budgetBytes, int cores) {
@@ -20,6 +29,10 @@ public record Memory(long mostDraftBytes, long mostShelvedBytes, long mostReduce
                 Math.min(budgetBytes / 5 / cores, 128 * MEGABYTE),
                 budgetBytes / 6,
                 Math.min(budgetBytes / 14 / cores, 32 * MEGABYTE),
-                Math.min(budgetBytes / 10, 64 * MEGABYTE));
+                Math.min(budgetBytes / 10, 64 * MEGABYTE), Math.min(budgetBytes / 2, MOST_STATE_BYTES));
+    }
+
+    public Memory spillingPast(long stateBytes) {
+        return new Memory(mostDraftBytes, mostShelvedBytes, mostReducerBytes, mostGatewayBytes, stateBytes);
     }
 }

@@ -49,13 +49,14 @@ public record Sizes(
         return 32 * mostBroadcastRows;
     }
 
-    /** For tests of real nodes, through the property {@code tideline.sizes}: all twelve numbers in order, with commas. */
+    /** For tests of real nodes, through the property {@code tideline.sizes}: the numbers in order, with commas, the last optional. */
     static Optional<Sizes> parse(String text) {
         if (text.isEmpty()) {
             return Optional.empty();
         }
         long[] all = Arrays.stream(text.split(",")).mapToLong(Long::parseLong).toArray();
         Memory memory = new Memory(all[8], all[9], all[10], all[11]);
+        memory = all.length > 12 ? memory.spillingPast(all[12]) : memory;
         return Optional.of(new Sizes(all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7], memory));
     }
 

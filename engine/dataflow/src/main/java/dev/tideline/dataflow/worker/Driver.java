@@ -41,6 +41,7 @@ final class Driver {
     private final TaskQueue taskQueue;
     private final Host host;
     private final Reservation scannerMemory;
+    private final TaskGrant grant;
     private Scanner scanner;
     private OutputBuffer first;
     private OutputBuffer apart;
@@ -51,17 +52,29 @@ final class Driver {
     Driver(TaskQueue taskQueue, Host host) {
         this.taskQueue = taskQueue;
         this.host = host;
+        this.grant = new TaskGrant(taskQueue.budget(), host.cores());
         this.scannerMemory = new Reservation(taskQueue.budget());
     }
 
-    void run(Task task) {
+    TaskGrant grant() {
+        return grant;
+    }
+
+    /** @param scratch for this task alone */
+    void run(Task task, MemoryBudget scratch) {
         Job job = taskQueue.fragment().job();
         InjectedFailure injectedFailure =
                 InjectedFailure.draw(host, job.policy().failureRate());
-        try (MemoryBudget scratch = taskQueue.budget().child();
+        try (
                 AttemptOutput result = new AttemptOutput(
                         job, taskQueue.shuffleStore(), scratch, Gauges.of(job, host::nanos), host.sizes())) {
-            attempt(task, injectedFailure, scratch, result);
+            try {
+                attempt(task, injectedFailure, scratch, result);
+            } catch (SpillLostException _) {
+                // A loss after this point would be a draft's, and so is the whole job's.
+                taskQueue.giveBack(task.split(), Reason.FAILED);
+                return;
+            }
             if (injectedFailure == InjectedFailure.AFTER_DELIVERY) {
                 taskQueue.giveBack(task.split(), Reason.FAILED);
                 OutputBuffer alone = newDraft();
@@ -74,7 +87,7 @@ final class Driver {
                 first = first == null ? newDraft() : first;
                 first.add(task.split(), result);
             }
-        } catch (InjectedFailure.Failure | SpillLostException _) {
+        } catch (InjectedFailure.Failure _) {
             taskQueue.giveBack(task.split(), Reason.FAILED);
         } catch (SegmentUnavailableException missing) {
             taskQueue.lacksCopy(task.split(), missing.getMessage());

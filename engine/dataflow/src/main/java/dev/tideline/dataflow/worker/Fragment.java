@@ -37,7 +37,7 @@ final class Fragment {
                 JoinTable table =
                         forManySplits ? new JoinTable(join, rows, budget) : JoinTable.compact(join, rows, budget);
                 broadcastTables.put(node.id(), table);
-                for (RuntimeFilter filter : RuntimeFilters.onLeft(node, table)) {
+                for (RuntimeFilter filter : RuntimeFilters.onLeft(node, key -> Optional.of(table.keys(key)))) {
                     budget.reserve((long) Long.BYTES * filter.words().length);
                     filters.computeIfAbsent(node.source().id(), _ -> new ArrayList<>())
                             .add(filter);
@@ -54,6 +54,15 @@ final class Fragment {
 
     Job job() {
         return job;
+    }
+
+    /** Whether a split builds up state of its own, which grows with its rows. */
+    boolean keepsState() {
+        return job.fragment().subtree().stream().anyMatch(node -> switch (node.operation()) {
+            case Operation.Join _ -> !broadcastTables.containsKey(node.id());
+            case Operation.Scan _, Operation.Exchange _, Operation.Partners _, Operation.Union _, Operation.Filter _, Operation.Project _, Operation.Best _ -> false;
+            default -> true;
+        });
     }
 
     Optional<JoinTable> broadcastTable(PlanFragment join) {

@@ -8,6 +8,8 @@ import dev.tideline.dataflow.measure.Gauges;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.operators.Operator;
 import dev.tideline.operators.Operators;
+import dev.tideline.columns.spill.RowBuffer;
+import dev.tideline.operators.join.HashJoin;
 import dev.tideline.operators.join.JoinTable;
 import dev.tideline.operators.scan.RuntimeFilter;
 import dev.tideline.operators.scan.Scanner;
@@ -100,36 +102,36 @@ final class FragmentRun {
         } else if (join.method() == Operation.Join.Method.CO_LOCATED_LEFT_FIRST) {
             leftFirst(node, out);
         } else {
-            JoinTable right = build(node);
-            filter(node.input(), RuntimeFilters.onLeft(node, right));
-            run(node.input(), keepsRows, gauges.taking(node, right.probe(out)));
+            HashJoin built = build(node, out);
+            filter(node.input(), RuntimeFilters.onLeft(node, built::keys));
+            run(node.input(), keepsRows, gauges.taking(node, built.left()));
         }
     }
 
     private void leftFirst(PlanFragment node, Sink out) {
-        List<Batch> left = new ArrayList<>();
-        Consumer<Batch> keep = batch -> {
-            budget.reserve(Batches.bytes(batch));
-            left.add(batch);
-        };
-        run(node.input(), true, Sink.of(keep, () -> {}));
-        if (left.isEmpty() || context.isRollCall()) {
+        RowBuffer left = new RowBuffer(budget);
+        run(node.input(), true, Sink.of(left::add, () -> {}));
+        if (left.rows() == 0 || context.isRollCall()) {
             finish(out);
             return;
         }
-        filter(node.inputs().getLast(), RuntimeFilters.onRight(node, left));
-        Sink probe = gauges.taking(node, build(node).probe(out));
+        if (!left.hasSpilled()) {
+            List<Batch> all = new ArrayList<>();
+            left.forEach(all::add);
+            filter(node.inputs().getLast(), RuntimeFilters.onRight(node, all));
+        }
+        Sink probe = gauges.taking(node, build(node, out).left());
         if (!context.isRollCall()) {
-            left.forEach(probe::accept);
+            left.drain(probe::accept);
             finish(probe);
         }
     }
 
-    private JoinTable build(PlanFragment node) {
-        return JoinTable.filled(
-                ((Operation.Join) node.operation()).step(),
-                rows -> run(node.inputs().getLast(), false, gauges.taking(node, Sink.of(rows, () -> {}))),
-                budget);
+    /** A join that has had the whole of its right input. */
+    private HashJoin build(PlanFragment node, Sink out) {
+        HashJoin join = new HashJoin(((Operation.Join) node.operation()).step(), budget, out);
+        run(node.inputs().getLast(), false, gauges.taking(node, join.right()));
+        return join;
     }
 
     private void filter(PlanFragment side, List<RuntimeFilter> more) {

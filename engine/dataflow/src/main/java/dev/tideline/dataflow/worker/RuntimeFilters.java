@@ -15,6 +15,7 @@ import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
@@ -23,11 +24,11 @@ import java.util.function.ToIntFunction;
 final class RuntimeFilters {
     private RuntimeFilters() {}
 
-    /** For the scan that is the source of the join's left side, given all the rows of its right. */
-    static List<RuntimeFilter> onLeft(PlanFragment node, JoinTable right) {
+    /** For the scan that is the source of the join's left side, given the values of each key on its right, if those are known. */
+    static List<RuntimeFilter> onLeft(PlanFragment node, IntFunction<Optional<long[]>> rightKeys) {
         Plan.Join join = ((Operation.Join) node.operation()).step();
         return join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI
-                ? filters(join, node.input(), Plan.Join.Key::left, right::keys)
+                ? filters(join, node.input(), Plan.Join.Key::left, rightKeys)
                 : List.of();
     }
 
@@ -41,19 +42,18 @@ final class RuntimeFilters {
                             rows.size(),
                             List.of(rows.column(join.keys().get(index).left()))))
                     .toList());
-            return Arrays.copyOf(((LongVector) keys.column(0)).values(), keys.size());
+            return Optional.of(Arrays.copyOf(((LongVector) keys.column(0)).values(), keys.size()));
         });
     }
 
     private static List<RuntimeFilter> filters(
-            Plan.Join join, PlanFragment side, ToIntFunction<Plan.Join.Key> columnOf, IntFunction<long[]> valuesOfKey) {
+            Plan.Join join, PlanFragment side, ToIntFunction<Plan.Join.Key> columnOf, IntFunction<Optional<long[]>> valuesOfKey) {
         List<RuntimeFilter> filters = new ArrayList<>();
         for (int index = 0; index < join.keys().size(); index++) {
             Plan.Join.Key key = join.keys().get(index);
             OptionalInt column = scannedColumn(side, columnOf.applyAsInt(key));
             if (column.isPresent() && !key.nullsMatch()) {
-                long[] values = valuesOfKey.apply(index);
-                filters.add(RuntimeFilter.of(column.getAsInt(), values, values.length));
+                valuesOfKey.apply(index).ifPresent(values -> filters.add(RuntimeFilter.of(column.getAsInt(), values, values.length)));
             }
         }
         return filters;

@@ -9,7 +9,8 @@ import dev.tideline.operators.Filter;
 import dev.tideline.operators.Operator;
 import dev.tideline.operators.Operators;
 import dev.tideline.operators.group.Grouping;
-import dev.tideline.operators.join.StreamingJoin;
+import dev.tideline.operators.join.HashJoin;
+import dev.tideline.operators.join.JoinParts;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
@@ -58,9 +59,10 @@ record ShuffledInputs(
     /** An input's earlier parts are there only if this pass covers its end, to show which rows have no match. */
     void runFullJoin(PlanFragment node, Sink out) {
         Plan.Join join = ((Operation.Join) node.operation()).step();
-        StreamingJoin operator = increment instanceof Job.Increment.OfFullJoin part
-                ? new StreamingJoin(join, part.matches(), part.padsLeft(), part.padsRight(), budget, out)
-                : new StreamingJoin(join, budget, out);
+        JoinParts parts = increment instanceof Job.Increment.OfFullJoin part
+                ? new JoinParts(part.matches(), part.padsLeft(), part.padsRight())
+                : JoinParts.ALL;
+        HashJoin operator = new HashJoin(join, parts, budget, out);
         feedAll(node.inputs().getLast(), gauges.taking(node, operator.right()));
         feedAll(node.input(), gauges.taking(node, operator.left()));
     }
@@ -110,6 +112,7 @@ record ShuffledInputs(
         if (increment instanceof Job.Increment.Settled settled) {
             operator.seal(settled.before());
         }
+        operator.flush();
         caughtUp.set(true);
         rows(input).forEach(in::accept);
         if (increment instanceof Job.Increment.Settled settled) {

@@ -1,11 +1,13 @@
 package dev.tideline.dataflow.worker;
 
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.dataflow.protocol.JobId;
@@ -36,6 +38,7 @@ final class TaskQueue {
     private final MemoryBudget budget;
     private final ShuffleStore shuffleStore;
     private final Fetches fetches;
+    private final Runnable whenCrowdedOut;
     private final long startedAt;
 
     /** Consecutive, so that the gateway can name all that this node holds for the job as one range. */
@@ -62,7 +65,8 @@ final class TaskQueue {
             byte[] definition,
             SegmentSource segments,
             MemoryBudget budget,
-            ShuffleStore shuffleStore) {
+            ShuffleStore shuffleStore, Runnable whenCrowdedOut) {
+        this.whenCrowdedOut = whenCrowdedOut;
         this.post = requests.post();
         this.host = post.host();
         this.id = id;
@@ -239,11 +243,19 @@ final class TaskQueue {
                     read.thenRun(() -> host.compute(() -> step(driver)));
                     return;
                 }
+                if (!driver.grant().isGranted(isLarge(peek()))) {
+                    // Finished splits should not wait with it, nor hold memory meanwhile.
+                    driver.deliverDue(null);
+                    driver.grant().whenGranted(() -> host.compute(() -> step(driver)));
+                    return;
+                }
                 Task task = take();
-                if (task != null) {
-                    Cancellation.run(Cancellation.when(() -> stopped), () -> driver.run(task));
-                    fetches.release(task);
-                    readAhead.release(task);
+                try (MemoryBudget scratch = driver.grant().take()) {
+                    if (task != null) {
+                        Cancellation.run(Cancellation.when(() -> stopped), () -> driver.run(task, scratch));
+                        fetches.release(task);
+                        readAhead.release(task);
+                    }
                 }
                 next = peek();
                 driver.deliverDue(next);
@@ -256,9 +268,18 @@ final class TaskQueue {
         }
     }
 
+    /** Small tasks need no grant, and so never wait behind large ones. */
+    private boolean isLarge(Task task) {
+        return task != null && !rollCall && task.work().weight() >= host.sizes().leastPortionRows() && fragment().keepsState();
+    }
+
     void fail(Throwable failure) {
         // Work that was told to stop may give up with an error, which is no news to the gateway.
-        if (!stopped) {
+        if (!stopped && (failure instanceof CrowdedOutException || failure instanceof SpillLostException)) {
+            // To its scheduler this is a node that lost the job, and so the splits are handed out again.
+            stopped = true;
+            host.control(whenCrowdedOut);
+        } else if (!stopped) {
             stopped = true;
             post.reply(
                     Errors.report(id, failure instanceof SqlException error ? shuffleStore.explain(error) : failure));

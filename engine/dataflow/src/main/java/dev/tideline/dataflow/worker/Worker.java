@@ -24,12 +24,17 @@ public final class Worker {
     private static final int MOST_UNANSWERED = 5;
 
     private final class Visit {
-        final MemoryBudget budget = nodeBudget.child();
-        final ShuffleStore shuffleStore = new ShuffleStore(post, budget.child());
+        final MemoryBudget budget;
+        final ShuffleStore shuffleStore;
         final Map<JobId, TaskQueue> assignments = new LinkedHashMap<>();
         final Map<JobId, Relay> relays = new LinkedHashMap<>();
         long vouchedAt = Long.MIN_VALUE;
         int unanswered;
+
+        Visit(QueryId query) {
+            budget = nodeBudget.forQuery(query);
+            shuffleStore = new ShuffleStore(post, budget.child());
+        }
     }
 
     private final Outbox post;
@@ -37,7 +42,7 @@ public final class Worker {
     private final SegmentSource segments;
     private final MemoryBudget nodeBudget;
     private final Consumer<QueryId> whenAbandoned;
-    private final Map<QueryId, Visit> visits = new HashMap<>();
+    private final Map<QueryId, Visit> visits = new LinkedHashMap<>();
 
     public Worker(
             JobRegistry jobRegistry, SegmentSource segments, MemoryBudget nodeBudget, Consumer<QueryId> whenAbandoned) {
@@ -117,11 +122,20 @@ public final class Worker {
         TaskQueue assignment = assignment(job);
         if (assignment == null && definition.length > 0) {
             Visit visit = visit(job);
-            assignment = new TaskQueue(
-                    jobRegistry.fetchRequests(), job, definition, segments, visit.budget.child(), visit.shuffleStore);
+            assignment = new TaskQueue(jobRegistry.fetchRequests(), job, definition, segments, visit.budget.givingWay(), visit.shuffleStore, this::makeRoom);
             visit.assignments.put(job, assignment);
         }
         return assignment;
+    }
+
+    /** Nobody says when a job is over, so idle ones may still hold join tables. Any that is needed will be defined again. */
+    private void makeRoom() {
+        visits.values().stream()
+                .flatMap(visit -> visit.assignments.entrySet().stream())
+                .filter(job -> job.getValue().hasFailed() || job.getValue().isIdle())
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::withdraw);
     }
 
     private void startRelay(Message.Delegate delegate) {
@@ -155,7 +169,7 @@ public final class Worker {
         return visits.computeIfAbsent(job.query(), query -> {
             LOG.debug("{} has work here", query);
             inquireLater(query);
-            return new Visit();
+            return new Visit(query);
         });
     }
 

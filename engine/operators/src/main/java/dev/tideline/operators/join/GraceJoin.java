@@ -82,8 +82,7 @@ final class GraceJoin {
 
     /** Gives all the rows, but does not finish their sink. */
     void finish() {
-        unmatchableLeft.forEach(rows -> out.unmatched(rows, rightSightings));
-        unmatchableLeft.close();
+        unmatchableLeft.drain(rows -> out.unmatched(rows, rightSightings));
         joinAll(left, right, Long.MAX_VALUE);
     }
 

@@ -26,26 +26,15 @@ public final class JoinTable implements AutoCloseable {
 
     /** For a table that far more rows will probe than fill, which may spend a few megabytes to be quick. */
     public JoinTable(Plan.Join join, List<Batch> right, MemoryBudget budget) {
-        this(join, each(join, right), budget, true);
+        this(join, right, budget, true);
     }
 
     /** A table whose size follows the number of its rows. */
     public static JoinTable compact(Plan.Join join, List<Batch> right, MemoryBudget budget) {
-        return new JoinTable(join, each(join, right), budget, false);
+        return new JoinTable(join, right, budget, false);
     }
 
-    /** A compact table of the rows that {@code source} gives. It keeps none of their arrays. */
-    public static JoinTable filled(Plan.Join join, Consumer<Consumer<Batch>> source, MemoryBudget budget) {
-        return new JoinTable(join, source, budget, false);
-    }
-
-    private static Consumer<Consumer<Batch>> each(Plan.Join join, List<Batch> right) {
-        return Witness.best(join)
-                .map(sort -> BestSoFar.best(sort.keys(), right))
-                .orElse(right)::forEach;
-    }
-
-    private JoinTable(Plan.Join join, Consumer<Consumer<Batch>> source, MemoryBudget budget, boolean manyLookups) {
+    private JoinTable(Plan.Join join, List<Batch> right, MemoryBudget budget, boolean manyLookups) {
         if (join.kind() == JoinKind.FULL) {
             throw new IllegalArgumentException("A full join must see all its left rows in one place");
         }
@@ -54,7 +43,7 @@ public final class JoinTable implements AutoCloseable {
         rows = new BuildSide(shape, shape.right());
         sightings = new Sightings(shape.right());
         memory = new Reservation(budget);
-        source.accept(this::add);
+        Witness.best(join).map(sort -> BestSoFar.best(sort.keys(), right)).orElse(right).forEach(this::add);
     }
 
     private void add(Batch batch) {

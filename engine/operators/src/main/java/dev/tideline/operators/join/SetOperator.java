@@ -18,7 +18,6 @@ public final class SetOperator {
     private final SpillingTable<Surplus> surplus;
     private final Side left = new Side(Surplus.LEFT);
     private final Side right = new Side(Surplus.RIGHT);
-    private boolean oneIsFinished;
 
     public SetOperator(Plan.SetOperation operation, MemoryBudget budget, Sink out) {
         this.out = out;
@@ -35,8 +34,22 @@ public final class SetOperator {
         return right;
     }
 
+    /** Gives the rows that would have left by now, had none been spilled. */
+    public void flush() {
+        if (surplus.hasSpilled()) {
+            surplus.visit(right.finished ? this::emitLeftovers : _ -> {});
+        }
+    }
+
+    private void emitLeftovers(Surplus table) {
+        if (!intersects) {
+            table.emitLeftCopies();
+        }
+    }
+
     private final class Side implements Sink {
         private final int sign;
+        private boolean finished;
 
         Side(int sign) {
             this.sign = sign;
@@ -44,7 +57,7 @@ public final class SetOperator {
 
         @Override
         public void accept(Batch batch) {
-            if (oneIsFinished && !surplus.hasSpilled()) {
+            if ((left.finished || right.finished) && !surplus.hasSpilled()) {
                 surplus.current().cancel(batch, sign);
             } else {
                 surplus.current().add(batch, sign);
@@ -54,21 +67,15 @@ public final class SetOperator {
 
         @Override
         public void finish() {
-            if (!oneIsFinished) {
-                oneIsFinished = true;
+            finished = true;
+            if (!left.finished || !right.finished) {
                 if (this == right && !surplus.hasSpilled()) {
                     emitLeftovers(surplus.current());
                 }
                 return;
             }
-            surplus.drain(this::emitLeftovers);
+            surplus.drain(SetOperator.this::emitLeftovers);
             out.finish();
-        }
-
-        private void emitLeftovers(Surplus table) {
-            if (!intersects) {
-                table.emitLeftCopies();
-            }
         }
     }
 }

@@ -27,13 +27,7 @@ public final class StreamingJoin {
     private int[] groups = Room.NO_INTS;
 
     public StreamingJoin(Plan.Join join, MemoryBudget budget, Sink out) {
-        this(join, true, true, true, budget, out);
-    }
-
-    /** An outer join that gives only some of its three kinds of row: matches, unmatched left rows, and right ones. */
-    public StreamingJoin(
-            Plan.Join join, boolean matches, boolean lefts, boolean rights, MemoryBudget budget, Sink out) {
-        this(join, new JoinParts(matches, lefts, rights), new Reservation(budget), null, out);
+        this(join, JoinParts.ALL, new Reservation(budget), null, out);
     }
 
     /** @param onResize told the bytes held whenever they may have changed; null to reserve them */

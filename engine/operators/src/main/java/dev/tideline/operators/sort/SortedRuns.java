@@ -59,6 +59,7 @@ final class SortedRuns implements AutoCloseable {
     @Override
     public void close() {
         levels.forEach(level -> level.store.close());
+        levels.clear();
     }
 
     private void write(int index, Consumer<Consumer<Batch>> sorted) {

@@ -58,7 +58,11 @@ class SetOperatorTest {
             arrival.deliver(setOperator.left(), setOperator.right());
             (arrival.left() ? left : right).add(arrival.batch());
             assertThat(out.finished()).isEqualTo(left.complete && right.complete);
-            if (checkEveryStep || out.finished()) {
+            boolean flushes = !out.finished() && (arrival.batch() == null || arrival == order.get(order.size() / 2));
+            if (flushes) {
+                setOperator.flush();
+            }
+            if (checkEveryStep || flushes || out.finished()) {
                 assertThat(copies(out.rows())).isEqualTo(certainCopies(kind, left, right));
             }
         }
