@@ -57,6 +57,7 @@ public final class SentRows {
             return out;
         }
         Plan rows = new Plan.RemoteSource(0, columns);
+        // These rows were few enough to remember, and a spill would hold back all that follow them.
         SetOperator except =
                 new SetOperator(new Plan.SetOperation(Plan.SetOperation.Kind.EXCEPT, rows, rows), budget.pinned(), out);
         batches.forEach(except.right()::accept);
