@@ -48,7 +48,11 @@ public final class Batches {
 
     /** The same rows in arrays of their own, for keeping when the originals may be reused. Dictionaries are shared. */
     public static Batch copy(Batch batch) {
-        return new Batch(batch.size(), batch.columns().stream().map(column -> slice(column, 0, batch.size())).toList());
+        return new Batch(
+                batch.size(),
+                batch.columns().stream()
+                        .map(column -> slice(column, 0, batch.size()))
+                        .toList());
     }
 
     public static Vector slice(Vector vector, int from, int count) {

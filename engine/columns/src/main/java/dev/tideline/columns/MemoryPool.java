@@ -169,7 +169,9 @@ final class MemoryPool {
             throw new SqlException(
                     SqlState.RESOURCE_LIMIT,
                     "%sThe query needs more than the %d MB that a node has for queries. Filter earlier, or give the nodes more memory."
-                            .formatted(refusal == null ? "" : "Rows could not be spilled, since " + refusal + ". ", limitBytes >> 20));
+                            .formatted(
+                                    refusal == null ? "" : "Rows could not be spilled, since " + refusal + ". ",
+                                    limitBytes >> 20));
         }
     }
 

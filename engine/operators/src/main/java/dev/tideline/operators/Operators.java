@@ -4,8 +4,8 @@ import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.operators.group.Grouping;
-import dev.tideline.operators.join.SetOperator;
 import dev.tideline.operators.join.HashJoin;
+import dev.tideline.operators.join.SetOperator;
 import dev.tideline.operators.sort.BestSoFar;
 import dev.tideline.operators.window.Windowing;
 import dev.tideline.plan.Expression;
@@ -47,7 +47,11 @@ public final class Operators {
         if (aggregate.onSight() == Operation.Aggregate.OnSight.DECIDED) {
             grouping.releaseOnSight(decided(step));
         }
-        return new Holding(List.of(Sink.of(aggregate.mergesStates() ? grouping::addPartials : grouping::addRows, grouping::finish)), grouping::release, grouping::flush);
+        return new Holding(
+                List.of(Sink.of(
+                        aggregate.mergesStates() ? grouping::addPartials : grouping::addRows, grouping::finish)),
+                grouping::release,
+                grouping::flush);
     }
 
     /** That every BOOL_OR is true, and every BOOL_AND false. No row can change that. */

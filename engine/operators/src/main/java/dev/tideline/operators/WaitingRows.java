@@ -1,14 +1,11 @@
 package dev.tideline.operators;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
-import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.columns.spill.RowBuffer;
+import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Expression;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 

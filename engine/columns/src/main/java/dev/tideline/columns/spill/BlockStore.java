@@ -4,7 +4,6 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.MemoryBudget;
-import dev.tideline.columns.SqlException;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;

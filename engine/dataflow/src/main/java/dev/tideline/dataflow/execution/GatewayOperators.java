@@ -105,7 +105,9 @@ public final class GatewayOperators {
 
     private void connectStateful(PhysicalNode node, Downstream out, BiFunction<MemoryBudget, Sink, Operator> make) {
         // A recursion ends when its step has no more rows to give, so nothing in the step may hold any back on disk.
-        MemoryBudget kept = readsWorkTable(node) || !replanning.trustsDisk() ? query.budget().pinned() : query.budget().child();
+        MemoryBudget kept = readsWorkTable(node) || !replanning.trustsDisk()
+                ? query.budget().pinned()
+                : query.budget().child();
         Operator operator = make.apply(kept, replanning.untilFinished(node, out.sink()));
         Optional<Consumer<int[]>> whenMerged = Optional.empty();
         if (node.operation() instanceof Operation.Sealable step && step.seal().isPresent()) {

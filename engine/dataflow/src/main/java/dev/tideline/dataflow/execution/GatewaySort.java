@@ -10,7 +10,6 @@ import dev.tideline.operators.sort.Sorter;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.Operation;
-import java.util.Optional;
 
 /** A sort on the gateway. Under a seal it sends the rows that precede everything in the unmerged segments. */
 final class GatewaySort implements Operator, Sink {

@@ -134,7 +134,8 @@ public final class Replanning {
             if (!canStartOver()) {
                 throw SentRows.cannotResume();
             }
-            query.startOver(() -> runAgain.accept(new Past(past.large(), past.sent(), past.lostSpills() + 1, past.crowdings())));
+            query.startOver(() ->
+                    runAgain.accept(new Past(past.large(), past.sent(), past.lostSpills() + 1, past.crowdings())));
         } else if (canStartOver()) {
             Past more = new Past(past.large(), past.sent(), past.lostSpills(), past.crowdings() + 1);
             long pause = FIRST_PAUSE << Math.min(past.crowdings(), MOST_DOUBLINGS);
@@ -174,7 +175,8 @@ public final class Replanning {
         List<Plan> steps =
                 nodes.flatMap(node -> node.origin().thoughtSmall().stream()).toList();
         if (!steps.stream().allMatch(past.large()::contains) && canStartOver()) {
-            query.startOver(() -> runAgain.accept(new Past(past.large().plus(steps), past.sent(), past.lostSpills(), past.crowdings())));
+            query.startOver(() -> runAgain.accept(
+                    new Past(past.large().plus(steps), past.sent(), past.lostSpills(), past.crowdings())));
         }
     }
 

@@ -1,14 +1,12 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.spill.SpillLostException;
-import dev.tideline.columns.CrowdedOutException;
-import dev.tideline.columns.SpillFile;
-import java.io.IOException;
-import java.util.function.Consumer;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Sizes;
@@ -23,11 +21,13 @@ import dev.tideline.dataflow.schedule.FailureDetector;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.schedule.StageScheduler;
 import dev.tideline.dataflow.shuffle.FetchRequests;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** One query on its gateway. Stages are decided on the control thread, and operators run on the strand. */
 public final class Query {
@@ -66,7 +66,9 @@ public final class Query {
         this.id = id;
         this.jobRegistry = jobRegistry;
         this.options = options;
-        this.budget = nodeBudget.spillingTo(this::newSpillFile, sizes().memory().mostStateBytes()).forQuery(id);
+        this.budget = nodeBudget
+                .spillingTo(this::newSpillFile, sizes().memory().mostStateBytes())
+                .forQuery(id);
         this.whenOver = whenOver;
         this.strand = new Strand(host(), results::throwIfFailed, this::recoverOrFail);
         this.results = results;

@@ -10,7 +10,8 @@ package dev.tideline.dataflow.host;
  * @param mostGatewayBytes a larger grouping, join or broadcast leaves the gateway, and a larger sort goes to disk
  * @param mostStateBytes an operator with more spills, even if the pool has room
  */
-public record Memory(long mostDraftBytes, long mostShelvedBytes, long mostReducerBytes, long mostGatewayBytes, long mostStateBytes) {
+public record Memory(
+        long mostDraftBytes, long mostShelvedBytes, long mostReducerBytes, long mostGatewayBytes, long mostStateBytes) {
     private static final long MEGABYTE = 1 << 20;
 
     /** Beyond this, an operator's arrays would be too long to index. */
@@ -29,7 +30,8 @@ public record Memory(long mostDraftBytes, long mostShelvedBytes, long mostReduce
                 Math.min(budgetBytes / 5 / cores, 128 * MEGABYTE),
                 budgetBytes / 6,
                 Math.min(budgetBytes / 14 / cores, 32 * MEGABYTE),
-                Math.min(budgetBytes / 10, 64 * MEGABYTE), Math.min(budgetBytes / 2, MOST_STATE_BYTES));
+                Math.min(budgetBytes / 10, 64 * MEGABYTE),
+                Math.min(budgetBytes / 2, MOST_STATE_BYTES));
     }
 
     public Memory spillingPast(long stateBytes) {

@@ -65,9 +65,8 @@ final class Driver {
         Job job = taskQueue.fragment().job();
         InjectedFailure injectedFailure =
                 InjectedFailure.draw(host, job.policy().failureRate());
-        try (
-                AttemptOutput result = new AttemptOutput(
-                        job, taskQueue.shuffleStore(), scratch, Gauges.of(job, host::nanos), host.sizes())) {
+        try (AttemptOutput result =
+                new AttemptOutput(job, taskQueue.shuffleStore(), scratch, Gauges.of(job, host::nanos), host.sizes())) {
             try {
                 attempt(task, injectedFailure, scratch, result);
             } catch (SpillLostException _) {

@@ -60,7 +60,13 @@ final class Fragment {
     boolean keepsState() {
         return job.fragment().subtree().stream().anyMatch(node -> switch (node.operation()) {
             case Operation.Join _ -> !broadcastTables.containsKey(node.id());
-            case Operation.Scan _, Operation.Exchange _, Operation.Partners _, Operation.Union _, Operation.Filter _, Operation.Project _, Operation.Best _ -> false;
+            case Operation.Scan _,
+                    Operation.Exchange _,
+                    Operation.Partners _,
+                    Operation.Union _,
+                    Operation.Filter _,
+                    Operation.Project _,
+                    Operation.Best _ -> false;
             default -> true;
         });
     }

@@ -1,14 +1,13 @@
 package dev.tideline.dataflow.worker;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.spill.RowBuffer;
 import dev.tideline.dataflow.measure.Gauges;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.operators.Operator;
 import dev.tideline.operators.Operators;
-import dev.tideline.columns.spill.RowBuffer;
 import dev.tideline.operators.join.HashJoin;
 import dev.tideline.operators.join.JoinTable;
 import dev.tideline.operators.scan.RuntimeFilter;
@@ -21,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** One attempt at one split: makes the fragment's operators from the top down, and pushes each leaf's rows through. */

@@ -4,7 +4,6 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Type;
-import dev.tideline.operators.join.JoinTable;
 import dev.tideline.operators.scan.RuntimeFilter;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.JoinKind;
@@ -47,13 +46,18 @@ final class RuntimeFilters {
     }
 
     private static List<RuntimeFilter> filters(
-            Plan.Join join, PlanFragment side, ToIntFunction<Plan.Join.Key> columnOf, IntFunction<Optional<long[]>> valuesOfKey) {
+            Plan.Join join,
+            PlanFragment side,
+            ToIntFunction<Plan.Join.Key> columnOf,
+            IntFunction<Optional<long[]>> valuesOfKey) {
         List<RuntimeFilter> filters = new ArrayList<>();
         for (int index = 0; index < join.keys().size(); index++) {
             Plan.Join.Key key = join.keys().get(index);
             OptionalInt column = scannedColumn(side, columnOf.applyAsInt(key));
             if (column.isPresent() && !key.nullsMatch()) {
-                valuesOfKey.apply(index).ifPresent(values -> filters.add(RuntimeFilter.of(column.getAsInt(), values, values.length)));
+                valuesOfKey
+                        .apply(index)
+                        .ifPresent(values -> filters.add(RuntimeFilter.of(column.getAsInt(), values, values.length)));
             }
         }
         return filters;

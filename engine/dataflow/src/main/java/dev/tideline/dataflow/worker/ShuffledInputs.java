@@ -124,8 +124,7 @@ record ShuffledInputs(
     }
 
     private Operator operator(PlanFragment node, Sink out) {
-        // A step that spilled would give the earlier passes' rows late, and so a second time.
-        return Operators.of((Operation.Local) node.operation(), budget.pinned(), out);
+        return Operators.of((Operation.Local) node.operation(), budget, out);
     }
 
     private void feedAll(PlanFragment exchange, Sink sink) {

@@ -65,7 +65,8 @@ final class TaskQueue {
             byte[] definition,
             SegmentSource segments,
             MemoryBudget budget,
-            ShuffleStore shuffleStore, Runnable whenCrowdedOut) {
+            ShuffleStore shuffleStore,
+            Runnable whenCrowdedOut) {
         this.whenCrowdedOut = whenCrowdedOut;
         this.post = requests.post();
         this.host = post.host();
@@ -270,7 +271,10 @@ final class TaskQueue {
 
     /** Small tasks need no grant, and so never wait behind large ones. */
     private boolean isLarge(Task task) {
-        return task != null && !rollCall && task.work().weight() >= host.sizes().leastPortionRows() && fragment().keepsState();
+        return task != null
+                && !rollCall
+                && task.work().weight() >= host.sizes().leastPortionRows()
+                && fragment().keepsState();
     }
 
     void fail(Throwable failure) {

@@ -10,7 +10,6 @@ import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.shuffle.ShuffleStore;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -122,7 +121,14 @@ public final class Worker {
         TaskQueue assignment = assignment(job);
         if (assignment == null && definition.length > 0) {
             Visit visit = visit(job);
-            assignment = new TaskQueue(jobRegistry.fetchRequests(), job, definition, segments, visit.budget.givingWay(), visit.shuffleStore, this::makeRoom);
+            assignment = new TaskQueue(
+                    jobRegistry.fetchRequests(),
+                    job,
+                    definition,
+                    segments,
+                    visit.budget.givingWay(),
+                    visit.shuffleStore,
+                    this::makeRoom);
             visit.assignments.put(job, assignment);
         }
         return assignment;

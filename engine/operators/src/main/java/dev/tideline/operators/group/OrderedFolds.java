@@ -43,14 +43,16 @@ final class OrderedFolds {
                 AggregateFunction onArrival =
                         new AggregateFunction.Defined(defined.definition(), List.copyOf(Law.MERGEABLE), null);
                 folds.add(new Fold(plan, calls.size(), onArrival, budget));
-                List<Integer> nulls = positions(input.size() + blanks.size(), call.arguments().size());
+                List<Integer> nulls =
+                        positions(input.size() + blanks.size(), call.arguments().size());
                 call.arguments().forEach(argument -> blanks.add(input.get(argument)));
                 calls.add(new AggregateCall(onArrival, nulls, call.result()));
             } else {
                 calls.add(call);
             }
         }
-        Plan wider = new Plan.RemoteSource(0, Stream.concat(input.stream(), blanks.stream()).toList());
+        Plan wider = new Plan.RemoteSource(
+                0, Stream.concat(input.stream(), blanks.stream()).toList());
         rest = new Plan.Aggregate(wider, plan.keys(), calls);
     }
 
@@ -88,14 +90,18 @@ final class OrderedFolds {
             this.call = call;
             AggregateCall original = plan.calls().get(call);
             int keys = plan.keys().size();
-            columns = Stream.concat(plan.keys().stream(), original.arguments().stream()).toList();
-            Plan input = new Plan.RemoteSource(0, columns.stream().map(plan.input().columns()::get).toList());
-            AggregateCall alone = new AggregateCall(function, positions(keys, columns.size() - keys), original.result());
+            columns = Stream.concat(plan.keys().stream(), original.arguments().stream())
+                    .toList();
+            Plan input = new Plan.RemoteSource(
+                    0, columns.stream().map(plan.input().columns()::get).toList());
+            AggregateCall alone =
+                    new AggregateCall(function, positions(keys, columns.size() - keys), original.result());
             empty = Groups.factory(new Plan.Aggregate(input, positions(0, keys), List.of(alone)));
             List<SortKey> order = positions(0, columns.size()).stream()
                     .map(column -> new SortKey(column, false, false))
                     .toList();
-            sorter = new Sorter(new Plan.Sort(input, order, Plan.Sort.ALL), budget, Sink.of(this::fold, () -> send(open)));
+            sorter = new Sorter(
+                    new Plan.Sort(input, order, Plan.Sort.ALL), budget, Sink.of(this::fold, () -> send(open)));
         }
 
         void add(Batch rows) {
@@ -123,7 +129,8 @@ final class OrderedFolds {
             for (int other = 0; other < rest.calls().size(); other++) {
                 states.addAll(
                         other == call
-                                ? folded.columns().subList(keys, folded.columns().size())
+                                ? folded.columns()
+                                        .subList(keys, folded.columns().size())
                                 : emptyStates(rest.calls().get(other).bind(rest.input()), folded.size()));
             }
             partials.accept(new Batch(folded.size(), states));

@@ -13,7 +13,6 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Witness;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** The whole right input of a join, indexed by key. Immutable, so any number of threads may probe it. */
 public final class JoinTable implements AutoCloseable {
@@ -43,7 +42,10 @@ public final class JoinTable implements AutoCloseable {
         rows = new BuildSide(shape, shape.right());
         sightings = new Sightings(shape.right());
         memory = new Reservation(budget);
-        Witness.best(join).map(sort -> BestSoFar.best(sort.keys(), right)).orElse(right).forEach(this::add);
+        Witness.best(join)
+                .map(sort -> BestSoFar.best(sort.keys(), right))
+                .orElse(right)
+                .forEach(this::add);
     }
 
     private void add(Batch batch) {

@@ -3,8 +3,8 @@ package dev.tideline.operators.group;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.AggregateFunction;
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.algebra.defined.Formula;
 import dev.tideline.columns.Batch;
@@ -182,7 +182,8 @@ class GroupingTest {
             Batch two = pairs(-1L, (long) random.below(1_000_000), (long) random.below(9000), (long) row);
             grouping.addRows(two);
             for (List<Object> pair : List.of(two.row(0), two.row(1))) {
-                groups.computeIfAbsent(pair.subList(0, keys.size()), _ -> new ArrayList<>()).add((Long) pair.get(1));
+                groups.computeIfAbsent(pair.subList(0, keys.size()), _ -> new ArrayList<>())
+                        .add((Long) pair.get(1));
             }
         }
         grouping.finish();
@@ -191,7 +192,10 @@ class GroupingTest {
         groups.forEach((key, values) -> {
             List<Object> row = new ArrayList<>(key);
             row.add((long) values.size());
-            row.add(values.stream().sorted().reduce((state, next) -> next - state).orElseThrow());
+            row.add(values.stream()
+                    .sorted()
+                    .reduce((state, next) -> next - state)
+                    .orElseThrow());
             row.add(values.stream().reduce(0L, Long::sum));
             expected.add(row);
         });
