@@ -81,15 +81,19 @@ public final class Batches {
     public static long rowBytes(Batch batch) {
         long bytes = 0;
         for (Vector column : batch.columns()) {
-            long size = column.size();
-            bytes += column.nulls() == null ? 0 : size;
-            bytes += switch (column) {
-                case LongVector _, DoubleVector _ -> size * Long.BYTES;
-                case WideVector _ -> size * 2 * Long.BYTES;
-                case TextVector text -> size * Integer.BYTES + share(text.dictionary(), size);
-            };
+            bytes += bytes(column);
         }
         return bytes;
+    }
+
+    public static long bytes(Vector column) {
+        long size = column.size();
+        return (column.nulls() == null ? 0 : size)
+                + switch (column) {
+                    case LongVector _, DoubleVector _ -> size * Long.BYTES;
+                    case WideVector _ -> size * 2 * Long.BYTES;
+                    case TextVector text -> size * Integer.BYTES + share(text.dictionary(), size);
+                };
     }
 
     public static Vector nulls(Type type, int count) {

@@ -4,8 +4,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Lets long loops notice that their result is no longer wanted. Whoever starts a piece of work says when it should stop,
- * and any code beneath it on that thread calls {@link #check}, without being handed anything. No clock is read and no
- * thread is interrupted here, so a simulation replays exactly.
+ * and any code beneath it on that thread calls {@link #check}, without being handed anything. No thread is interrupted,
+ * and only a real node's {@link Heap} reads a clock, so a simulation replays exactly.
  */
 public final class Cancellation {
     /** Throws a {@link SqlException} if the work should stop. It is asked often, so it should only read a field or two. */
@@ -13,10 +13,18 @@ public final class Cancellation {
         void throwIfCancelled();
     }
 
-    private static final Signal NEVER = () -> {};
-    private static final ScopedValue<Signal> CURRENT = ScopedValue.newInstance();
+    /** For what cannot be thrown away half done, such as the control thread's decisions. It is never stopped. */
+    private static final Cancellation UNSTOPPABLE = new Cancellation(() -> {});
 
-    private Cancellation() {}
+    private static final ScopedValue<Cancellation> CURRENT = ScopedValue.newInstance();
+
+    private final Signal signal;
+    private long allocatedBeforeBatch = Heap.allocatedByThisThread();
+    private boolean filledHeap;
+
+    private Cancellation(Signal signal) {
+        this.signal = signal;
+    }
 
     /** A signal for work whose query has ended by then, so that nobody reads the error. */
     public static Signal when(BooleanSupplier isOver) {
@@ -29,19 +37,40 @@ public final class Cancellation {
 
     /** Runs work that can be thrown away at any {@link #check}. */
     public static void run(Signal signal, Runnable work) {
-        ScopedValue.where(CURRENT, signal).run(work);
+        ScopedValue.where(CURRENT, new Cancellation(signal)).run(work);
     }
 
     public static <T, X extends Throwable> T call(Signal signal, ScopedValue.CallableOp<T, X> work) throws X {
-        return ScopedValue.where(CURRENT, signal).call(work);
+        return ScopedValue.where(CURRENT, new Cancellation(signal)).call(work);
     }
 
     /**
-     * Throws if this thread's work was cancelled, or has filled the heap. It takes a few nanoseconds: call it for each
-     * batch, each step of a plan, or each value that may be large.
+     * Throws if this thread's work was cancelled, or has filled the heap, and waits a moment if some other work has. It
+     * takes a few nanoseconds: call it for each batch, each step of a plan, or each value that may be large.
      */
     public static void check() {
-        CURRENT.orElse(NEVER).throwIfCancelled();
-        Heap.check();
+        Cancellation work = CURRENT.orElse(UNSTOPPABLE);
+        if (work != UNSTOPPABLE) {
+            work.throwIfStopped();
+        }
+    }
+
+    /** For a source of batches. What the last batch allocated is by now garbage or charged, and is not held against the work. */
+    public static void checkBetweenBatches() {
+        Cancellation work = CURRENT.orElse(UNSTOPPABLE);
+        if (work != UNSTOPPABLE) {
+            work.allocatedBeforeBatch = Heap.allocatedByThisThread();
+            work.throwIfStopped();
+        }
+    }
+
+    private void throwIfStopped() {
+        signal.throwIfCancelled();
+        // It is remembered, because some callers swallow errors and carry on.
+        if (filledHeap
+                || Heap.isShort() && !Heap.awaitRoom(Heap.allocatedByThisThread() - allocatedBeforeBatch, signal)) {
+            filledHeap = true;
+            throw Heap.shortage();
+        }
     }
 }

@@ -1,13 +1,15 @@
 package dev.tideline.columns;
 
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.SoftReference;
-import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
 /**
  * The last defence against memory that no {@link MemoryBudget} knows of. Part of the heap is set aside behind a soft
- * reference, which the collector clears only when it would otherwise fail. That both raises the alarm and leaves the
- * node's other threads room, while queries notice and give up. It does nothing until {@link #guard} is called.
+ * reference, which the collector clears when it would otherwise fail. That both raises the alarm and leaves the node's
+ * other threads room, while the {@link Suspects} pause and the greediest gives up. It does nothing until {@link #guard}
+ * is called.
  */
 public final class Heap {
     private static final int MEGABYTE = 1 << 20;
@@ -15,17 +17,21 @@ public final class Heap {
     /** With this much left, an allocation failed for its size, and small ones on other threads did not. */
     private static final long ROOM_FOR_OTHERS = 4 * MEGABYTE;
 
-    private static final long TIME_TO_LET_GO = TimeUnit.MILLISECONDS.toNanos(10);
     private static final int OUT_OF_MEMORY_EXIT = 3;
     private static final Runtime RUNTIME = Runtime.getRuntime();
 
+    private static final int GREEDY_FRACTION = 6;
+    private static final Suspects SUSPECTS = new Suspects(RUNTIME.maxMemory() / GREEDY_FRACTION, Heap::tryToRecover);
+
+    /** Fuller than this, the old generation has no room for what young collections promote. */
+    private static final double FULLEST_OLD = 0.92;
+
+    private static volatile ThreadMXBean threads;
+    private static volatile LongConsumer cache = _ -> {};
     private static volatile SoftReference<byte[]> reserve;
 
     /** The runtime counts a survivor space as free, though nothing can be allocated there. */
     private static volatile long survivorBytes;
-
-    private static boolean isShort;
-    private static long collectAt;
 
     private Heap() {}
 
@@ -35,7 +41,9 @@ public final class Heap {
                 .filter(pool -> pool.getName().contains("Survivor"))
                 .mapToLong(pool -> pool.getUsage().getCommitted())
                 .sum();
+        threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         setReserveAside();
+        FullCollections.watch(Heap::collected);
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
             haltIfOutOfMemory(failure);
             System.err.print("Exception in thread " + thread.getName() + " ");
@@ -43,12 +51,9 @@ public final class Heap {
         });
     }
 
-    /** Fails with 53200 while the heap is nearly full. Cheap enough for each batch of rows or step of a plan. */
-    public static void check() {
-        SoftReference<byte[]> current = reserve;
-        if (current != null && current.refersTo(null) && !recover()) {
-            throw shortage();
-        }
+    /** Names what can be dropped at any time. It is told how many bytes the heap could do without. */
+    public static void whenCrowded(LongConsumer shrinkCache) {
+        cache = shrinkCache;
     }
 
     /** For work that can be thrown away whole: the error for its client, unless other threads may have been hit too. */
@@ -71,26 +76,44 @@ public final class Heap {
         }
     }
 
-    /** The cache went with the reserve, which may have made room enough. */
-    private static synchronized boolean recover() {
-        if (!reserve.refersTo(null)) {
-            return true;
+    static boolean isShort() {
+        SoftReference<byte[]> current = reserve;
+        return current != null && current.refersTo(null);
+    }
+
+    /** Returns false if the caller is to blame for the shortage, having allocated so much for the batch in hand. */
+    static boolean awaitRoom(long allocatedBytes, Cancellation.Signal signal) {
+        return SUSPECTS.awaitVerdict(allocatedBytes, Heap::isShort, signal);
+    }
+
+    static long allocatedByThisThread() {
+        return threads == null ? 0 : threads.getCurrentThreadAllocatedBytes();
+    }
+
+    /**
+     * The collector clears soft references only when it cannot free another byte. Just short of that, it would run
+     * without a break for minutes, and so this steps in while there is still room to work in.
+     */
+    private static void collected(FullCollections.Outcome heap) {
+        long excess = heap.liveBytes() - (long) (FULLEST_OLD * heap.oldBytes());
+        if (excess > 0) {
+            cache.accept(excess);
         }
-        if (!isShort) {
-            isShort = true;
-            collectAt = System.nanoTime() + TIME_TO_LET_GO;
-        } else if (!hasRoom() && System.nanoTime() - collectAt > 0) {
-            // What the failed queries held still counts as used, until something collects it. This takes at most half
-            // the time.
-            long startedAt = System.nanoTime();
+        // The news may be stale, but then the suspects find room at once.
+        if (heap.freeBytes() < reserveBytes()) {
+            reserve.clear();
+        }
+    }
+
+    private static boolean tryToRecover() {
+        if (!hasRoom()) {
+            // What failed queries held still counts as used, until something collects it.
             System.gc();
-            collectAt = 2 * System.nanoTime() - startedAt;
         }
         if (hasRoom()) {
             setReserveAside();
-            isShort = false;
         }
-        return !isShort;
+        return !isShort();
     }
 
     private static boolean hasRoom() {
@@ -109,10 +132,9 @@ public final class Heap {
         return RUNTIME.maxMemory() - RUNTIME.totalMemory() + RUNTIME.freeMemory();
     }
 
-    private static SqlException shortage() {
+    static SqlException shortage() {
         return new SqlException(
                 SqlState.RESOURCE_LIMIT,
-                "A node is short of memory for the queries that it is running. "
-                        + "Simplify this one, run fewer at once, or give the nodes more memory.");
+                "A node ran short of memory, and this query was using the most. Simplify it, or give the nodes more memory.");
     }
 }

@@ -94,9 +94,6 @@ public final class MemoryBudget implements AutoCloseable {
      * @throws CrowdedOutException if other queries are the reason
      */
     public void reserve(long bytes) {
-        if (bytes > 0) {
-            Heap.check();
-        }
         pool.reserve(this, bytes);
     }
 

@@ -3,13 +3,18 @@ package dev.tideline.columns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each case runs out of memory in a process of its own, with a heap laid out as a node's is. */
 class HeapTest {
     private static Object[] kept;
+    private static volatile byte[] garbage;
 
     @ParameterizedTest
     @CsvSource({
@@ -20,12 +25,25 @@ class HeapTest {
     })
     void aNodeSurvivesOnlyIfItsOtherThreadsHadRoom(String collector, String greed, int exitCode)
             throws IOException, InterruptedException {
-        Process process = new ProcessBuilder(
+        assertThat(run(collector, greed)).isEqualTo(exitCode);
+    }
+
+    /** It exits with 0 only if the greedy work alone was stopped, and without a long run of full collections. */
+    @ParameterizedTest
+    @CsvSource({"Serial, fastLeak", "Serial, slowLeak", "Parallel, fastLeak", "Parallel, slowLeak"})
+    void theGreedyWorkIsStoppedAndItsNeighbourIsNot(String collector, String greed)
+            throws IOException, InterruptedException {
+        assertThat(run(collector, greed)).isZero();
+    }
+
+    private static int run(String collector, String greed) throws IOException, InterruptedException {
+        return new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xms240m",
                         "-Xmx240m",
                         "-Xmn60m",
                         "-XX:SurvivorRatio=4",
+                        "-XX:SoftRefLRUPolicyMSPerMB=100000000",
                         "-XX:ActiveProcessorCount=2",
                         "-XX:+Use" + collector + "GC",
                         "-cp",
@@ -33,12 +51,46 @@ class HeapTest {
                         HeapTest.class.getName(),
                         greed)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
-        assertThat(process.waitFor()).isEqualTo(exitCode);
+                .start()
+                .waitFor();
     }
 
-    public static void main(String[] arguments) {
+    private static void leakBesideANeighbour(int garbagePerLeak) throws InterruptedException {
+        Thread neighbour = Thread.ofPlatform()
+                .daemon()
+                .start(() -> Cancellation.run(() -> {}, () -> {
+                    while (true) {
+                        Cancellation.checkBetweenBatches();
+                        garbage = new byte[10_000];
+                        LockSupport.parkNanos(100_000);
+                    }
+                }));
+        try {
+            Cancellation.run(() -> {}, () -> {
+                for (int count = 0; ; count++) {
+                    Cancellation.check();
+                    garbage = new byte[1000];
+                    // The first 170 MB come at once.
+                    kept = count < 170_000 || count % (garbagePerLeak + 1) == 0 ? new Object[] {kept, garbage} : kept;
+                }
+            });
+        } catch (SqlException _) {
+            kept = null;
+        }
+        Cancellation.run(() -> {}, Cancellation::check);
+        long fullCollections = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .filter(collector -> collector.getName().contains("MarkSweep"))
+                .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+                .sum();
+        System.err.println(fullCollections + " full collections");
+        System.exit(!neighbour.join(Duration.ofMillis(100)) && fullCollections < 80 ? 0 : 1);
+    }
+
+    public static void main(String[] arguments) throws InterruptedException {
         Heap.guard();
+        if (arguments[0].endsWith("Leak")) {
+            leakBesideANeighbour(arguments[0].equals("slowLeak") ? 30 : 0);
+        }
         int bytes = arguments[0].equals("oneHugeArray") ? 1 << 30 : 1000;
         // The first error of a node's life loads classes, for which a full heap would have no room.
         Heap.survive(new OutOfMemoryError());

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A node's verified chunks and directories, up to a number of bytes of heap. Thread-safe, and a hit takes no lock.
@@ -20,6 +21,8 @@ public final class ChunkCache {
     /** The victim is the longest unused of this many entries, drawn at random. */
     private static final int DRAWS = 8;
 
+    private static final long YIELD_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     /** It keeps this fraction of its size whatever queries need, for directories and for the chunks of lookups. */
     private static final int SMALLEST_SHARE = 16;
 
@@ -29,6 +32,11 @@ public final class ChunkCache {
     private final SplittableRandom random = new SplittableRandom(0);
     private long limitBytes;
     private long usedBytes;
+
+    /** A lower limit, for a while after the heap was found crowded. */
+    private long crowdedLimitBytes = Long.MAX_VALUE;
+
+    private long yieldedAt;
 
     /** Counts misses. */
     private volatile long clock;
@@ -105,10 +113,7 @@ public final class ChunkCache {
     /** Makes do with the room that queries have left, until it is told of more. */
     public synchronized void fitInto(long bytes) {
         limitBytes = Math.clamp(bytes, mostBytes / SMALLEST_SHARE, mostBytes);
-        // A draw may find only directories that are in use, but each of those has a chunk that a later one will find.
-        for (int draws = 4 * entries.size(); usedBytes > limitBytes && draws > 0; draws--) {
-            evictOne(Long.MAX_VALUE);
-        }
+        evictExcess();
     }
 
     public synchronized long usedBytes() {
@@ -122,7 +127,14 @@ public final class ChunkCache {
 
     /** Whether there is room for chunks that nobody has asked for yet. */
     public synchronized boolean hasRoomToSpare() {
-        return usedBytes < limitBytes * 3 / 4;
+        return usedBytes < roomBytes() * 3 / 4;
+    }
+
+    /** Gives up so many bytes if it can, and does not grow again for a few seconds. */
+    public synchronized void shrink(long bytes) {
+        crowdedLimitBytes = Math.max(0, usedBytes - bytes);
+        yieldedAt = System.nanoTime();
+        evictExcess();
     }
 
     /** For a file that has been deleted. Otherwise what compaction and moves leave behind would fill the cache. */
@@ -168,8 +180,8 @@ public final class ChunkCache {
     }
 
     private void admit(Entry entry, long bytes, long displacesUnusedSince) {
-        while (usedBytes + bytes > limitBytes) {
-            if (bytes > limitBytes || !evictOne(displacesUnusedSince)) {
+        while (usedBytes + bytes > roomBytes()) {
+            if (bytes > roomBytes() || !evictOne(displacesUnusedSince)) {
                 entry.evict();
                 return;
             }
@@ -178,6 +190,20 @@ public final class ChunkCache {
         entry.place = entries.size();
         entries.add(entry);
         usedBytes += bytes;
+    }
+
+    private long roomBytes() {
+        if (crowdedLimitBytes != Long.MAX_VALUE && System.nanoTime() - yieldedAt > YIELD_NANOS) {
+            crowdedLimitBytes = Long.MAX_VALUE;
+        }
+        return Math.min(limitBytes, crowdedLimitBytes);
+    }
+
+    private void evictExcess() {
+        // A draw may find only directories that are in use, but each of those has a chunk that a later one will find.
+        for (int draws = 4 * entries.size(); usedBytes > roomBytes() && draws > 0; draws--) {
+            evictOne(Long.MAX_VALUE);
+        }
     }
 
     private boolean evictOne(long unusedSince) {

@@ -61,7 +61,7 @@ public final class BlockStore implements AutoCloseable {
     }
 
     private static Batch read(Spill spill, Spill.Block block) {
-        Cancellation.check();
+        Cancellation.checkBetweenBatches();
         try {
             return spill.read(block);
         } catch (IOException failure) {

@@ -2,6 +2,7 @@ package dev.tideline.operators.join;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
@@ -14,6 +15,7 @@ record JoinOutput(JoinShape shape, Sink sink) {
     void rows(Batch batch) {
         if (batch.size() > 0) {
             sink.accept(batch);
+            Cancellation.checkBetweenBatches();
         }
     }
 

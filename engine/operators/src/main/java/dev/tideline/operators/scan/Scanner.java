@@ -1,5 +1,6 @@
 package dev.tideline.operators.scan;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.segment.SegmentReader;
@@ -61,11 +62,13 @@ public final class Scanner {
                     "Cannot scan rows " + fromRow + " to " + toRow + " of " + segment.rows());
         }
         for (int number = fromRow / Chunk.MAX_ROWS; number < Math.ceilDiv(toRow, Chunk.MAX_ROWS); number++) {
+            Cancellation.checkBetweenBatches();
             stripe.moveTo(segmentId, segment, number, Math.min(Chunk.MAX_ROWS, toRow - number * Chunk.MAX_ROWS));
             for (int i = 0; i < sieves.size() && stripe.selection.count() > 0; i++) {
                 sieves.get(i).apply(stripe);
             }
             for (stripe.slice.rewind(); stripe.slice.next(); ) {
+                Cancellation.checkBetweenBatches();
                 sink.accept(stripe.read(outputColumns, stripe.slice));
             }
             promoteSelectiveSieves();
