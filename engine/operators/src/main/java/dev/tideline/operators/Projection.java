@@ -1,8 +1,10 @@
 package dev.tideline.operators;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Vector;
+import dev.tideline.operators.expression.BatchTooLargeException;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Expression;
 import java.util.ArrayList;
@@ -13,6 +15,9 @@ public final class Projection implements Sink {
     private final List<Evaluator> expressions;
     private final Sink out;
 
+    /** Falls if the values prove long or many. */
+    private int mostRows = Integer.MAX_VALUE;
+
     public Projection(List<Expression> expressions, Sink out) {
         this.expressions = expressions.stream().map(Evaluator::of).toList();
         this.out = out;
@@ -20,15 +25,34 @@ public final class Projection implements Sink {
 
     @Override
     public void accept(Batch batch) {
-        List<Vector> columns = new ArrayList<>(expressions.size());
-        for (Evaluator expression : expressions) {
-            columns.add(expression.evaluate(batch));
-        }
-        out.accept(new Batch(batch.size(), columns));
+        int from = 0;
+        do {
+            int count = Math.min(mostRows, batch.size() - from);
+            Batch projected;
+            try {
+                projected = project(Batches.slice(batch, from, count));
+            } catch (BatchTooLargeException _) {
+                mostRows = count / 2;
+                continue;
+            }
+            out.accept(projected);
+            from += count;
+        } while (from < batch.size());
     }
 
     @Override
     public void finish() {
         out.finish();
+    }
+
+    private Batch project(Batch batch) {
+        List<Vector> columns = new ArrayList<>(expressions.size());
+        long bytes = 0;
+        for (Evaluator expression : expressions) {
+            columns.add(expression.evaluate(batch));
+            bytes += expression.newBytes(columns.getLast());
+            BatchTooLargeException.check(bytes, batch.size());
+        }
+        return new Batch(batch.size(), columns);
     }
 }

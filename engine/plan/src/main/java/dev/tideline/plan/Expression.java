@@ -1,5 +1,6 @@
 package dev.tideline.plan;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Type;
 import java.util.List;
 
@@ -15,5 +16,26 @@ public sealed interface Expression {
     /** A constant, boxed as {@link Type.Layout} describes, or null. */
     record Literal(Object value, Type type) implements Expression {}
 
-    record Call(Function function, List<Expression> arguments, Type type) implements Expression {}
+    record Call(Function function, List<Expression> arguments, Type type) implements Expression {
+        /** Arguments may be shared, so a walk can take exponential time. Every walk comes through here. */
+        @Override
+        public List<Expression> arguments() {
+            Cancellation.check();
+            return arguments;
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return this == other
+                    || other instanceof Call call
+                            && function == call.function
+                            && type.equals(call.type)
+                            && arguments().equals(call.arguments);
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * (31 * function.hashCode() + arguments().hashCode()) + type.hashCode();
+        }
+    }
 }

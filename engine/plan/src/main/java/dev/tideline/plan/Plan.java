@@ -1,5 +1,6 @@
 package dev.tideline.plan;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
@@ -21,6 +22,7 @@ public sealed interface Plan {
     sealed interface Leaf extends Plan {
         @Override
         default List<Plan> inputs() {
+            Cancellation.check();
             return List.of();
         }
     }
@@ -30,6 +32,8 @@ public sealed interface Plan {
 
         @Override
         default List<Plan> inputs() {
+            // Planning walks a plan many times over, and every walk ends up here or at a leaf.
+            Cancellation.check();
             return List.of(input());
         }
 

@@ -8,6 +8,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.PlanSize;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.bind.Binding;
 import dev.tideline.sql.bind.LocatedError;
@@ -157,6 +158,7 @@ public final class Planner {
     private static Plan guarded(Statement.Query query, Supplier<Plan> binding) {
         try {
             Plan plan = binding.get();
+            PlanSize.check(plan);
             countReads(plan, 0);
             return plan;
         } catch (LocatedError located) {

@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.sql.syntax.Respelling;
 import dev.tideline.sql.syntax.Token;
@@ -46,9 +47,17 @@ final class QueryParser {
     }
 
     private static SqlNode parse(Respelling respelled, String text) {
+        if (text.length() > ParserLimits.SURELY_BRIEF) {
+            ParserLimits.checkChains(text);
+        }
         try {
-            return SqlParser.create(text, CONFIG).parseQuery();
+            SqlNode tree =
+                    SqlParser.create(ParserLimits.interruptible(text), CONFIG).parseQuery();
+            ParserLimits.checkTree(tree, text.length());
+            return tree;
         } catch (SqlParseException failure) {
+            // The parser disguises whatever its reader throws.
+            Cancellation.check();
             if (failure.getCause() instanceof StackOverflowError overflow) {
                 throw overflow;
             }

@@ -1,6 +1,7 @@
 package dev.tideline.operators.expression;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Vector;
 import java.util.Arrays;
 
@@ -15,6 +16,8 @@ record ActiveRows(Batch batch, int[] rows, int size) {
     }
 
     Vector column(int index) {
+        // Every branch of an expression ends here or in a constant, so no size of expression delays a cancel.
+        Cancellation.check();
         return rows == null ? batch.column(index) : batch.column(index).gather(rows, size);
     }
 

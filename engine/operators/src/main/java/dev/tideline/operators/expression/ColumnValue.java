@@ -10,6 +10,11 @@ final class ColumnValue extends Evaluator {
     }
 
     @Override
+    public long newBytes(Vector result) {
+        return 0;
+    }
+
+    @Override
     Vector evaluate(ActiveRows input) {
         return input.column(column);
     }

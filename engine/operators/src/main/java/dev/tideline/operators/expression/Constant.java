@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.TextVector;
@@ -18,6 +19,7 @@ final class Constant extends Evaluator {
 
     @Override
     Vector evaluate(ActiveRows input) {
+        Cancellation.check();
         int size = input.size();
         if (filled.size() < size) {
             filled = filled.gather(new int[size], size);

@@ -1,9 +1,11 @@
 package dev.tideline.operators.expression;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
@@ -20,6 +22,9 @@ import java.util.Set;
  */
 public abstract class Evaluator {
     private static final Batch ONE_ROW = new Batch(1, List.of());
+
+    /** A plan is kept and sent whole. A longer text is better made where it is needed. */
+    private static final int LONGEST_FOLDED = 1 << 16;
 
     private static final Set<Function> ARITHMETIC =
             EnumSet.of(Function.ADD, Function.SUBTRACT, Function.MULTIPLY, Function.DIVIDE, Function.MODULO);
@@ -47,10 +52,20 @@ public abstract class Evaluator {
             return isSurelyNull(folded) ? new Literal(null, call.type()) : folded;
         }
         try {
-            return new Literal(of(folded).evaluate(ONE_ROW).get(0), call.type());
+            Object value = of(folded).evaluate(ONE_ROW).get(0);
+            return value instanceof String text && text.length() > Math.max(LONGEST_FOLDED, textLength(arguments))
+                    ? folded
+                    : new Literal(value, call.type());
         } catch (SqlException _) {
+            Cancellation.check();
             return folded;
         }
+    }
+
+    private static long textLength(List<Expression> arguments) {
+        return arguments.stream()
+                .mapToLong(argument -> argument instanceof Literal(String text, Type _) ? text.length() : 0)
+                .sum();
     }
 
     /** As in PostgreSQL, a NULL constant spares the other operand of arithmetic, which then cannot overflow. */
@@ -67,6 +82,7 @@ public abstract class Evaluator {
                         || call.arguments().stream().anyMatch(Evaluator::hasFailingConstant));
     }
 
+    /** @throws BatchTooLargeException if the caller should pass fewer rows at a time */
     public final Vector evaluate(Batch batch) {
         Cancellation.check();
         return evaluate(ActiveRows.all(batch));
@@ -74,18 +90,36 @@ public abstract class Evaluator {
 
     /** Writes the rows for which the expression is TRUE, in order, and returns how many. Needs room for all rows. */
     public final int select(Batch batch, int[] rowsOut) {
-        return select(ActiveRows.all(batch), rowsOut);
+        try {
+            return select(ActiveRows.all(batch), rowsOut);
+        } catch (BatchTooLargeException _) {
+            int half = batch.size() / 2;
+            int count = select(Batches.slice(batch, 0, half), rowsOut);
+            int[] later = new int[batch.size() - half];
+            int more = select(Batches.slice(batch, half, later.length), later);
+            for (int i = 0; i < more; i++) {
+                rowsOut[count++] = half + later[i];
+            }
+            return count;
+        }
+    }
+
+    /** Roughly the memory that one of its results takes, beyond what its input does. */
+    public long newBytes(Vector result) {
+        return Batches.bytes(result);
     }
 
     /** One value for each selected row. */
     abstract Vector evaluate(ActiveRows input);
 
-    /** There may be thousands of them, and no budget is charged for a batch in passing. */
+    /** There may be thousands of them. */
     static Vector[] evaluateAll(List<Evaluator> arguments, ActiveRows input) {
         Vector[] vectors = new Vector[arguments.size()];
+        long bytes = 0;
         for (int index = 0; index < vectors.length; index++) {
-            Cancellation.check();
             vectors[index] = arguments.get(index).evaluate(input);
+            bytes += arguments.get(index).newBytes(vectors[index]);
+            BatchTooLargeException.check(bytes, input.size());
         }
         return vectors;
     }

@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.LittleEndian;
 import java.util.List;
 
@@ -7,6 +8,7 @@ import java.util.List;
 final class Fragments {
     private static final long ONES = 0x0101010101010101L;
     private static final long TOPS = ONES << 7;
+    private static final int LONG_RUN = 64;
 
     /** At least two. The first must begin the text and the last end it, and either may be empty. */
     private final byte[][] runs;
@@ -53,6 +55,9 @@ final class Fragments {
     }
 
     private static boolean isAt(byte[] run, byte[] text, int at) {
+        if (run.length > LONG_RUN) {
+            Cancellation.check();
+        }
         for (int i = run.length - 1; i >= 0; i--) {
             if (text[at + i] != run[i]) {
                 return false;

@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -17,6 +18,9 @@ final class Like extends Evaluator {
     private static final int ANY_RUN = 1000;
 
     private static final int ANY_CHARACTER = 1001;
+
+    private static final int LONG_ATTEMPT = 16;
+    private static final int LONG_TEXT = 256;
 
     private final List<Evaluator> arguments;
 
@@ -44,11 +48,15 @@ final class Like extends Evaluator {
             if (pattern == null
                     || patterns.codes()[i] != patterns.codes()[compiledAt]
                     || escapes.codes()[i] != escapes.codes()[compiledAt]) {
+                Cancellation.check();
                 pattern = compile(patterns.get(i), escapes.get(i));
                 compiledAt = i;
                 fragments = fragments(pattern);
             }
             int code = texts.codes()[i];
+            if (offsets[code + 1] - offsets[code] + pattern.length > LONG_TEXT) {
+                Cancellation.check();
+            }
             boolean matches = fragments == null
                     ? matches(pattern, bytes, offsets[code], offsets[code + 1])
                     : fragments.matches(bytes, offsets[code], offsets[code + 1]);
@@ -115,6 +123,10 @@ final class Like extends Evaluator {
             } else if (afterRun < 0 || afterRun == pattern.length) {
                 return afterRun >= 0;
             } else {
+                // Only a long attempt that failed can make the whole match slow.
+                if (next - afterRun > LONG_ATTEMPT) {
+                    Cancellation.check();
+                }
                 do {
                     runEnd = nextCharacter(text, runEnd, to);
                 } while (runEnd < to && pattern[afterRun] < ANY_RUN && text[runEnd] != pattern[afterRun]);

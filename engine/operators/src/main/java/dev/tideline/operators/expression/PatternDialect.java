@@ -13,11 +13,15 @@ record PatternDialect(String pattern) {
             Pattern.compile("\\\\.|\\[\\^?]?(\\[:\\w+:]|\\\\.|[^]])*]|\\(\\?(i\\)|.)", Pattern.DOTALL);
 
     private static final Pattern CLASS = Pattern.compile("\\\\.|\\[:\\w+:]");
+    private static final Pattern COSTLY_CLASS = Pattern.compile("\\\\[wW]|\\[:|-[^\\x00-\\x7F]");
     private static final Pattern LAZY = Pattern.compile("[*+?}]\\?");
     private static final Pattern GREEDY = Pattern.compile("[*+?}|]");
     /** What RE2 lacks, or reads differently. */
     private static final Pattern DISPUTED =
             Pattern.compile("\\\\[bBpPQzCyYmMZxuUWS1-9]|\\[:(print|graph|cntrl|blank):]|\\(\\?[^:]");
+
+    private static final char FIRST_ENDLESS = 0x1C80;
+    private static final char LAST_ENDLESS = 0x1C88;
 
     private static final String WORD = "\\p{L}\\p{Nd}_";
     private static final String SPACE =
@@ -34,6 +38,29 @@ record PatternDialect(String pattern) {
             "[:lower:]", "\\p{Ll}",
             "[:punct:]", "\\p{P}\\p{S}");
 
+    PatternDialect {
+        PatternSize.checkLength(pattern);
+    }
+
+    /** Throws if it is too complex. */
+    long steps() {
+        long[] classes = {0};
+        String operators = replaceEach(ATOM, pattern, atom -> {
+            classes[0] += countClasses(atom);
+            return atom.startsWith("(") ? "(:" : "x";
+        });
+        PatternSize.checkClasses(classes[0]);
+        return PatternSize.steps(operators);
+    }
+
+    private static int countClasses(String atom) {
+        int count = 0;
+        for (Matcher costly = COSTLY_CLASS.matcher(atom); costly.find(); ) {
+            count++;
+        }
+        return count;
+    }
+
     String forRe2() {
         return replaceEach(ATOM, pattern, atom -> switch (atom) {
             case "\\w", "\\s" -> "[" + CLASSES.get(atom) + "]";
@@ -48,6 +75,20 @@ record PatternDialect(String pattern) {
             throw refusal();
         }
         return CLASSES.getOrDefault(part, part);
+    }
+
+    /** RE2 loops for ever in search of the other case of nine old Cyrillic letters, even if they are only inside a range. */
+    boolean canIgnoreCase() {
+        boolean afterBracket = false;
+        for (int at = 0; at < pattern.length(); at++) {
+            char high = pattern.charAt(at);
+            char low = afterBracket && at > 1 && pattern.charAt(at - 1) == '-' ? pattern.charAt(at - 2) : high;
+            if (Math.min(low, high) <= LAST_ENDLESS && high >= FIRST_ENDLESS) {
+                return false;
+            }
+            afterBracket |= high == '[';
+        }
+        return true;
     }
 
     boolean isLazy() {
@@ -70,13 +111,15 @@ record PatternDialect(String pattern) {
     }
 
     private String operators() {
-        return ATOM.matcher(pattern).replaceAll("x");
+        return replaceEach(ATOM, pattern, _ -> "x");
     }
 
     private static String replaceEach(Pattern wanted, String text, UnaryOperator<String> replacement) {
         StringBuilder result = new StringBuilder();
         int copied = 0;
-        for (Matcher match = wanted.matcher(text); match.find(); copied = match.end()) {
+        for (Matcher match = wanted.matcher(InterruptibleText.forSearch(text, text.length()));
+                match.find();
+                copied = match.end()) {
             result.append(text, copied, match.start()).append(replacement.apply(match.group()));
         }
         return result.append(text, copied, text.length()).toString();

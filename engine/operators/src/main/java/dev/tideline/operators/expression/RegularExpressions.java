@@ -3,16 +3,18 @@ package dev.tideline.operators.expression;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.util.List;
 
-/** Regular expressions by RE2, whose time is linear in the text: no pattern can stall a node. */
+/** Regular expressions by RE2, whose time is at most the length of the text times the {@link PatternSize}. */
 final class RegularExpressions {
     private static final Pattern GROUP_REFERENCE = Pattern.compile("\\\\[1-9]");
 
     private List<Object> source = List.of();
     private Pattern compiled;
+    private long steps;
 
     Object like(Object[] values) {
         return matcher(values).find() ? 1L : 0L;
@@ -29,6 +31,7 @@ final class RegularExpressions {
         StringBuilder result = new StringBuilder();
         int copied = 0;
         while (match.find()) {
+            Cancellation.check();
             expand((String) values[2], match, result.append(text, copied, match.start()));
             copied = match.end();
             RowByRow.checkGrowth(result.length() - copied);
@@ -47,6 +50,7 @@ final class RegularExpressions {
                 result.append(replacement.charAt(at));
             } else if (group <= match.groupCount() && match.group(group) != null) {
                 result.append(match.group(group));
+                RowByRow.checkGrowth(result.length() - match.end());
             }
             at += group >= 0 || escapes && replacement.charAt(at + 1) == '\\' ? 1 : 0;
         }
@@ -59,6 +63,7 @@ final class RegularExpressions {
         List<Object> wanted = List.of(values[1], usesGroups, values[values.length - 1]);
         if (!wanted.equals(source)) {
             PatternDialect dialect = new PatternDialect((String) values[1]);
+            steps = dialect.steps();
             Pattern pattern = compile(dialect, (String) wanted.getLast());
             if (replacing && dialect.mayMatchOtherText()
                     || usesGroups && pattern.groupCount() > 1 && dialect.hasAlternatives()) {
@@ -67,7 +72,7 @@ final class RegularExpressions {
             compiled = pattern;
             source = wanted;
         }
-        return compiled.matcher((String) values[0]);
+        return compiled.matcher(InterruptibleText.forSearch((String) values[0], steps));
     }
 
     private static boolean usesGroups(String replacement) {
@@ -78,6 +83,9 @@ final class RegularExpressions {
     private static Pattern compile(PatternDialect dialect, String flags) {
         if (!flags.matches("[gi]*")) {
             throw SqlException.notSupported("A regular expression with flags \"" + flags + "\"");
+        }
+        if (flags.contains("i") && !dialect.canIgnoreCase()) {
+            throw dialect.refusal();
         }
         try {
             return Pattern.compile(

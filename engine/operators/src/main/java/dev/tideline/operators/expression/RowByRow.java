@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -13,8 +14,7 @@ final class RowByRow extends Evaluator {
         Object apply(Object[] arguments);
     }
 
-    /** No budget is charged for a batch in passing, so this is all that keeps one expression from filling the heap. */
-    private static final int MOST_ADDED_CHARACTERS = 1 << 24;
+    private static final int MOST_ADDED_CHARACTERS = 1 << 22;
 
     private final Type type;
     private final List<Evaluator> arguments;
@@ -34,8 +34,9 @@ final class RowByRow extends Evaluator {
     static Vector apply(Type type, Body body, Vector... vectors) {
         VectorBuilder result = new VectorBuilder(type);
         Object[] values = new Object[vectors.length];
-        long added = 0;
+        long characters = 0;
         for (int row = 0; row < vectors[0].size(); row++) {
+            Cancellation.check();
             boolean anyNull = false;
             int longest = 0;
             for (int index = 0; index < vectors.length; index++) {
@@ -44,8 +45,9 @@ final class RowByRow extends Evaluator {
                 longest = Math.max(longest, length(values[index]));
             }
             Object value = anyNull ? null : body.apply(values);
-            added += length(value) - longest;
-            checkGrowth(added);
+            checkGrowth(length(value) - longest);
+            characters += length(value);
+            BatchTooLargeException.check(characters, vectors[0].size());
             result.add(value);
         }
         return result.build();
@@ -55,7 +57,7 @@ final class RowByRow extends Evaluator {
         if (addedCharacters > MOST_ADDED_CHARACTERS) {
             throw new SqlException(
                     SqlState.RESOURCE_LIMIT,
-                    "A function may add at most %,d characters to one batch of rows.".formatted(MOST_ADDED_CHARACTERS));
+                    "A function may add at most %,d characters to a text.".formatted(MOST_ADDED_CHARACTERS));
         }
     }
 

@@ -1,14 +1,15 @@
 package dev.tideline.operators.expression;
 
+import static dev.tideline.operators.expression.InterruptibleText.indexOf;
+
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.plan.Function;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.function.IntUnaryOperator;
 
 /** Functions of text. Positions start at one and count code points. */
@@ -25,7 +26,10 @@ final class TextFunctions {
 
     private static Object apply(Function function, String text, Object[] values) {
         return switch (function) {
-            case CONCAT -> text + values[1];
+            case CONCAT -> {
+                RowByRow.checkGrowth(Math.min(text.length(), ((String) values[1]).length()));
+                yield text + values[1];
+            }
             case LENGTH -> length(text);
             case OCTET_LENGTH -> (long) text.getBytes(StandardCharsets.UTF_8).length;
             case LOWER -> mapped(text, Character::toLowerCase);
@@ -39,7 +43,7 @@ final class TextFunctions {
                 yield slice(text, count < 0 ? -count : length(text) - count, Long.MAX_VALUE);
             }
             case STRPOS -> {
-                int at = text.indexOf((String) values[1]);
+                int at = indexOf(text, (String) values[1], 0);
                 yield at < 0 ? 0L : text.codePointCount(0, at) + 1L;
             }
             case STARTS_WITH -> text.startsWith((String) values[1]) ? 1L : 0L;
@@ -58,12 +62,14 @@ final class TextFunctions {
     }
 
     private static String replace(String text, String from, String to) {
-        long added = 0;
-        for (int at = text.indexOf(from); at >= 0; at = text.indexOf(from, at + from.length())) {
-            added += to.length() - from.length();
+        StringBuilder result = new StringBuilder();
+        int copied = 0;
+        for (int at = indexOf(text, from, 0); at >= 0; at = indexOf(text, from, copied)) {
+            result.append(text, copied, at).append(to);
+            copied = at + from.length();
+            RowByRow.checkGrowth(result.length() - copied);
         }
-        RowByRow.checkGrowth(added);
-        return text.replace(from, to);
+        return copied == 0 ? text : result.append(text, copied, text.length()).toString();
     }
 
     /** A character of {@code from} that has no partner is removed. */
@@ -71,7 +77,7 @@ final class TextFunctions {
         int[] partners = to.codePoints().toArray();
         StringBuilder result = new StringBuilder();
         text.codePoints().forEach(point -> {
-            int at = from.indexOf(point);
+            int at = find(from, point);
             if (at < 0) {
                 result.appendCodePoint(point);
             } else if (from.codePointCount(0, at) < partners.length) {
@@ -79,6 +85,11 @@ final class TextFunctions {
             }
         });
         return result.toString();
+    }
+
+    private static int find(String characters, int point) {
+        Cancellation.check();
+        return characters.indexOf(point);
     }
 
     private static long length(String text) {
@@ -123,20 +134,30 @@ final class TextFunctions {
         if (number == 0) {
             throw new SqlException(SqlState.INVALID_PARAMETER, "field position must not be zero");
         }
-        List<String> parts = new ArrayList<>();
+        long skip = number > 0 ? number - 1 : countParts(text, delimiter) + number;
         int from = 0;
-        for (int at = delimiter.isEmpty() ? -1 : text.indexOf(delimiter); at >= 0; at = text.indexOf(delimiter, from)) {
-            parts.add(text.substring(from, at));
-            from = at + delimiter.length();
+        for (; skip > 0 && from <= text.length(); skip--) {
+            from = endOfPart(text, delimiter, from) + Math.max(1, delimiter.length());
         }
-        parts.add(text.substring(from));
-        long index = number > 0 ? number - 1 : parts.size() + number;
-        return index >= 0 && index < parts.size() ? parts.get((int) index) : "";
+        return skip < 0 || from > text.length() ? "" : text.substring(from, endOfPart(text, delimiter, from));
+    }
+
+    private static long countParts(String text, String delimiter) {
+        long parts = 0;
+        for (int from = 0; from <= text.length(); parts++) {
+            from = endOfPart(text, delimiter, from) + Math.max(1, delimiter.length());
+        }
+        return parts;
+    }
+
+    private static int endOfPart(String text, String delimiter, int from) {
+        int at = delimiter.isEmpty() ? -1 : indexOf(text, delimiter, from);
+        return at < 0 ? text.length() : at;
     }
 
     private static String trimStart(String text, String characters) {
         int start = 0;
-        while (start < text.length() && characters.indexOf(text.codePointAt(start)) >= 0) {
+        while (start < text.length() && find(characters, text.codePointAt(start)) >= 0) {
             start += Character.charCount(text.codePointAt(start));
         }
         return text.substring(start);
@@ -144,7 +165,7 @@ final class TextFunctions {
 
     private static String trimEnd(String text, String characters) {
         int end = text.length();
-        while (end > 0 && characters.indexOf(text.codePointBefore(end)) >= 0) {
+        while (end > 0 && find(characters, text.codePointBefore(end)) >= 0) {
             end -= Character.charCount(text.codePointBefore(end));
         }
         return text.substring(0, end);

@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.Respelling;
@@ -49,6 +50,7 @@ final class Syntax {
     }
 
     static List<SqlNode> children(SqlNode node) {
+        Cancellation.check();
         return switch (node) {
             case SqlCall call ->
                 call.getOperandList().stream().filter(Objects::nonNull).toList();

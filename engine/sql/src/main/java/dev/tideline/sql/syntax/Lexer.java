@@ -1,5 +1,6 @@
 package dev.tideline.sql.syntax;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.Token.Kind;
@@ -10,6 +11,9 @@ import java.util.List;
 public final class Lexer {
     private static final String STANDARD_MARKS = "+-*/<>=";
     private static final String OTHER_MARKS = "~!@#%^&|`?";
+
+    /** A short statement is never interrupted here, so that however short the timeout, it can be reset. */
+    private static final int MANY_TOKENS = 1000;
 
     private final String text;
     private int at;
@@ -23,6 +27,9 @@ public final class Lexer {
         Lexer lexer = new Lexer(text);
         List<Token> tokens = new ArrayList<>();
         do {
+            if (tokens.size() > MANY_TOKENS) {
+                Cancellation.check();
+            }
             lexer.skipSpace();
             tokens.add(lexer.next());
         } while (tokens.getLast().kind() != Kind.END);
