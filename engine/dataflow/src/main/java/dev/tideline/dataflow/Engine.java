@@ -79,7 +79,7 @@ public final class Engine {
             vouchLater(id);
         });
         Analysis analysis = options.measured() ? new Analysis(certificate.plan(), host::nanos) : Analysis.OFF;
-        Query query = new Query(id, jobRegistry, options, budget, results, analysis, () -> {
+        Query query = new Query(id, jobRegistry, options, results.budget(), results, analysis, () -> {
             running.remove(id);
             forget(id);
         });

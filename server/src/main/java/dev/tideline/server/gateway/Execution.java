@@ -1,6 +1,7 @@
 package dev.tideline.server.gateway;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -109,6 +110,7 @@ final class Execution {
 
     private Batch next() {
         try {
+            Cancellation.checkBetweenBatches();
             interruption.check();
             reports.running(running);
             while (!cancelled && !running.isReady()) {

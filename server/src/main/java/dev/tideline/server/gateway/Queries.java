@@ -3,6 +3,7 @@ package dev.tideline.server.gateway;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.PlanSize;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
@@ -22,6 +23,7 @@ final class Queries {
     private final SystemTables system;
     private final QueryLog log;
     private final QueryQueue queue;
+    private final IdleQueries idle = new IdleQueries();
 
     Queries(Engine engine, SystemTables system, QueryLog log, QueryQueue queue) {
         this.engine = engine;
@@ -56,6 +58,7 @@ final class Queries {
 
     private Certificate certify(Plan plan, StatementSnapshot view, Caller caller, boolean measured) {
         Plan rewritten = Rewriter.rewrite(filledIn(plan, view, caller), view.taken());
+        PlanSize.check(rewritten);
         return Certifier.certify(
                 measured ? Plans.unshared(rewritten) : rewritten,
                 view.taken(),
@@ -77,7 +80,9 @@ final class Queries {
                     measured);
             execution.awaitTurn(QuerySize.of(certificate.plan(), view.taken()));
             execution.follow(
-                    plan.columns(), certificate, engine.start(execution.id(), certificate, view.taken(), options));
+                    plan.columns(),
+                    certificate,
+                    idle.watch(engine.start(execution.id(), certificate, view.taken(), options)));
             return execution;
         } catch (RuntimeException | Error e) {
             execution.fail(e);

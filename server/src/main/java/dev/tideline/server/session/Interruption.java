@@ -123,7 +123,7 @@ public final class Interruption {
     }
 
     private void look() {
-        if (++checks % CHECKS_PER_LOOK == 0) {
+        if (++checks % CHECKS_PER_LOOK == 0 || cancelled) {
             // If the caller swallows the error, as constant folding does, the very next look throws again.
             checks--;
             check();

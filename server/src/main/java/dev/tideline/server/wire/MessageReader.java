@@ -11,7 +11,7 @@ import java.util.function.IntPredicate;
 
 /** Cuts a socket's bytes into messages. */
 public final class MessageReader {
-    private static final int MAX_MESSAGE_BYTES = 65 << 20;
+    static final int MAX_MESSAGE_BYTES = 65 << 20;
     private static final int MAX_HANDSHAKE_BYTES = 10_000;
     private static final int LOOKAHEAD_BYTES = 1 << 14;
     private static final int MOST_BEFORE_SYNC = 8;

@@ -1,5 +1,7 @@
 package dev.tideline.server.wire;
 
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -158,6 +160,11 @@ public final class MessageWriter {
 
     private void makeRoom(int more) {
         if (more > buffer.length - size) {
+            if (size + (long) more > FULL_BYTES + MessageReader.MAX_MESSAGE_BYTES) {
+                throw new SqlException(
+                        SqlState.RESOURCE_LIMIT,
+                        "A row may take at most %d MB.".formatted(MessageReader.MAX_MESSAGE_BYTES >> 20));
+            }
             buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, Math.addExact(size, more)));
         }
     }

@@ -1,6 +1,7 @@
 package dev.tideline.server.wire;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.text.ValueText;
@@ -109,6 +110,7 @@ final class Replies implements Client {
         long sent = 0;
         for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; sent += batch.size()) {
             for (int row = 0; row < batch.size(); row++) {
+                Cancellation.check();
                 for (int i = 0; i < fields.length; i++) {
                     fields[i] = ValueText.utf8(columns.get(i).type(), batch.column(i), row);
                 }

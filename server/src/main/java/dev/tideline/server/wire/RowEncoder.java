@@ -1,6 +1,7 @@
 package dev.tideline.server.wire;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.DoubleVector;
@@ -54,6 +55,7 @@ final class RowEncoder {
     void write(Batch batch) {
         Vector[] vectors = batch.columns().toArray(Vector[]::new);
         for (int row = 0; row < batch.size(); row++) {
+            Cancellation.check();
             writeRow(vectors, row);
         }
     }

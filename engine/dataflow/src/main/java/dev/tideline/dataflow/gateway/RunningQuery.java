@@ -1,7 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -9,7 +8,6 @@ import dev.tideline.dataflow.measure.Analysis;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.plan.physical.PhysicalPlan;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,8 +19,10 @@ import java.util.concurrent.TimeUnit;
 public final class RunningQuery implements AutoCloseable {
 
     private final MemoryBudget budget;
-    private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
-    private volatile long waitingBytes;
+    private final UnreadRows unread;
+    private int unreadBatches;
+    private volatile long batchesTaken;
+    private volatile long aheadBytes;
     private volatile Counts counts = Counts.NONE;
     private final List<PassProgress> passes = new CopyOnWriteArrayList<>();
     private final Set<Tactic> tactics = new ConcurrentSkipListSet<>();
@@ -33,28 +33,71 @@ public final class RunningQuery implements AutoCloseable {
     private boolean complete;
     private volatile SqlException error;
 
-    /** Rows that wait are charged to the budget: holding work back cannot stop one join from multiplying its input. */
+    /** @param budget for the whole query on this node */
     public RunningQuery(MemoryBudget budget) {
         this.budget = budget;
+        this.unread = new UnreadRows(budget);
     }
 
     /** Waits for more rows. Empty means final. An error is thrown only after the rows that came before it. */
-    public synchronized Optional<Batch> next() {
-        while (!isReady()) {
-            awaitReady(Duration.ofMinutes(1));
+    public Optional<Batch> next() {
+        if (!awaitBatch()) {
+            return Optional.empty();
         }
-        Batch batch = waiting.poll();
-        if (batch != null) {
-            charge(-Batches.bytes(batch));
-        } else if (error != null) {
-            throw error;
+        // The disk is read without this object's lock, which the control thread needs.
+        Batch batch = null;
+        try {
+            batch = unread.poll();
+        } catch (SqlException lost) {
+            cancel(lost);
         }
-        return Optional.ofNullable(batch);
+        synchronized (this) {
+            if (batch == null || unreadBatches == 0) {
+                throw error;
+            }
+            unreadBatches--;
+            batchesTaken++;
+            aheadBytes = 0;
+            return Optional.of(batch);
+        }
+    }
+
+    /** What its operators draw on. */
+    public MemoryBudget budget() {
+        return budget;
+    }
+
+    public long batchesTaken() {
+        return batchesTaken;
+    }
+
+    /** Whether it has ended, and all its rows have been taken or dropped. */
+    public synchronized boolean isOver() {
+        return unreadBatches == 0 && (complete || error != null);
+    }
+
+    /** Moves the rows that wait for the client to disk. */
+    public void spillUnread() {
+        try {
+            unread.spill();
+        } catch (SqlException noRoom) {
+            cancel(noRoom);
+        }
+    }
+
+    /** What it holds on this node, besides unread rows. */
+    public long stateBytes() {
+        return budget.usedBytes() - unread.bytesInMemory();
+    }
+
+    /** Until the client reads again, so many bytes of unread rows hold no work back. So the query can end, and let go of its state. */
+    public void runAhead(long bytes) {
+        aheadBytes = bytes;
     }
 
     /** Whether {@link #next} would return at once. */
     public synchronized boolean isReady() {
-        return !waiting.isEmpty() || complete || error != null;
+        return unreadBatches > 0 || complete || error != null;
     }
 
     /** Waits at most so long until {@link #isReady}. An interrupt cancels the query. */
@@ -103,11 +146,11 @@ public final class RunningQuery implements AutoCloseable {
 
     /** Drops the rows not yet taken, frees the work on all nodes, and has {@link #next} throw the reason. */
     public synchronized void cancel(SqlException reason) {
-        if (complete && waiting.isEmpty()) {
+        if (complete && unreadBatches == 0) {
             return;
         }
-        waiting.clear();
-        charge(-waitingBytes);
+        unreadBatches = 0;
+        unread.close();
         complete = false;
         fail(reason);
         stopWork.run();
@@ -115,7 +158,7 @@ public final class RunningQuery implements AutoCloseable {
 
     @Override
     public synchronized void close() {
-        if (!complete || !waiting.isEmpty()) {
+        if (!complete || unreadBatches > 0) {
             cancel(new SqlException(SqlState.CANCELLED, "The query was cancelled."));
         }
     }
@@ -145,7 +188,7 @@ public final class RunningQuery implements AutoCloseable {
     }
 
     long waitingBytes() {
-        return waitingBytes;
+        return Math.max(0, unread.bytes() - aheadBytes);
     }
 
     /** Only the control thread counts. */
@@ -153,17 +196,20 @@ public final class RunningQuery implements AutoCloseable {
         counts = counts.plus(more);
     }
 
-    synchronized void add(Batch batch) {
+    void add(Batch batch) {
         if (error == null && batch.size() > 0) {
-            charge(Batches.bytes(batch));
-            waiting.add(batch);
-
-            notifyAll();
+            unread.add(batch);
+            synchronized (this) {
+                unreadBatches += error == null ? 1 : 0;
+                notifyAll();
+            }
         }
     }
 
     synchronized void complete() {
         complete = error == null;
+        // A cursor may keep this for hours, and must not keep the finished operators with it.
+        stopWork = complete ? () -> {} : stopWork;
         notifyAll();
     }
 
@@ -174,8 +220,14 @@ public final class RunningQuery implements AutoCloseable {
         }
     }
 
-    private void charge(long bytes) {
-        budget.reserve(bytes);
-        waitingBytes += bytes;
+    private synchronized boolean awaitBatch() {
+        while (!isReady()) {
+            awaitReady(Duration.ofMinutes(1));
+        }
+        if (unreadBatches == 0 && error != null) {
+            unread.close();
+            throw error;
+        }
+        return unreadBatches > 0;
     }
 }

@@ -28,6 +28,10 @@ public final class Errors {
                     "A node has too old a build for this query. Try again once all are upgraded. "
                             + unknown.getMessage() + ".");
         }
+        if (failure instanceof StackOverflowError) {
+            return new SqlException(
+                    SqlState.RESOURCE_LIMIT, "The statement, or a pattern in it, is nested too deeply.");
+        }
         LOG.error("{} failed unexpectedly", query, failure);
         return new SqlException(SqlState.INTERNAL, "Internal error: " + failure, failure);
     }

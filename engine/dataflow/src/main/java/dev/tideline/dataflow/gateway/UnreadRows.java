@@ -1,0 +1,105 @@
+package dev.tideline.dataflow.gateway;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.RevocableMemory;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.spill.BlockStore;
+import dev.tideline.columns.spill.SpillLostException;
+import dev.tideline.columns.spill.StoredBlock;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** The rows of a result that its client has yet to take: the older on disk, if need be, and the newer in memory. */
+final class UnreadRows {
+    /** Holding work back cannot stop a join from multiplying its input, and that must not fill the disk. */
+    private static final int MOST_TIMES_THE_POOL = 16;
+
+    private record Spilled(StoredBlock block, long bytes) {}
+
+    private final MemoryBudget budget;
+    private final RevocableMemory memory;
+    private final Queue<Spilled> spilled = new ArrayDeque<>();
+    private final Queue<Batch> held = new ConcurrentLinkedQueue<>();
+    private BlockStore store;
+    private long heldBytes;
+    private volatile long bytes;
+
+    UnreadRows(MemoryBudget budget) {
+        this.budget = budget.child();
+        this.memory = this.budget.revocable();
+    }
+
+    synchronized void add(Batch batch) {
+        if (bytes / MOST_TIMES_THE_POOL > budget.limitBytes()) {
+            throw new SqlException(
+                    SqlState.RESOURCE_LIMIT,
+                    "The query has made %d MB of rows that its client has not read.".formatted(bytes >> 20));
+        }
+        long size = Batches.bytes(batch);
+        held.add(batch);
+        heldBytes += size;
+        bytes += size;
+        if (!memory.tryResize(heldBytes)) {
+            spill();
+        }
+    }
+
+    /** Null if there are none. */
+    synchronized Batch poll() {
+        if (spilled.poll() instanceof Spilled oldest) {
+            bytes -= oldest.bytes();
+            return read(oldest.block());
+        }
+        Batch batch = held.poll();
+        if (batch != null) {
+            long size = Batches.bytes(batch);
+            heldBytes -= size;
+            bytes -= size;
+            memory.resize(heldBytes);
+        }
+        return batch;
+    }
+
+    synchronized void spill() {
+        for (Batch batch; (batch = held.peek()) != null; held.poll()) {
+            store = store == null ? new BlockStore(budget) : store;
+            spilled.add(new Spilled(store.write(batch), Batches.bytes(batch)));
+        }
+        heldBytes = 0;
+        memory.resize(0);
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    long bytesInMemory() {
+        return memory.bytes();
+    }
+
+    /** Takes no lock, since another thread may be waiting for the disk with it. */
+    void close() {
+        budget.close();
+        held.clear();
+    }
+
+    private Batch read(StoredBlock block) {
+        try {
+            return block.read();
+        } catch (SpillLostException lost) {
+            throw new SqlException(
+                    SqlState.UNREACHABLE,
+                    "Rows that waited for the client on this node's disk were lost, since %s. Run the query again."
+                            .formatted(lost.getMessage()));
+        } finally {
+            if (spilled.isEmpty()) {
+                store.close();
+                store = null;
+            }
+        }
+    }
+}
