@@ -24,6 +24,8 @@ class NoQueryKillsANodeTest {
 
     private static final String HUGE_EXPRESSION =
             "SELECT max(greatest(%s)) FROM numbers".formatted(list(12_000, ", ", n -> "x * " + n));
+    private static final String MANY_PATTERNS =
+            "SELECT count(*) FROM numbers WHERE " + list(2000, " OR ", n -> "(x::text ~ '(?:x{999}){9}" + n + "')");
     private static final String DOUBLING_NAMES =
             "SELECT max(x) FROM %s small %s".formatted("(SELECT x + x - x AS x FROM ".repeat(40), ") t".repeat(40));
     private static final String MANY_WIDE_SCANS =
@@ -31,6 +33,7 @@ class NoQueryKillsANodeTest {
 
     private static final List<String> GREEDY = List.of(
             HUGE_EXPRESSION,
+            MANY_PATTERNS,
             DOUBLING_NAMES,
             MANY_WIDE_SCANS,
             "SELECT count(*) FROM numbers t "
@@ -62,11 +65,20 @@ class NoQueryKillsANodeTest {
             "WITH RECURSIVE r(s) AS (SELECT 1::bigint UNION ALL SELECT s + x FROM r, small) SELECT count(*) FROM r");
 
     @Test
-    void memoryThatNoBudgetCountsFailsOnlyItsQuery() throws SQLException {
+    void memoryThatNoBudgetCountsFailsOnlyItsQuery() throws Exception {
         try (TestCluster cluster = TestCluster.start(NODES, "512m")) {
             Tables.createNumbers(cluster, 200);
             assertThat(cluster.query(1, DOUBLING_NAMES)).containsExactly("999");
-            assertFails("53200", () -> cluster.query(0, HUGE_EXPRESSION));
+            assertThat(cluster.query(0, HUGE_EXPRESSION.replace("numbers", "small")))
+                    .containsExactly("" + 999 * 11_999);
+            try (Bystanders bystanders = new Bystanders(cluster)) {
+                for (int gateway = 0; gateway < 3; gateway++) {
+                    int node = gateway;
+                    assertThat(assertFails("53200", () -> cluster.query(node, MANY_PATTERNS)))
+                            .contains("using the most");
+                }
+                assertThat(bystanders.takeComplaints()).isEmpty();
+            }
             assertAllWell(cluster, 200_000);
         }
     }
