@@ -58,10 +58,16 @@ final class StageText {
     }
 
     private void addLines(PhysicalNode node, int depth, Stage stage) {
-        if (node.operation() instanceof Operation.Exchange) {
+        if (node.operation() instanceof Operation.Union && node.inputs().size() == 1) {
+            addLines(node.input(), depth, stage);
+            return;
+        }
+        if (node.operation() instanceof Operation.Exchange exchange) {
             int from = addSender(node, stage.number());
-            stage.steps()
-                    .add(new Line(depth, "Read stage " + from, node.origin().rows()));
+            String what = exchange.form() instanceof OutputForm.Partials
+                    ? "Read the summarised rows of stage "
+                    : "Read stage ";
+            stage.steps().add(new Line(depth, what + from, node.origin().rows()));
             return;
         }
         stage.steps()

@@ -1,0 +1,37 @@
+package dev.tideline.dataflow.soundness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Golden physical plans. Beneath each query's dashes are the stages that run it on the freight tables. To rewrite them
+ * after a deliberate change, run with {@code -Dtideline.record}, and review the difference.
+ */
+class PlacementTest {
+    private static final String DASHES = "\n----";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"groupings", "joins", "join-order", "windows", "sorts"})
+    void thePlannerChoosesAsRecorded(String name) throws IOException {
+        FreightStatistics freight = new FreightStatistics();
+        Path file = Path.of("src/test/resources/stages", name + ".stages");
+        List<String> paragraphs = new ArrayList<>();
+        for (String paragraph : Files.readString(file).strip().split("\n\n")) {
+            String question = paragraph.split(DASHES)[0];
+            String sql = question.lines().filter(line -> !line.startsWith("#")).collect(Collectors.joining("\n"));
+            paragraphs.add(question + DASHES + "\n" + String.join("\n", freight.stages(freight.certify(sql))) + "\n");
+        }
+        if (Boolean.getBoolean("tideline.record")) {
+            Files.writeString(file, String.join("\n", paragraphs));
+        }
+        assertThat(file).hasContent(String.join("\n", paragraphs));
+    }
+}
