@@ -35,14 +35,7 @@ public final class Spill implements AutoCloseable {
 
     /** A block for each batch, with one call to the disk. */
     public List<Block> writeAll(List<Batch> batches) throws IOException {
-        return writeEncoded(batches.stream().map(BATCHES::encode).toList());
-    }
-
-    public static byte[] encode(Batch batch) {
-        return BATCHES.encode(batch);
-    }
-
-    public List<Block> writeEncoded(List<byte[]> encoded) throws IOException {
+        List<byte[]> encoded = batches.stream().map(BATCHES::encode).toList();
         ByteBuffer all = ByteBuffer.allocate(
                 encoded.stream().mapToInt(bytes -> bytes.length).sum());
         encoded.forEach(all::put);

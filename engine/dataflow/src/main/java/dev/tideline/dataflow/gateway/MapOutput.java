@@ -1,9 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
-import static dev.tideline.dataflow.host.Durations.MILLISECOND;
-
 import dev.tideline.dataflow.protocol.TaskOutput;
-import dev.tideline.dataflow.shuffle.ShuffleStore;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,8 +21,6 @@ final class MapOutput {
     private final TaskOutput piece;
     private final List<Runnable> waitingForRemake = new ArrayList<>();
     private List<MapOutput> remade;
-    private boolean isCopy;
-    private long copiedAt;
 
     private MapOutput(Pass pass, TaskOutput piece) {
         this.pass = pass;
@@ -72,11 +67,6 @@ final class MapOutput {
         return remade == null ? Stream.of(this) : remade.stream().flatMap(MapOutput::current);
     }
 
-    /** A copy has the id of its original, so complaints that are still on their way are not about it. */
-    boolean isFreshCopy() {
-        return isCopy && pass.query().ageNanos() - copiedAt < 20 * MILLISECOND;
-    }
-
     boolean isBeingRemade() {
         return remade == null && !waitingForRemake.isEmpty();
     }
@@ -87,28 +77,7 @@ final class MapOutput {
             return false;
         }
         waitingForRemake.add(whenDone);
-        if (ShuffleStore.PUSHES_COPIES && !isCopy) {
-            TaskOutput.Held first = held();
-            MapOutput copy = new MapOutput(
-                    pass,
-                    new TaskOutput(
-                            piece.splits(),
-                            new TaskOutput.Held(
-                                    (first.node() + 1) % pass.query().nodeCount(),
-                                    first.id(),
-                                    first.pieces(),
-                                    first.rows(),
-                                    first.bytes(),
-                                    first.fromBucket(),
-                                    first.toBucket(),
-                                    first.rowsByBucket(),
-                                    first.bytesByGrain()),
-                            piece.readings()));
-            copy.isCopy = true;
-            copy.copiedAt = pass.query().ageNanos();
-            remade = List.of(copy);
-            whenDone.run();
-        } else if (waitingForRemake.size() == 1) {
+        if (waitingForRemake.size() == 1) {
             List<MapOutput> parts = new ArrayList<>();
             pass.redo(
                     piece.splits(), held().node(), lost, part -> of(pass, part).ifPresent(parts::add), () -> {

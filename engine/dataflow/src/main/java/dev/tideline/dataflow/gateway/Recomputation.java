@@ -33,7 +33,7 @@ final class Recomputation {
     void remake(List<Long> pieces, boolean lost) {
         Set<Long> ids = Set.copyOf(pieces);
         List<MapOutput> late = holdings.get()
-                .filter(holding -> ids.contains(holding.held().id()) && !holding.isFreshCopy())
+                .filter(holding -> ids.contains(holding.held().id()))
                 .toList();
         if (late.size() < ids.size()) {
             resendList();

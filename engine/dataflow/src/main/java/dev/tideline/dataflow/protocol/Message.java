@@ -49,21 +49,6 @@ public sealed interface Message {
         public record Range(long firstId, int pieces, long cursor) {}
     }
 
-    /** A second copy of a held piece, for the maker's successor to keep. */
-    record Copy(JobId job, long id, List<Copy.OfRun> runs) implements ToWorker {
-        public record OfRun(
-                List<Integer> keys,
-                int shift,
-                int first,
-                int[] starts,
-                int pageShift,
-                long bytes,
-                int[] pageStarts,
-                List<byte[]> pages) {}
-    }
-
-    record Copied(JobId job, long id) implements ToWorker {}
-
     /** Has a part for each of the request's first ranges. */
     record Fetched(long request, List<Part> parts) implements Message {
         /** @param cursor where to go on, or one of the constants */

@@ -46,7 +46,7 @@ public final class Fetcher {
     private static final long ASK_AGAIN = 250 * MILLISECOND;
     private static final int LAGGING_TIMES_USUAL = 3;
 
-    private record Key(int input, int node, long id) {}
+    private record Key(int input, long id) {}
 
     /** How far one location has been read. */
     private static final class Transfer {
@@ -100,7 +100,7 @@ public final class Fetcher {
         Map<Key, Transfer> replaced = new LinkedHashMap<>(transfers);
         transfers.clear();
         locations.forEach((number, all) -> all.forEach(location -> {
-            Key key = new Key(number, location.node(), location.id());
+            Key key = new Key(number, location.id());
             Transfer known = replaced.remove(key);
             Transfer transfer = known == null ? new Transfer(number) : known;
             transfer.location = location;

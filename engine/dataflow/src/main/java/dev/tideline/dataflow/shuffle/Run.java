@@ -3,7 +3,6 @@ package dev.tideline.dataflow.shuffle;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.spill.Spill;
-import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Page;
 import dev.tideline.dataflow.protocol.Selection;
 import java.io.IOException;
@@ -39,36 +38,6 @@ public final class Run {
         this.bytes = Batches.bytes(indexed.rows());
         this.mostPageRows = Math.clamp(mostPageBytes * rows / bytes, 1, Batch.USUAL_ROWS);
         this.place = new InMemory(indexed.rows());
-    }
-
-    Run(Message.Copy.OfRun copy, Spill file) throws IOException {
-        this.index = new HashIndex(copy.keys(), copy.shift(), copy.first(), copy.starts(), copy.pageShift());
-        this.rows = copy.starts()[copy.starts().length - 1];
-        this.bytes = copy.bytes();
-        this.mostPageRows = Batch.USUAL_ROWS;
-        this.place = new OnDisk(file, copy.pageStarts(), file.writeEncoded(copy.pages()));
-    }
-
-    Message.Copy.OfRun copy() throws IOException {
-        HashIndex hashed = (HashIndex) index;
-        int[] starts = pageStarts();
-        List<byte[]> pages = switch (place) {
-            case OnDisk disk -> disk.file().readAll(disk.pages());
-            case InMemory memory ->
-                IntStream.range(0, starts.length - 1)
-                        .mapToObj(page -> Spill.encode(
-                                Batches.slice(memory.rows(), starts[page], starts[page + 1] - starts[page])))
-                        .toList();
-        };
-        return new Message.Copy.OfRun(
-                hashed.keys(),
-                hashed.shift(),
-                hashed.first(),
-                hashed.starts(),
-                hashed.pageShift(),
-                bytes,
-                starts,
-                pages);
     }
 
     RowIndex index() {

@@ -5,7 +5,6 @@ import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.spill.Spill;
 import dev.tideline.dataflow.host.Host;
-import dev.tideline.dataflow.protocol.Message;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -51,10 +50,6 @@ final class RunStore {
             }
         }
         return run;
-    }
-
-    Run add(Message.Copy.OfRun copy) throws IOException {
-        return new Run(copy, file);
     }
 
     /** Nobody will read this run. Its part of the file stays until the end. */

@@ -1,13 +1,10 @@
 package dev.tideline.dataflow.shuffle;
 
-import static dev.tideline.dataflow.host.Durations.MILLISECOND;
-
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.host.Host;
-import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Message.Fetched.Part;
 import dev.tideline.dataflow.protocol.Outbox;
@@ -33,9 +30,6 @@ import org.slf4j.LoggerFactory;
  * be redone. One that cannot be read back is simply lost, and made again.
  */
 public final class ShuffleStore {
-    /** An experiment: each held piece is also pushed to the next node as it is made. */
-    public static final boolean PUSHES_COPIES = Boolean.getBoolean("tideline.push_copies");
-
     private static final Logger LOG = LoggerFactory.getLogger(ShuffleStore.class);
     private static final int CROWDED_TIMES_SHARE = 4;
     private static final int LEAST_SHARE_ROWS = 2;
@@ -49,8 +43,6 @@ public final class ShuffleStore {
     private final RunStore runs;
     private final Map<Long, List<Run>> pieces = new ConcurrentHashMap<>();
     private final Set<Long> beingAnswered = ConcurrentHashMap.newKeySet();
-
-    private final Map<Long, Runnable> awaitingCopy = new ConcurrentHashMap<>();
 
     /** Closing the budget frees everything. */
     public ShuffleStore(Outbox post, MemoryBudget budget) {
@@ -130,47 +122,6 @@ public final class ShuffleStore {
                 }
             });
         }
-    }
-
-    /** A piece is reported only once its copy is safe, or has taken so long that it is the successor that is slow. */
-    public void pushCopy(JobId job, long id, Runnable then) {
-        try {
-            List<Message.Copy.OfRun> copies = new ArrayList<>();
-            for (Run run : pieces.get(id)) {
-                copies.add(run.copy());
-            }
-            awaitingCopy.put(id, then);
-            post.send((host.self() + 1) % host.nodeCount(), new Message.Copy(job, id, copies));
-            host.controlAfter(100 * MILLISECOND, () -> copied(id));
-        } catch (IOException _) {
-            then.run();
-        }
-    }
-
-    public void copied(long id) {
-        Runnable then = awaitingCopy.remove(id);
-        if (then != null) {
-            then.run();
-        }
-    }
-
-    public boolean isCopying() {
-        return !awaitingCopy.isEmpty();
-    }
-
-    public void keepCopy(int maker, Message.Copy copy) {
-        host.read(() -> {
-            try {
-                List<Run> kept = new ArrayList<>();
-                for (Message.Copy.OfRun run : copy.runs()) {
-                    kept.add(runs.add(run));
-                }
-                pieces.put(copy.id(), kept);
-                post.send(maker, new Message.Copied(copy.job(), copy.id()));
-            } catch (IOException failure) {
-                LOG.debug("A copy is not kept, since {}", failure.getMessage());
-            }
-        });
     }
 
     /** The answer of a node that knows nothing of the query. */

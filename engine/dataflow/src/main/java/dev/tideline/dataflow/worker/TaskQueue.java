@@ -133,7 +133,7 @@ final class TaskQueue {
     }
 
     synchronized boolean isIdle() {
-        return fetches.isIdle() && !shuffleStore.isCopying() && idleDrivers.size() == host.cores();
+        return fetches.isIdle() && idleDrivers.size() == host.cores();
     }
 
     /** If the report of its error was lost, the job is started afresh and meets it again. */
@@ -200,12 +200,6 @@ final class TaskQueue {
 
     void deliver(OutputBuffer outputBuffer) {
         TaskOutput piece = outputBuffer.finish(host.self(), nextPieceId::getAndIncrement);
-        if (ShuffleStore.PUSHES_COPIES
-                && fragment().job().output().route() instanceof OutputSpec.Route.Hold
-                && piece.held().rows() > 0) {
-            shuffleStore.pushCopy(id, piece.held().id(), () -> post.reply(new Message.Delivered(id, piece)));
-            return;
-        }
         post.reply(new Message.Delivered(id, piece));
         if (fragment().job().output().route() instanceof OutputSpec.Route.Send) {
             countSent(piece.content().bytes());

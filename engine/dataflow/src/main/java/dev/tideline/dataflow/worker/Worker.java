@@ -63,8 +63,6 @@ public final class Worker {
                 }
             }
             case Message.Withdraw withdraw -> withdraw(withdraw.job());
-            case Message.Copy copy -> visit(copy.job()).shuffleStore.keepCopy(from, copy);
-            case Message.Copied copied -> visit(copied.job()).shuffleStore.copied(copied.id());
             case Message.Fetch fetch -> {
                 Visit visit = visits.get(fetch.query());
                 if (visit == null) {

@@ -10,8 +10,6 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Sizes;
-import dev.tideline.dataflow.protocol.Message;
-import dev.tideline.dataflow.protocol.Outbox;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -121,12 +119,7 @@ public final class SimulatedNode {
         Process sender = from.process;
         if (receiver != null) {
             traffic.count(from.number, message);
-            receiver.owedNanos += cluster.costs == null
-                    ? 0
-                    : message.length
-                            * (Outbox.MESSAGES.decode(message) instanceof Message.Copy
-                                    ? cluster.costs.nanosPerByteSent()
-                                    : cluster.costs.nanosPerByteReceived());
+            receiver.owedNanos += cluster.costs == null ? 0 : message.length * cluster.costs.nanosPerByteReceived();
             receiver.control(() -> receiver.engine.receive(from.number, message));
         } else if (sender != null && number % 2 == 0) {
             // A killed process refuses connections; a machine without power says nothing.
