@@ -103,10 +103,8 @@ class SlowHolderTest {
                             .toList());
         }
         // Losing one node of eight is 1.14 at best.
-        double[] all =
-                Stream.of(ratios).flatMapToDouble(Arrays::stream).sorted().toArray();
-        assertThat(all[all.length / 2]).isLessThan(1.3);
-        assertThat(all[all.length - 1]).isLessThan(1.5);
+        assertThat(Stream.of(ratios).flatMapToDouble(Arrays::stream).max().orElseThrow())
+                .isLessThan(1.35);
     }
 
     private static Outcome run(String sql, int seed, double failureRate, Fault fault, long faultAt) {

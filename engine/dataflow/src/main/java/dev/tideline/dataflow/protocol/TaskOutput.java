@@ -43,7 +43,7 @@ public record TaskOutput(int[] splits, Content content, Readings readings) {
         }
 
         public Location located(int lot, boolean beingRemade) {
-            return new Location(node, id, pieces, lot, fromBucket, toBucket, beingRemade);
+            return new Location(node, id, pieces, bytes, lot, fromBucket, toBucket, beingRemade);
         }
 
         public boolean isUneven() {
@@ -80,7 +80,8 @@ public record TaskOutput(int[] splits, Content content, Readings readings) {
     }
 
     /** Where held pieces are. They and all that are made again in their place have the same lot number. */
-    public record Location(int node, long id, int pieces, int lot, int fromBucket, int toBucket, boolean beingRemade) {}
+    public record Location(
+            int node, long id, int pieces, long bytes, int lot, int fromBucket, int toBucket, boolean beingRemade) {}
 
     /**
      * Held pieces, with those that follow one another on a node joined into one, so that the bookkeeping of a shuffle

@@ -78,6 +78,9 @@ final class Backlog {
         if (share == null) {
             return List.of();
         }
+        if (taker.crawling) {
+            return take(share, 1);
+        }
         long least = least(taker);
         return take(
                 share,
@@ -94,7 +97,7 @@ final class Backlog {
         List<Share> heaviestFirst = new ArrayList<>(shares.values());
         heaviestFirst.sort(Comparator.comparingLong(share -> -share.weight));
         List<Integer> taken = new ArrayList<>();
-        long wanted = Math.clamp(heaviestFirst.getFirst().weight / 8, least(taker), mostPortion);
+        long wanted = taker.crawling ? 1 : Math.clamp(heaviestFirst.getFirst().weight / 8, least(taker), mostPortion);
         for (Share share : heaviestFirst) {
             for (Iterator<Integer> tail = share.splits.descendingIterator(); wanted > 0 && tail.hasNext(); ) {
                 int split = tail.next();

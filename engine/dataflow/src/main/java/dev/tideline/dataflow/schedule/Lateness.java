@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.schedule;
 
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+
 import java.util.Arrays;
 import java.util.Collection;
 
@@ -7,6 +9,8 @@ import java.util.Collection;
 record Lateness(double nanosPerWeight, double rivals, long now) {
     private static final double UNMEASURED_NANOS_PER_WEIGHT = 20;
     private static final double TOLERANCE = 1.5;
+    private static final double CRAWLING = 2;
+    private static final long LEAST_CRAWLING_NANOS = 50 * MILLISECOND;
     private static final double MOST_PATIENCE = 6;
 
     static Lateness of(Collection<NodeProgress> assignees, long now) {
@@ -36,6 +40,10 @@ record Lateness(double nanosPerWeight, double rivals, long now) {
 
     long dueAt(NodeProgress nodeProgress) {
         return nodeProgress.dueAt(TOLERANCE * nanosPerWeight);
+    }
+
+    boolean isCrawling(NodeProgress nodeProgress) {
+        return now - nodeProgress.dueAt(CRAWLING * nanosPerWeight) > LEAST_CRAWLING_NANOS;
     }
 
     boolean isLate(NodeProgress nodeProgress) {

@@ -30,6 +30,9 @@ final class NodeProgress {
     /** It has been relieved once for failing the query elsewhere. What it is given after that, nobody else could do. */
     boolean relieved;
 
+    /** Its last portion took far longer than its peers' would have, so it is trusted with only one split at a time. */
+    boolean crawling;
+
     long polledAt;
 
     /** While it is late: the question that it has yet to answer, and when that was asked. */

@@ -30,7 +30,7 @@ import java.util.function.ToIntFunction;
  */
 public final class Scheduler implements StageScheduler {
     private static final int MOST_FAILURES = 500;
-    private static final long LEAST_FAILING_NANOS = 100 * MILLISECOND;
+    private static final long LEAST_FAILING_NANOS = 50 * MILLISECOND;
     private static final byte[] ALREADY_SENT = new byte[0];
 
     private final JobRegistry jobRegistry;
@@ -112,7 +112,7 @@ public final class Scheduler implements StageScheduler {
                 client.progressed();
                 nodeProgress.rivals = progress.rivals();
                 if (progress.sequence() == nodeProgress.sequence) {
-                    nodeProgress.reported(progress.remainingWeight(), clock.now());
+                    noteProgress(nodeProgress, progress.remainingWeight());
                     feed(nodeProgress, true);
                 }
             }
@@ -200,7 +200,7 @@ public final class Scheduler implements StageScheduler {
             NodeProgress replica = assignees.get(node);
             if (replica.straggling && replica.owed.get(split)) {
                 suspicion.overtaken(node);
-                if (clock.now() - replica.wasDueAt > LEAST_FAILING_NANOS + client.queryAgeNanos() / 8) {
+                if (clock.now() - replica.wasDueAt > LEAST_FAILING_NANOS + client.queryAgeNanos() / 24) {
                     client.failing(node);
                 }
             }
@@ -238,9 +238,16 @@ public final class Scheduler implements StageScheduler {
         nodeProgress.straggling = false;
     }
 
+    private void noteProgress(NodeProgress nodeProgress, long remainingWeight) {
+        long now = clock.now();
+        nodeProgress.reported(remainingWeight, now);
+        nodeProgress.crawling =
+                job.policy().hedging() && Lateness.of(assignees.values(), now).isCrawling(nodeProgress);
+    }
+
     private void feedIfSettled(NodeProgress nodeProgress) {
         if (nodeProgress.owed.isEmpty()) {
-            nodeProgress.reported(0, clock.now());
+            noteProgress(nodeProgress, 0);
             nodeProgress.straggling = false;
             feed(nodeProgress, true);
         }
@@ -248,6 +255,10 @@ public final class Scheduler implements StageScheduler {
 
     private void feed(NodeProgress nodeProgress, boolean mayTakeOver) {
         if (stopped || backlog.isEmpty() || client.congested() || rank(nodeProgress) == Rank.UNUSABLE) {
+            return;
+        }
+        // More work would put off the time at which it is due, and so at which it is relieved.
+        if (nodeProgress.crawling && !nodeProgress.owed.isEmpty()) {
             return;
         }
         List<Integer> portion = new ArrayList<>(backlog.takePortion(nodeProgress));

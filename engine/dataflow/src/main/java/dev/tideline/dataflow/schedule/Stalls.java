@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Answers reducers that are waiting for a piece. The fault may be the reducer's own, so its scheduler asks
@@ -43,7 +44,7 @@ public final class Stalls {
     private static final int AGE_PER_STARVATION = 24;
 
     /** Some holder is always the last to answer. One that starves reducers for less than this part of the time is forgiven. */
-    private static final int TIME_PER_FORGIVEN = 8;
+    private static final int TIME_PER_FORGIVEN = 16;
 
     private record Starvation(long nanos, long at) {}
 
@@ -88,7 +89,9 @@ public final class Stalls {
         Starvation before = starvations.getOrDefault(holder, new Starvation(0, now));
         long total = nanos + Math.max(0, before.nanos() - (now - before.at()) / TIME_PER_FORGIVEN);
         starvations.put(holder, new Starvation(total, now));
-        if (hedging && total > LEAST_STARVATION + now / AGE_PER_STARVATION) {
+        if (hedging
+                && total > LEAST_STARVATION
+                && total > LEAST_STARVATION + timesFairShare(holder) * now / AGE_PER_STARVATION) {
             starvations.remove(holder);
             unserved(pieces(piece -> piece.node() == holder), false);
         }
@@ -96,6 +99,16 @@ public final class Stalls {
 
     public void stop() {
         stopped = true;
+    }
+
+    /** The less that it holds, the less it costs to give it up. */
+    private double timesFairShare(int holder) {
+        Map<Integer, Long> bytes = client.shuffled()
+                .all()
+                .collect(Collectors.groupingBy(
+                        TaskOutput.Location::node, Collectors.summingLong(TaskOutput.Location::bytes)));
+        return bytes.getOrDefault(holder, 0L)
+                / bytes.values().stream().mapToLong(each -> each).average().orElse(1);
     }
 
     private void ask(int holder) {

@@ -34,6 +34,9 @@ public final class TaskInput implements AutoCloseable {
     private static final int BUCKETS_PER_SLICE = 4;
     private static final int LEAST_BUCKETS = 16;
 
+    /** Each bucket is a page in each run, and a smaller page would be mostly its header. */
+    private static final long LEAST_PAGE_BYTES = 2 << 10;
+
     private final Host host;
     private final MemoryBudget parent;
     private final Selection selection;
@@ -59,9 +62,11 @@ public final class TaskInput implements AutoCloseable {
         this.parent = parent;
         this.selection = selection;
         this.keys = keys;
-        this.buckets = Math.clamp((long) BUCKETS_PER_SLICE * slices, LEAST_BUCKETS, HashIndex.MOST_BUCKETS);
+
         this.sliceBytes = host.sizes().memory().mostReducerBytes();
         this.mostBufferedBytes = Math.max(2 * sliceBytes, host.sizes().memory().mostDraftBytes() / 2);
+        long wanted = Math.min((long) BUCKETS_PER_SLICE * slices, mostBufferedBytes / LEAST_PAGE_BYTES);
+        this.buckets = Math.clamp(wanted, LEAST_BUCKETS, HashIndex.MOST_BUCKETS);
         this.budget = parent.child();
         this.buffer = budget.revocable();
     }
