@@ -32,7 +32,10 @@ already serving. That makes it the way to choose a side, too.
 The copy is in memory, so a restarted node had nothing to compare with. Its bookmark is that something. No read returns until the copy contains it, and storage's sweeper starts with a read, so no file is
 deleted on the word of a catalog that lacks it. The bookmark is saved every two seconds, so a fork that loses only the last two seconds may pass an ordinary node unnoticed.
 
-## A wrong guess
+## Wrong guesses
 
 We first checked the bookmark against every entry as it came. But after an override the survivors may commit an entry of the *old* era that the lost history had overwritten. A node that had seen
 the lost one would call that a fork and stop the cluster, one entry before the new era would have explained it. The bookmark is now checked against the result of a read, which always includes an entry of the new era.
+
+Then we took a catalog that is merely *shorter* than the bookmark for one that lags, and had the node wait for it. On real processes, with all five voters restored from a backup, that node waited for five minutes
+with a misleading message while the idle cluster answered without four rows. A node that is still behind after ten seconds now commits an empty entry. That must come after everything that it ever saw, so if it does not, commits were lost.

@@ -133,6 +133,9 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         CatalogState state = null;
         while (state == null) {
             state = fresh.tryReadUnhurried();
+            if (state == null && copy.isBehindBookmark()) {
+                tellLagFromLoss();
+            }
             checkOpen();
         }
         if (self() >= state.members().size()
@@ -147,6 +150,14 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         }
         bookmarkFile.follow(copy);
         liveness.startServing().join();
+    }
+
+    /** The voters' copies may only be lagging. If even a new entry comes before the bookmark, they have lost commits. */
+    private void tellLagFromLoss() throws InterruptedException {
+        Entry entry = Entry.of(new Command.Nothing(), Entry.REPEATABLE).getFirst();
+        if (proposals.commit(entry, WRITE_PATIENCE) == Fate.APPLIED) {
+            copy.requireBookmark();
+        }
     }
 
     /** For an operator, while {@link #awaitReady} blocks: for whom this node is waiting, and what can be done. */

@@ -16,32 +16,16 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** More disks go bad than the fence can bear, so the catalog forks. A node that saw the other history must notice. */
 class ForkTest {
+    private static final int LOST_VERSIONS = 20;
+
     @TempDir
     Path directory;
 
     @Test
     void aNodeThatSawALostWriteStopsTheClusterUntilTheOperatorChooses() throws Exception {
-        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
-            cluster.create(0, "before");
-            cluster.stopAll();
-            for (int voter = 0; voter < 5; voter++) {
-                cluster.backUp(voter);
-            }
-            cluster.startAll();
-            cluster.create(5, "lost");
-            cluster.awaitReady(5); // Saves its bookmark now, rather than within two seconds.
-            long lostAt = cluster.node(5).local().version();
-            cluster.stopAll();
-
-            for (int voter = 0; voter < 5; voter++) {
-                cluster.restore(voter);
-            }
-            cluster.start(0, 1, 2, 3, 4);
-            cluster.awaitReady(0, 1, 2, 3, 4);
+        try (var cluster = afterAllFiveVotersWereRestored()) {
             cluster.create(0, "forked");
-            while (cluster.node(0).local().version() < lostAt) {
-                cluster.node(0).submit(new Command.Nothing()).orThrow();
-            }
+            writeNothing(cluster, 2 * LOST_VERSIONS);
 
             cluster.start(5);
             assertThatThrownBy(() -> cluster.awaitReady(5)).hasMessageContaining("FORKED");
@@ -73,6 +57,44 @@ class ForkTest {
             cluster.stopAll();
             cluster.startAll();
             assertThat(cluster.tables(5)).containsExactlyInAnyOrder("before", "forked");
+        }
+    }
+
+    /** No version of the two differs yet, and an idle cluster would never get far enough for one to. */
+    @Test
+    void soDoesOneThatSawMoreVersionsThanTheVotersNowHave() throws Exception {
+        try (var cluster = afterAllFiveVotersWereRestored()) {
+            cluster.start(5);
+            assertThatThrownBy(() -> cluster.awaitReady(5)).hasMessageContaining("FORKED");
+            await(() -> cluster.node(0).whyNotReady().contains("FORKED"));
+        }
+    }
+
+    /** The voters are serving. Node 5 is stopped, and saw versions that they have lost. */
+    private CatalogCluster afterAllFiveVotersWereRestored() throws Exception {
+        var cluster = new CatalogCluster(directory, 6).startAll();
+        cluster.create(0, "before");
+        cluster.stopAll();
+        for (int voter = 0; voter < 5; voter++) {
+            cluster.backUp(voter);
+        }
+        cluster.startAll();
+        writeNothing(cluster, LOST_VERSIONS);
+        cluster.create(5, "lost");
+        cluster.awaitReady(5); // Saves its bookmark now, rather than within two seconds.
+        cluster.stopAll();
+
+        for (int voter = 0; voter < 5; voter++) {
+            cluster.restore(voter);
+        }
+        cluster.start(0, 1, 2, 3, 4);
+        cluster.awaitReady(0, 1, 2, 3, 4);
+        return cluster;
+    }
+
+    private static void writeNothing(CatalogCluster cluster, int times) {
+        for (int i = 0; i < times; i++) {
+            cluster.node(0).submit(new Command.Nothing()).orThrow();
         }
     }
 }

@@ -97,6 +97,18 @@ public final class LocalCatalog {
                 && !isBehindBookmark(now, read.version());
     }
 
+    /** Whether the copy has caught up with some catalog, but not yet as far as this node had got before it started. */
+    public boolean isBehindBookmark() {
+        History now = history;
+        return now.version() > 0 && isBehindBookmark(now, now.version());
+    }
+
+    /** Call once the copy holds an entry proposed since this node started, which comes after all that it ever saw. */
+    public void requireBookmark() {
+        History now = history;
+        agree(!isBehindBookmark(now, now.version() - 1), bookmarkAtStart.tip(), now.tip());
+    }
+
     private boolean isBehindBookmark(History now, long version) {
         return version < bookmarkAtStart.tip().version() && bookmarkAtStart.holdsFor(now);
     }
