@@ -42,13 +42,12 @@ record NodeResources(long memoryBytes, int cores) {
     }
 
     /**
-     * Three fifths of the memory, for queries and the cache together. Below about 2 GB the old generation has not that
+     * For queries and the cache together: so much that queries hold 60% of the memory before any must spill. Below about 2 GB the old generation has not that
      * much to spare beside the catalog, loads and the heap's reserve.
      */
     long queryBytes() {
         long oldBytes = heapBytes() - youngBytes();
-        return Math.min(
-                Math.ceilDiv(memoryBytes * 3, 5), Math.max(oldBytes / 2, oldBytes - oldBytes / 8 - 80 * MEGABYTE));
+        return Math.min(memoryBytes * 65 / 100, Math.max(oldBytes / 2, oldBytes - oldBytes / 16 - 96 * MEGABYTE));
     }
 
     private long heapBytes() {

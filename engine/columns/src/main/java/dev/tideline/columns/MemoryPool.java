@@ -50,7 +50,7 @@ final class MemoryPool {
     MemoryPool(long limitBytes, LongConsumer cache) {
         this.cache = cache;
         this.limitBytes = limitBytes;
-        this.highWaterBytes = limitBytes - limitBytes / 8;
+        this.highWaterBytes = limitBytes - limitBytes / 16;
     }
 
     long limitBytes() {
@@ -158,7 +158,7 @@ final class MemoryPool {
 
     private void checkRoom(MemoryBudget.Terms terms, long bytes) {
         long reserved = occupiedBytes - revocableBytes;
-        if (reserved <= (terms.givesWay() ? highWaterBytes : limitBytes) - bytes) {
+        if (reserved <= (terms.givesWay() ? limitBytes - limitBytes / 8 : limitBytes) - bytes) {
             return;
         }
         // Some of the rest belongs to no query, so a query that needs nearly all might wait for ever.

@@ -26,10 +26,10 @@ class MemoryPoolTest {
         RevocableMemory small = node.revocable(() -> asked.add("small"));
         assertThat(large.tryResize(100_000)).isTrue();
         assertThat(small.tryResize(10_000)).isTrue();
-        assertThat(large.tryResize(110_000)).isFalse();
+        assertThat(large.tryResize(115_000)).isFalse();
         assertThat(asked).isEmpty();
 
-        assertThat(small.tryResize(20_000)).isTrue();
+        assertThat(small.tryResize(25_000)).isTrue();
         assertThat(asked).containsExactly("large");
         assertThat(large.tryResize(100_000)).isFalse();
         large.resize(0);

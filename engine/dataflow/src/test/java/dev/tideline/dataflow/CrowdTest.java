@@ -22,35 +22,45 @@ class CrowdTest {
     private static final int NODES = 6;
     private static final int MOST_ROWS = Integer.getInteger("mostRows", 400_000);
     private static final long BUDGET = 1 << 20;
-    private static final Sizes SIZES =
-            new Sizes(2000, 4000, 1000, 100, 100, 3000, 1000, 8 << 10, Memory.of(BUDGET, 2));
+    private static final Sizes SIZES = new Sizes(2000, 4000, 1000, 100, 100, 3000, 1000, 8 << 10, Memory.of(BUDGET, 2));
     private static final QueryOptions OPTIONS = new QueryOptions(false, true, 0.01, Duration.ofSeconds(30));
 
     /** Reads the numbers below n, which is even. Key {@code x % 2 * x} is zero for half of them. */
     private record Heavy(String sql, LongUnaryOperator answer) {}
 
     private static final List<Heavy> HEAVY = List.of(
-            new Heavy("SELECT count(*) FROM (SELECT sum(x) AS s FROM t GROUP BY x % 2 * x) g WHERE s >= 0", n -> n / 2 + 1),
+            new Heavy(
+                    "SELECT count(*) FROM (SELECT sum(x) AS s FROM t GROUP BY x % 2 * x) g WHERE s >= 0",
+                    n -> n / 2 + 1),
             new Heavy("SELECT count(DISTINCT x * 1001) FROM t", n -> n),
             new Heavy("SELECT count(a.x + b.x) FROM t a JOIN t b ON a.x + 0 = b.x % 2 * b.x", n -> n),
-            new Heavy("SELECT count(*) FROM (SELECT x % 2 * x AS k FROM t) a FULL JOIN t b ON a.k = b.x", n -> n + n / 2 - 1),
+            new Heavy(
+                    "SELECT count(*) FROM (SELECT x % 2 * x AS k FROM t) a FULL JOIN t b ON a.k = b.x",
+                    n -> n + n / 2 - 1),
             new Heavy("SELECT count(*) FROM t a WHERE a.x + 0 NOT IN (SELECT x % 2 * x FROM t)", n -> n / 2 - 1),
-            new Heavy("SELECT count(*) FROM (SELECT x * 3 FROM t EXCEPT ALL SELECT x % 2 * x * 3 FROM t) e", n -> n / 2 - 1),
-            new Heavy("SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY x % 2 * x ORDER BY x) AS r FROM t) w", n -> n / 2),
+            new Heavy(
+                    "SELECT count(*) FROM (SELECT x * 3 FROM t EXCEPT ALL SELECT x % 2 * x * 3 FROM t) e",
+                    n -> n / 2 - 1),
+            new Heavy(
+                    "SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY x % 2 * x ORDER BY x) AS r FROM t) w",
+                    n -> n / 2),
             new Heavy("SELECT max(c) FROM (SELECT count(*) OVER (ORDER BY -x) AS c FROM t) w", n -> n),
             new Heavy("SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY x) FROM t", n -> n / 2 - 1),
             new Heavy("SELECT min(x) FROM (SELECT x FROM t ORDER BY x % 2, -x OFFSET 1) s", _ -> 0),
-            new Heavy("SELECT count(a.x + b.x) FROM t a JOIN (SELECT x FROM t WHERE x < 1000) b ON a.x / 1000 = b.x", n -> n));
+            new Heavy(
+                    "SELECT count(a.x + b.x) FROM t a JOIN (SELECT x FROM t WHERE x < 1000) b ON a.x / 1000 = b.x",
+                    n -> n));
 
     @Test
     void noSizeFailsBetweenTwoThatWork() {
         // Each is about 1.6 times the last, from what every threshold lets pass to more than the cluster's memory.
-        Stream.iterate(50, rows -> rows < MOST_ROWS, rows -> rows * 4 / 5 * 2).toList().parallelStream().forEach(rows -> {
-            Trial trial = trial(rows);
-            for (Heavy heavy : HEAVY) {
-                check(trial, List.of(trial.start(heavy.sql, OPTIONS)), List.of(heavy), rows);
-            }
-        });
+        Stream.iterate(50, rows -> rows < MOST_ROWS, rows -> rows * 4 / 5 * 2).toList().parallelStream()
+                .forEach(rows -> {
+                    Trial trial = trial(rows);
+                    for (Heavy heavy : HEAVY) {
+                        check(trial, List.of(trial.start(heavy.sql, OPTIONS)), List.of(heavy), rows);
+                    }
+                });
     }
 
     @Test
@@ -79,15 +89,23 @@ class CrowdTest {
         Heavy broadcast = new Heavy(
                 "SELECT count(a.x + b.x) FROM t a JOIN (SELECT x FROM t WHERE x < 2500) b ON a.x / 16 = b.x", n -> n);
         List<Heavy> crowd = Collections.nCopies(40, broadcast);
-        check(trial, crowd.stream().map(heavy -> trial.start(heavy.sql, OPTIONS)).toList(), crowd, rows);
+        check(
+                trial,
+                crowd.stream().map(heavy -> trial.start(heavy.sql, OPTIONS)).toList(),
+                crowd,
+                rows);
     }
 
     private static Trial trial(int rows) {
         return new Trial()
                 .table("t", rows, 1 + rows / 500)
-                .on(SIZES, NODES, BUDGET, segment -> IntStream.range(0, 3)
-                        .mapToObj(copy -> (segment.partition() + copy) % NODES)
-                        .toList());
+                .on(
+                        SIZES,
+                        NODES,
+                        BUDGET,
+                        segment -> IntStream.range(0, 3)
+                                .mapToObj(copy -> (segment.partition() + copy) % NODES)
+                                .toList());
     }
 
     private static void check(Trial trial, List<Client> clients, List<Heavy> queries, long rows) {

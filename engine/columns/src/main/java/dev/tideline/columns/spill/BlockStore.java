@@ -28,11 +28,9 @@ public final class BlockStore implements AutoCloseable {
         Spill spill = file = file == null ? new Spill(budget) : file;
         try {
             Spill.Block block = spill.write(rows);
-            budget.diskRefused(null);
             return () -> read(spill, block);
-        } catch (IOException refusal) {
+        } catch (IOException _) {
             // The disk may be full, and yet the pool may have room.
-            budget.diskRefused(budget.isClosed() ? null : refusal.getMessage());
         }
         budget.reserve(Batches.bytes(rows));
         return () -> rows;

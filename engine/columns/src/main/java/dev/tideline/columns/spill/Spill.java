@@ -3,8 +3,6 @@ package dev.tideline.columns.spill;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillFile;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.Codec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,7 +20,6 @@ public final class Spill implements AutoCloseable {
 
     private final MemoryBudget budget;
     private volatile SpillFile file;
-    private volatile String refusal;
 
     public Spill(MemoryBudget budget) {
         this.budget = budget.child();
@@ -80,24 +77,15 @@ public final class Spill implements AutoCloseable {
         budget.close();
     }
 
-    public boolean hasRefused() {
-        return refusal != null;
-    }
-
-    /** The same error, but if memory ran short after the disk had refused rows, saying so. */
-    public SqlException explain(SqlException error) {
-        return !hasRefused() || error.state() != SqlState.RESOURCE_LIMIT
-                ? error
-                : new SqlException(
-                        error.state(),
-                        "Rows could not be spilled, since %s. %s".formatted(refusal, error.getMessage()));
-    }
-
     private synchronized long append(byte[] bytes) throws IOException {
         try {
-            return file().append(bytes);
+            long position = file().append(bytes);
+            budget.diskRefused(null);
+            return position;
         } catch (IOException failure) {
-            refusal = failure.getMessage();
+            if (!budget.isClosed()) {
+                budget.diskRefused(failure.getMessage());
+            }
             throw failure;
         }
     }

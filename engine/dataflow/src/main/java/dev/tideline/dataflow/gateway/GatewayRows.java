@@ -2,6 +2,7 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
@@ -15,18 +16,21 @@ public final class GatewayRows extends Side {
     private static final int BROADCAST_COPIES = 4;
 
     private final Query query;
+    private final MemoryBudget budget;
     private final int copies;
     private final List<Batch> batches = new ArrayList<>();
 
     public GatewayRows(Query query, boolean broadcast) {
         this.query = query;
+        // The last of the pool is left to queries that have sent rows, which may be unable to start over.
+        this.budget = query.budget().givingWay();
         this.copies = broadcast ? BROADCAST_COPIES : 1;
     }
 
     public Sink inlet() {
         return Sink.of(
                 batch -> {
-                    query.budget().reserve(copies * Batches.bytes(batch));
+                    budget.reserve(copies * Batches.bytes(batch));
                     query.decide(() -> batches.add(batch));
                 },
                 () -> query.decide(this::markComplete));

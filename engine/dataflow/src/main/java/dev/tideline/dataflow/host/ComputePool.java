@@ -13,13 +13,22 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * One thread for each core. Tasks should be short, but a many-to-many join cannot promise that. A thread
- * whose task runs long while others wait is relieved by a new one, and ends with that task.
+ * whose task runs long while others wait is relieved by a new one, and ends with that task. Urgent work, such as
+ * a lookup's, does not wait that long: after a moment it gets a thread that takes nothing else.
  */
 final class ComputePool {
-    private static final long LOOK_INTERVAL = 100 * MILLISECOND;
+    private static final long LOOK_INTERVAL = 10 * MILLISECOND;
+    private static final int LOOKS_BEFORE_RELIEF = 10;
 
     /** Beyond this the node is overloaded, and more threads would only take more memory. */
     private static final int MOST_RELIEVED_PER_CORE = 16;
+
+    private record Urgent(Runnable task, long looksBefore) implements Runnable {
+        @Override
+        public void run() {
+            task.run();
+        }
+    }
 
     private final class Runner implements Runnable {
         final Thread thread = Thread.ofPlatform().daemon().name("compute").unstarted(this);
@@ -51,6 +60,7 @@ final class ComputePool {
     private final List<Runner> runners = new ArrayList<>();
     private final AtomicInteger surplusThreads = new AtomicInteger();
     private final AtomicBoolean lookPending = new AtomicBoolean();
+    private volatile long looks;
     private volatile boolean closed;
 
     ComputePool(int cores, ScheduledExecutorService timer) {
@@ -70,7 +80,7 @@ final class ComputePool {
     }
 
     void addFirst(Runnable task) {
-        waiting.addFirst(task);
+        waiting.addFirst(new Urgent(task, looks));
         lookLater();
     }
 
@@ -91,12 +101,38 @@ final class ComputePool {
             return;
         }
         lookLater();
+        boolean isOverdue = waiting.stream()
+                .takeWhile(Urgent.class::isInstance)
+                .anyMatch(task -> ((Urgent) task).looksBefore < looks);
+        if (isOverdue && hasThreadsToSpare()) {
+            surplusThreads.incrementAndGet();
+            Thread.ofPlatform().daemon().name("compute").start(this::runUrgent);
+        }
+        if (++looks % LOOKS_BEFORE_RELIEF == 0) {
+            relieve();
+        }
+    }
+
+    private void runUrgent() {
+        while (!closed && waiting.peekFirst() instanceof Urgent task) {
+            if (waiting.remove(task)) {
+                task.run();
+            }
+        }
+        surplusThreads.decrementAndGet();
+    }
+
+    private boolean hasThreadsToSpare() {
+        return surplusThreads.get() < MOST_RELIEVED_PER_CORE * runners.size();
+    }
+
+    private void relieve() {
         for (int core = 0; core < runners.size(); core++) {
             Runner runner = runners.get(core);
             long turns = runner.turns;
             boolean sameTask = turns % 2 == 1 && turns == runner.turnsAtLastLook;
             runner.turnsAtLastLook = turns;
-            if (sameTask && surplusThreads.get() < MOST_RELIEVED_PER_CORE * runners.size()) {
+            if (sameTask && hasThreadsToSpare()) {
                 runners.set(core, startRunner());
                 surplusThreads.incrementAndGet();
                 runner.relieved = true;

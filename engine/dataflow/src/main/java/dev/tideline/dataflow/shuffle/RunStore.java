@@ -43,11 +43,7 @@ final class RunStore {
         Run run = new Run(rows, mostPageBytes);
         budget.reserve(run.index().retainedBytes());
         if (!tryToKeep(run) && !tryToWrite(run)) {
-            try {
-                budget.reserve(run.bytes());
-            } catch (SqlException noRoom) {
-                throw explain(noRoom);
-            }
+            budget.reserve(run.bytes());
         }
         return run;
     }
@@ -57,10 +53,6 @@ final class RunStore {
         if (inMemory.remove(run)) {
             memory.resize(memory.bytes() - run.bytes());
         }
-    }
-
-    SqlException explain(SqlException error) {
-        return file.explain(error);
     }
 
     private synchronized boolean tryToKeep(Run run) {

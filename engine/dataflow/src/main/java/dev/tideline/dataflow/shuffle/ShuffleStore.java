@@ -3,7 +3,6 @@ package dev.tideline.dataflow.shuffle;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
-import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Message.Fetched.Part;
@@ -128,10 +127,6 @@ public final class ShuffleStore {
     public static Message.Fetched allGone(Message.Fetch fetch) {
         return new Message.Fetched(
                 fetch.request(), Collections.nCopies(fetch.ranges().size(), new Part(List.of(), Part.GONE)));
-    }
-
-    public SqlException explain(SqlException error) {
-        return runs.explain(error);
     }
 
     /** More for more bytes, so that a larger shuffle can have more reducers, and enough for all the cluster's cores. */

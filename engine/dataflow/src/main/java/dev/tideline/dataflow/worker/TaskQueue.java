@@ -38,7 +38,7 @@ final class TaskQueue {
     private final MemoryBudget budget;
     private final ShuffleStore shuffleStore;
     private final Fetches fetches;
-    private final Runnable whenCrowdedOut;
+    private final Runnable whenDropped;
     private final long startedAt;
 
     /** Consecutive, so that the gateway can name all that this node holds for the job as one range. */
@@ -66,8 +66,8 @@ final class TaskQueue {
             SegmentSource segments,
             MemoryBudget budget,
             ShuffleStore shuffleStore,
-            Runnable whenCrowdedOut) {
-        this.whenCrowdedOut = whenCrowdedOut;
+            Runnable whenDropped) {
+        this.whenDropped = whenDropped;
         this.post = requests.post();
         this.host = post.host();
         this.id = id;
@@ -282,11 +282,10 @@ final class TaskQueue {
         if (!stopped && (failure instanceof CrowdedOutException || failure instanceof SpillLostException)) {
             // To its scheduler this is a node that lost the job, and so the splits are handed out again.
             stopped = true;
-            host.control(whenCrowdedOut);
+            host.control(whenDropped);
         } else if (!stopped) {
             stopped = true;
-            post.reply(
-                    Errors.report(id, failure instanceof SqlException error ? shuffleStore.explain(error) : failure));
+            post.reply(Errors.report(id, failure));
         }
     }
 

@@ -33,6 +33,20 @@ class ComputePoolTest {
     }
 
     @Test
+    void urgentWorkGetsAThreadThatTakesNothingElse() throws Exception {
+        CompletableFuture<Void> started = new CompletableFuture<>();
+        CompletableFuture<Thread> urgent = new CompletableFuture<>();
+        host.compute(() -> {
+            started.complete(null);
+            release.join();
+        });
+        started.get();
+        host.compute(release::join);
+        host.computeFirst(() -> urgent.complete(Thread.currentThread()));
+        urgent.get().join();
+    }
+
+    @Test
     void aRelievedThreadEndsWithItsTask() throws Exception {
         CompletableFuture<Thread> slow = new CompletableFuture<>();
         CompletableFuture<Thread> spare = new CompletableFuture<>();

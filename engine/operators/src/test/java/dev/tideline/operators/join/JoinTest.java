@@ -101,7 +101,7 @@ class JoinTest {
         for (Arrivals.Arrival arrival : order) {
             if (arrival == order.get(revokedAt)) {
                 try (MemoryBudget other = small.child()) {
-                    other.reserve(small.limitBytes() / 16 * 15);
+                    other.reserve(small.limitBytes() / 32 * 31);
                 }
             }
             arrival.deliver(spilling.left(), spilling.right());
