@@ -32,6 +32,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Spread recursion](spread-recursion.md): over a large graph, the found rows go to the edges.
 - [More than fits](more-than-fits.md): spill the exchange, not the operators.
 - [No query kills a node](no-query-kills-a-node.md): four that did, and a reserve for the rest.
+- [One query cannot stop the others](one-query-cannot-stop-the-others.md): cancelling anywhere, blame for a full heap, a collector that thrashes, and idle cursors.
 - [Failing disks under queries](failing-disks-under-queries.md): resuming a sort, leaving a hung read behind, and sending fewer messages.
 - [One-core nodes](one-core-nodes.md): keeping scans, the network thread and the collector out of each other's way.
 
@@ -81,6 +82,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 
 ## Security
 - [TLS on one core](tls-on-one-core.md): one key for all nodes, BoringSSL against the JDK, and where a role is checked.
+- [Hostile clients](hostile-clients.md): displacing idle sockets, shares of a gateway, and a throttle that locks nobody out.
 - [Fuzzing the ports](fuzzing-the-ports.md): one null that stopped every voter for good, and a Parquet file that never ended.
 
 ## Checks by others

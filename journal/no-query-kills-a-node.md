@@ -1,5 +1,7 @@
 # No query kills a node
 
+In part replaced by [One query cannot stop the others](one-query-cannot-stop-the-others.md): a full heap no longer fails the innocent.
+
 Nodes had twice died of `OutOfMemoryError`, untraced. I sent 41 greedy queries to five nodes of 768 MB, with a class histogram and a stack at each death.
 Wide rows, long strings, windows, percentiles, runaway recursion and an `IN` of 400,000 values all got an answer or 53200. Four queries killed nodes.
 
