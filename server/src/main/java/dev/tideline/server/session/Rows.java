@@ -6,6 +6,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.gateway.RunningQuery;
+import dev.tideline.plan.PlanSize;
 import dev.tideline.plan.certificate.Certificate;
 import java.util.Iterator;
 import java.util.List;
@@ -21,6 +22,7 @@ public final class Rows implements AutoCloseable {
     private final Running running;
     private final Supplier<Batch> source;
     private final Runnable onClose;
+    private final long planBytes;
     private Batch current;
     private int position;
     private boolean isFinal;
@@ -33,6 +35,8 @@ public final class Rows implements AutoCloseable {
 
     public Rows(List<Column> columns, Supplier<Batch> source, Runnable onClose, Running running) {
         this.running = running;
+        this.planBytes =
+                running == null ? 0 : 2 * PlanSize.check(running.certificate().plan());
         this.columns = columns;
         this.source = source;
         this.onClose = onClose;
@@ -47,6 +51,11 @@ public final class Rows implements AutoCloseable {
 
     public List<Column> columns() {
         return columns;
+    }
+
+    /** Roughly what its logical and physical plans take, for as long as it is kept. */
+    public long planBytes() {
+        return planBytes;
     }
 
     public Optional<Running> running() {

@@ -62,6 +62,14 @@ public final class Session implements AutoCloseable {
         return block().scope();
     }
 
+    /** Roughly what its savepoints and its cursors' plans take. */
+    public long heldBytes() {
+        return (block == null ? 0 : block.savepointBytes())
+                + cursors.values().stream()
+                        .mapToLong(cursor -> cursor.rows().planBytes())
+                        .sum();
+    }
+
     public boolean hasCursor(String name) {
         return cursors.containsKey(name);
     }

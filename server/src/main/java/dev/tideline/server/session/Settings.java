@@ -17,7 +17,7 @@ public final class Settings {
     private static final int LONGEST_VALUE = 4096;
 
     /** A moment to roll back to. */
-    record Saved(Map<Setting, String> values, Map<Setting, String> hidden, LoadId loadId) {}
+    record Saved(Map<Setting, String> values, Map<Setting, String> hidden, LoadId loadId, long bytes) {}
 
     private final Map<Setting, String> initial = new EnumMap<>(Setting.class);
     private final Map<Setting, String> values = new EnumMap<>(Setting.class);
@@ -148,7 +148,11 @@ public final class Settings {
     }
 
     Saved save() {
-        return new Saved(new EnumMap<>(values), new EnumMap<>(hidden), loadId);
+        long bytes = 0;
+        for (String value : values.values()) {
+            bytes += 16 + 2L * value.length();
+        }
+        return new Saved(new EnumMap<>(values), new EnumMap<>(hidden), loadId, bytes);
     }
 
     void restore(Saved saved) {

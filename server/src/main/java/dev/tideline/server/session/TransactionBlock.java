@@ -115,6 +115,13 @@ final class TransactionBlock {
         }
     }
 
+    long savepointBytes() {
+        return savepoints.stream()
+                .mapToLong(
+                        point -> 2L * point.name().length() + point.settings().bytes())
+                .sum();
+    }
+
     void savepoint(String name) {
         if (savepoints.size() == MOST_SAVEPOINTS) {
             throw new SqlException(SqlState.RESOURCE_LIMIT, "Too many savepoints are open. RELEASE some.");

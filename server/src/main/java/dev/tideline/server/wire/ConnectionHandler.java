@@ -38,7 +38,9 @@ final class ConnectionHandler implements AutoCloseable {
         SYNTAX_TREE,
         STATEMENT,
         PORTAL,
-        CURSOR
+        PORTAL_PLAN,
+        CURSOR,
+        SESSION
     }
 
     private record Held(Kind kind, String name) {}
@@ -169,7 +171,7 @@ final class ConnectionHandler implements AutoCloseable {
             case 'P' -> parse(message);
             case 'B' -> bind(message);
             case 'D' -> describe(message.character(), message.string());
-            case 'E' -> execute(portal(message.string()), message.int32(), this::syncIsNext, false);
+            case 'E' -> execute(opened(message.string()), message.int32(), this::syncIsNext, false);
             case 'C' -> forget(message.character(), message.string());
             case 'S' -> endImplicitBlock();
             case 'H' -> replies.flush();
@@ -262,7 +264,7 @@ final class ConnectionHandler implements AutoCloseable {
                     .columns()
                     .ifPresentOrElse(columns -> replies.describe(columns, FormatCodes.TEXT), replies::noData);
         } else {
-            Portal portal = portal(name);
+            Portal portal = opened(name);
             portal.open(session)
                     .ifPresentOrElse(rows -> replies.describe(rows.columns(), portal.formats()), replies::noData);
         }
@@ -288,7 +290,14 @@ final class ConnectionHandler implements AutoCloseable {
             if (statement instanceof Statement.Declare declare && !session.hasCursor(declare.cursor())) {
                 memory.charge(new Held(Kind.CURSOR, declare.cursor()), ConnectionMemory.parsedBytes(current.text()));
             }
+            if (statement instanceof Statement.Savepoint(String name)) {
+                memory.charge(new Held(Kind.SESSION, UNNAMED), session.heldBytes() + 2L * name.length());
+            }
             String tag = session.execute(portal.request(), isLast);
+            if (statement instanceof Statement.Declare) {
+                // If it does not fit, the block fails, and the cursor goes with the rollback that must follow.
+                memory.charge(new Held(Kind.SESSION, UNNAMED), session.heldBytes());
+            }
             followUp(statement);
             complete(tag, endsQuery || session.status() == Session.Status.IDLE && isLast.getAsBoolean());
         }
@@ -373,7 +382,8 @@ final class ConnectionHandler implements AutoCloseable {
         return switch (held.kind()) {
             case MESSAGE, SYNTAX_TREE -> false;
             case STATEMENT -> statements.containsKey(held.name());
-            case PORTAL -> portals.containsKey(held.name());
+            case SESSION -> session.status() != Session.Status.IDLE;
+            case PORTAL, PORTAL_PLAN -> portals.containsKey(held.name());
             case CURSOR -> session.hasCursor(held.name());
         };
     }
@@ -385,6 +395,13 @@ final class ConnectionHandler implements AutoCloseable {
         }
         current = prepared.source();
         return prepared;
+    }
+
+    /** A short text can have a large plan, and a portal may be kept for long. */
+    private Portal opened(String name) {
+        Portal portal = portal(name);
+        portal.open(session).ifPresent(rows -> memory.charge(new Held(Kind.PORTAL_PLAN, name), rows.planBytes()));
+        return portal;
     }
 
     private Portal portal(String name) {

@@ -126,6 +126,26 @@ class HostileClientsTest extends SecuredCluster {
         assertThat(run(url(0, "hoarder", "h"), LARGE_QUERY)).containsExactly("20000");
     }
 
+    @Test
+    void savepointsAndThePlansOfCursorsCountToo() throws SQLException {
+        CLUSTER.execute(0, "CREATE USER keeper PASSWORD 'k' IN ROLE reader", "CREATE TABLE one AS SELECT 'a' AS t");
+        String largePlan = "SELECT greatest(t%s) FROM one".formatted(", repeat('b', 60000)".repeat(50));
+        for (String keep : List.of("SAVEPOINT s#" + "x".repeat(1 << 20), "DECLARE c# CURSOR FOR " + largePlan)) {
+            try (StreamingClient client = new StreamingClient(url(4, "keeper", "k"))) {
+                client.run("BEGIN");
+                client.run(keep.replace("#", ""));
+                String refusal = assertFails("53200", () -> {
+                    for (int count = 0; count < 99; count++) {
+                        client.run(keep.replace("#", "" + count));
+                    }
+                });
+                assertThat(refusal).contains("one user");
+                client.run("ROLLBACK");
+                client.run(LARGE_QUERY);
+            }
+        }
+    }
+
     private static List<String> curl(int node, String path, String... options) {
         List<String> command = new ArrayList<>(
                 List.of("curl", "-s", "-m", "15", "--cacert", authority().toString()));
