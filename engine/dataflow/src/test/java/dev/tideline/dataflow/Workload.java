@@ -160,13 +160,13 @@ final class Workload implements Subject {
 
     @Override
     public synchronized List<List<Object>> answer(String sql) {
-        if (answers.isEmpty()) {
-            answers.putAll(evaluate(rows));
-        }
-        return answers.get(sql);
-    }
+        if (!answers.containsKey(sql)) {
+    answers.putAll(evaluate(rows, answers.isEmpty() ? Stream.concat(Stream.of(sql), listed()).toList() : List.of(sql)));
+}
+return answers.get(sql);
+}
 
-    /** DuckDB's answers over just the rows that the snapshot holds outside one partition of each large table. */
+/** DuckDB's answers over just the rows that the snapshot holds outside one partition of each large table. */
     Map<String, List<List<Object>>> answersWithout(int partition) {
         Map<Table, List<List<Long>>> remaining = new HashMap<>();
         rows.forEach((table, all) -> remaining.put(
@@ -174,8 +174,12 @@ final class Workload implements Subject {
                 all.stream()
                         .filter(row -> Dataset.partitionOf(table, row) != partition)
                         .toList()));
-        return evaluate(remaining);
-    }
+        return evaluate(remaining, listed().toList());
+}
+
+private static Stream<String> listed() {
+    return Stream.of(withAwkward(), CHATTY, WITHIN_PARTITIONS).flatMap(List::stream);
+}
 
     private synchronized Plan plan(String sql) {
         return plans.computeIfAbsent(
@@ -186,7 +190,7 @@ final class Workload implements Subject {
                                 new Planner.Context(dataset::table, List.of(), Instant.EPOCH)));
     }
 
-    private static Map<String, List<List<Object>>> evaluate(Map<Table, List<List<Long>>> tables) {
+    private static Map<String, List<List<Object>>> evaluate(Map<Table, List<List<Long>>> tables, List<String> queries) {
         try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:");
                 var statement = duckdb.createStatement()) {
             statement.execute("SET integer_division = true");
@@ -201,9 +205,7 @@ final class Workload implements Subject {
                         .formatted(entry.getKey().name(), values.substring(1, values.length() - 1)));
             }
             Map<String, List<List<Object>>> answers = new HashMap<>();
-            for (String sql : Stream.of(withAwkward(), CHATTY, WITHIN_PARTITIONS)
-                    .flatMap(List::stream)
-                    .toList()) {
+            for (String sql : queries) {
                 answers.put(sql, read(statement.executeQuery(sql)));
             }
             return answers;

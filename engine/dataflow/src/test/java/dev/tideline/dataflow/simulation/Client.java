@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.simulation;
 
+import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.gateway.Progress;
@@ -49,7 +50,11 @@ public final class Client {
         return query.counts();
     }
 
-    public Progress progress() {
+    public List<Tactic> tactics() {
+    return query.tactics();
+}
+
+public Progress progress() {
         return query.progress();
     }
 

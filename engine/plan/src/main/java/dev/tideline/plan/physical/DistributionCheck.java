@@ -47,7 +47,7 @@ public final class DistributionCheck {
         }
         return switch (node.operation()) {
             case Operation.Join join ->
-                left.partitioning().linesUp(right.partitioning(), join.step().keys());
+                left.partitioning().linesUp(right.partitioning(), join.step().hashableKeys());
             case Operation.SetOperation _ -> left.partitioning().equals(right.partitioning());
             default -> true;
         };

@@ -83,13 +83,13 @@ final class Distributions {
 
     private static List<Distribution> ofJoin(Operation.Join join) {
         List<Integer> left =
-                join.step().keys().stream().map(Plan.Join.Key::left).toList();
+                join.step().hashableKeys().stream().map(Plan.Join.Key::left).toList();
         List<Integer> right =
-                join.step().keys().stream().map(Plan.Join.Key::right).toList();
+                join.step().hashableKeys().stream().map(Plan.Join.Key::right).toList();
         return switch (join.method()) {
             case ON_GATEWAY -> List.of(SINGLE, SINGLE);
             case BROADCAST -> List.of(ARBITRARY, REPLICATED);
-            case SHUFFLED -> List.of(keyed(left, true), keyed(right, true));
+            case SHUFFLED -> List.of(Distribution.shuffledBy(left, true), Distribution.shuffledBy(right, true));
             case CO_LOCATED, CO_LOCATED_LEFT_FIRST -> List.of(keyed(left, true), keyed(right, false));
         };
     }

@@ -53,19 +53,23 @@ final class JoinPlacement {
             }
             // Rows that are on the gateway are already hoped to be few, and one stage from the workers.
             boolean hopeful = right.isOnGateway() && !planner.large.contains(join.right());
-            boolean shuffles = canShuffle() && (join.kind() == JoinKind.FULL || !hopeful && isTooLargeToBroadcast());
+            boolean tooLarge = hasKeys() ? isTooLargeToBroadcast() : planner.large.contains(join.right()) && witness.isEmpty();
+boolean shuffles = join.kind() == JoinKind.FULL || !hopeful && tooLarge;
             return shuffles ? shuffled(left, right) : broadcast(left, right);
         });
     }
 
     private boolean staysOnGateway(PhysicalNode left) {
-        if (planner.recursions.readsFound(join) || join.kind() == JoinKind.FULL && !canShuffle()) {
-            return true;
-        }
-        boolean smallLeft = left.isOnGateway() ? !planner.large.contains(join.left()) : planner.isSmall(join.left());
+        if (planner.recursions.readsFound(join)) {
+return true;
+}
+if (join.kind() == JoinKind.FULL && !hasKeys()) {
+return join.inputs().stream().noneMatch(planner.large::contains);
+}
+boolean smallLeft = left.isOnGateway() ? !planner.large.contains(join.left()) : planner.isSmall(join.left());
         if (!hasSmallRight()) {
             // Once the left rows are all there, the right ones only pass through.
-            return smallLeft && !canShuffle();
+            return smallLeft && !hasKeys();
         }
         return smallLeft && !(isProduct() && planner.estimates.rows(join) > planner.capacity.mostBroadcastRows());
     }
@@ -79,11 +83,15 @@ final class JoinPlacement {
         return join.keys().isEmpty() && !step.early() && join.kind() != JoinKind.FULL;
     }
 
-    private boolean canShuffle() {
-        return !join.keys().isEmpty() && join.kind() != JoinKind.NOT_IN && !planner.recursions.readsFound(join);
-    }
+    /**
+ * Whether a shuffle can spread it.  Without keys, a shuffle is the last
+ * resort: its rows are all one hot key, so reducers share out one input, and each gets the whole of the other.
+ */
+private boolean hasKeys() {
+    return !join.hashableKeys().isEmpty();
+}
 
-    private double rightRows() {
+private double rightRows() {
         if (witness.isPresent()) {
             return 1;
         }
@@ -122,28 +130,26 @@ final class JoinPlacement {
     }
 
     private PhysicalNode onGateway(PhysicalNode left, PhysicalNode right) {
-        boolean canMove =
-                canShuffle() || hasSmallRight() && join.kind() != JoinKind.FULL && !planner.recursions.readsFound(join);
         return joined(
                         Method.ON_GATEWAY,
                         planner.nodes.gather(left, OutputForm.Rows.ALL, step.early()),
                         planner.nodes.gather(right, OutputForm.Rows.ALL, rightStreams))
-                .thinkingSmall(canMove ? join.inputs() : List.of());
+                .thinkingSmall(planner.recursions.readsFound(join) ? List.of() : join.inputs());
     }
 
     private PhysicalNode broadcast(PhysicalNode left, PhysicalNode right) {
         return joined(
                 Method.BROADCAST,
                 planner.nodes.spread(left, step.early()),
-                planner.nodes.broadcast(right, rightStreams).thinkingSmall(canShuffle() ? join.inputs() : List.of()));
+                planner.nodes.broadcast(right, rightStreams).thinkingSmall(join.inputs()));
     }
 
     private PhysicalNode shuffled(PhysicalNode left, PhysicalNode right) {
         // A full join pads right rows, so it can take its left input in parts only if it puts the padding off.
         boolean leftStreams = join.kind() == JoinKind.FULL ? rightStreams : step.early();
-        List<Integer> leftKeys = join.keys().stream().map(Plan.Join.Key::left).toList();
-        List<Integer> rightKeys = join.keys().stream().map(Plan.Join.Key::right).toList();
-        return joined(
+        List<Integer> leftKeys = join.hashableKeys().stream().map(Plan.Join.Key::left).toList();
+List<Integer> rightKeys = join.hashableKeys().stream().map(Plan.Join.Key::right).toList();
+return joined(
                 Method.SHUFFLED,
                 planner.nodes.shuffle(left, OutputForm.Rows.ALL, leftKeys, leftStreams),
                 planner.nodes.shuffle(right, OutputForm.Rows.ALL, rightKeys, rightStreams));

@@ -35,7 +35,9 @@ public final class Rewriter {
             plan = new OrderJoins(estimates).apply(plan);
         }
         plan = Plans.transformUp(plan, step -> GroupBeforeJoin.apply(MergeProjections.apply(step), bounds, estimates));
-        plan = PruneColumns.apply(plan);
+        Plan pruned = PruneColumns.apply(plan);
+plan = Plans.transformUp(pruned, new BroadcastSmallSide(estimates)::apply);
+plan = plan == pruned ? plan : PruneColumns.apply(plan);
         plan = Plans.transformUp(plan, step -> {
             step = MergeProjections.apply(step);
             step = InnerAsSemiJoin.apply(step);
