@@ -1,16 +1,17 @@
 package dev.tideline.dataflow;
 
-import java.util.List;
-import java.util.stream.LongStream;
-import dev.tideline.dataflow.host.Memory;
-import dev.tideline.dataflow.gateway.QueryOptions;
-import dev.tideline.dataflow.host.Sizes;
-import dev.tideline.dataflow.gateway.Tactic;
-import org.junit.jupiter.api.Test;
-import dev.tideline.dataflow.simulation.Client;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.gateway.Tactic;
+import dev.tideline.dataflow.host.Memory;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.simulation.Client;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 /** Steps that start on the gateway, or read rows that are there, move to the workers without changing an answer. */
 class LeavingTheGatewayTest {
@@ -40,23 +41,33 @@ class LeavingTheGatewayTest {
 
     @Test
     void faultsNeverChangeAnAnswer() {
-        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().filter(seed -> seed % 50 != 0).forEach(seed -> {
-            long gatewayBytes = new long[] {300, 3000, 1 << 20}[(int) (seed % 3)];
-            Memory memory = new Memory(1 << 20, 1 << 20, seed % 2 == 0 ? 3000 : 20_000, gatewayBytes);
-            assertThatCode(new Scenario(seed, memory, QUERIES)::play).as("seed %d", seed).doesNotThrowAnyException();
-        });
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+                .parallel()
+                .filter(seed -> seed % 50 != 0)
+                .forEach(seed -> {
+                    long gatewayBytes = new long[] {300, 3000, 1 << 20}[(int) (seed % 3)];
+                    Memory memory = new Memory(1 << 20, 1 << 20, seed % 2 == 0 ? 3000 : 20_000, gatewayBytes);
+                    assertThatCode(new Scenario(seed, memory, QUERIES)::play)
+                            .as("seed %d", seed)
+                            .doesNotThrowAnyException();
+                });
     }
 
     @Test
     void aQueryThatStartsOverRepeatsNoRowThatHasLeft() {
         assertThat(afterStartingOver("SELECT DISTINCT x / 2 FROM t"))
-                .containsExactlyInAnyOrderElementsOf(LongStream.range(0, ROWS / 2).boxed().toList());
+                .containsExactlyInAnyOrderElementsOf(
+                        LongStream.range(0, ROWS / 2).boxed().toList());
     }
 
     @Test
     void aLimitCountsTheRowsOfEarlierRuns() {
-        assertThat(afterStartingOver("SELECT DISTINCT x / 2 FROM t LIMIT 9000 OFFSET 20")).doesNotHaveDuplicates().hasSize(9000);
-        assertThat(afterStartingOver("SELECT DISTINCT x / 2 FROM t OFFSET 20")).doesNotHaveDuplicates().hasSize(ROWS / 2 - 20);
+        assertThat(afterStartingOver("SELECT DISTINCT x / 2 FROM t LIMIT 9000 OFFSET 20"))
+                .doesNotHaveDuplicates()
+                .hasSize(9000);
+        assertThat(afterStartingOver("SELECT DISTINCT x / 2 FROM t OFFSET 20"))
+                .doesNotHaveDuplicates()
+                .hasSize(ROWS / 2 - 20);
     }
 
     /** Returns the only column, having seen that some rows left before the query started over. */
@@ -68,7 +79,9 @@ class LeavingTheGatewayTest {
         long startedOverAt = trial.cluster.now();
         trial.cluster.runUntil(() -> !client.rows().isEmpty(), 60 * SECOND);
         assertThat(client.tactics()).contains(Tactic.START_OVER);
-        assertThat(trial.cluster.now() - startedOverAt).as("rows were waiting for the client").isLessThan(SECOND / 500);
+        assertThat(trial.cluster.now() - startedOverAt)
+                .as("rows were waiting for the client")
+                .isLessThan(SECOND / 500);
         trial.cluster.runUntil(client::isOver, 60 * SECOND);
         assertThat(client.error()).isNull();
         assertThat(client.isFinal()).isTrue();

@@ -161,12 +161,14 @@ final class Workload implements Subject {
     @Override
     public synchronized List<List<Object>> answer(String sql) {
         if (!answers.containsKey(sql)) {
-    answers.putAll(evaluate(rows, answers.isEmpty() ? Stream.concat(Stream.of(sql), listed()).toList() : List.of(sql)));
-}
-return answers.get(sql);
-}
+            answers.putAll(evaluate(
+                    rows,
+                    answers.isEmpty() ? Stream.concat(Stream.of(sql), listed()).toList() : List.of(sql)));
+        }
+        return answers.get(sql);
+    }
 
-/** DuckDB's answers over just the rows that the snapshot holds outside one partition of each large table. */
+    /** DuckDB's answers over just the rows that the snapshot holds outside one partition of each large table. */
     Map<String, List<List<Object>>> answersWithout(int partition) {
         Map<Table, List<List<Long>>> remaining = new HashMap<>();
         rows.forEach((table, all) -> remaining.put(
@@ -175,11 +177,11 @@ return answers.get(sql);
                         .filter(row -> Dataset.partitionOf(table, row) != partition)
                         .toList()));
         return evaluate(remaining, listed().toList());
-}
+    }
 
-private static Stream<String> listed() {
-    return Stream.of(withAwkward(), CHATTY, WITHIN_PARTITIONS).flatMap(List::stream);
-}
+    private static Stream<String> listed() {
+        return Stream.of(withAwkward(), CHATTY, WITHIN_PARTITIONS).flatMap(List::stream);
+    }
 
     private synchronized Plan plan(String sql) {
         return plans.computeIfAbsent(

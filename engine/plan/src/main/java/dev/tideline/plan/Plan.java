@@ -155,10 +155,10 @@ public sealed interface Plan {
         /** Each column is numbered within its own input. */
         public record Key(int left, int right, boolean nullsMatch) {}
 
-/** The keys by which its rows can be kept apart. NOT IN has none, since a NULL on the right matters to every left row. */
-public List<Key> hashableKeys() {
-    return kind == JoinKind.NOT_IN ? List.of() : keys;
-}
+        /** The keys by which its rows can be kept apart. NOT IN has none, since a NULL on the right matters to every left row. */
+        public List<Key> hashableKeys() {
+            return kind == JoinKind.NOT_IN ? List.of() : keys;
+        }
 
         @Override
         public List<Plan> inputs() {

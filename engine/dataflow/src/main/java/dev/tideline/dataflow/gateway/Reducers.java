@@ -8,6 +8,7 @@ import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import dev.tideline.plan.physical.OutputForm;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ final class Reducers {
     private final Map<Integer, List<MapOutput>> inputs;
     private final Set<Integer> divisible;
     private final Map<Integer, double[]> bytesByBucket = new TreeMap<>();
+    private final BitSet occupied = new BitSet();
     private final long mostRanges;
     private long rows;
     private long bytes;
@@ -46,6 +48,8 @@ final class Reducers {
                         inputs.values().stream().flatMap(List::stream).toList())
                 .mostRanges();
         inputs.forEach((input, holdings) -> {
+            holdings.forEach(piece ->
+                    occupied.set(piece.held().fromBucket(), piece.held().toBucket()));
             Volume volume = Volume.of(holdings);
             rows += volume.rows();
             bytes += volume.bytes();
@@ -70,6 +74,8 @@ final class Reducers {
             }
             splits.add(new Split(work.get(reducer), replicas.stream().distinct().toList()));
         }
+        // One key, or none, leaves most ranges without a row.
+        splits.removeIf(split -> count > 1 && !mayHaveRows((Buckets) split.work()));
         return splits;
     }
 
@@ -102,11 +108,13 @@ final class Reducers {
             if (shares.size() > 1 || (bucket + 1) * wanted / Buckets.COUNT > bucket * wanted / Buckets.COUNT) {
                 int start = from * Buckets.WIDTH;
                 long width = (long) (bucket + 1 - from) * Buckets.WIDTH;
-                for (int part = 0; part < parts; part++) {
+                // A hot bucket among empty ones is one key, which finer hashes would not divide.
+                int pieces = usualBucket == 0 && shares.size() > 1 ? 1 : parts;
+                for (int part = 0; part < pieces; part++) {
                     for (SplitData.Share share : shares) {
                         work.add(new Buckets(
-                                start + (int) (part * width / parts),
-                                start + (int) ((part + 1) * width / parts),
+                                start + (int) (part * width / pieces),
+                                start + (int) ((part + 1) * width / pieces),
                                 share,
                                 weight,
                                 slices));
@@ -116,6 +124,12 @@ final class Reducers {
             }
         }
         return work;
+    }
+
+    /** Goes by the first and last bucket of each piece, which are exact, as its sizes are not. */
+    private boolean mayHaveRows(Buckets range) {
+        int next = occupied.nextSetBit(range.from() / Buckets.WIDTH);
+        return next >= 0 && next < Math.ceilDiv(range.to(), Buckets.WIDTH);
     }
 
     /** Many splits are made equal, and a power of two. Every core still gets one, whatever that costs the disks. */

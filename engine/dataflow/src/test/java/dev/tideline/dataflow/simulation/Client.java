@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.simulation;
 
-import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.RunningQuery;
+import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
@@ -51,10 +51,10 @@ public final class Client {
     }
 
     public List<Tactic> tactics() {
-    return query.tactics();
-}
+        return query.tactics();
+    }
 
-public Progress progress() {
+    public Progress progress() {
         return query.progress();
     }
 

@@ -99,8 +99,9 @@ final class StageText {
             case Distribution.Single _ -> "sends " + what + " to the gateway";
             case Distribution.Replicated _ -> "broadcasts " + what;
             case Distribution.Arbitrary _ -> "scatters " + what + " over the workers";
-            case Distribution.Hashed hashed when hashed.partitioning().key().isEmpty() -> "holds " + what + " for reducers";
-case Distribution.Hashed hashed -> "shuffles " + what + " by " + keyNames(exchange, hashed);
+            case Distribution.Hashed hashed
+            when hashed.partitioning().key().isEmpty() -> "holds " + what + " for reducers";
+            case Distribution.Hashed hashed -> "shuffles " + what + " by " + keyNames(exchange, hashed);
         };
         return add(
                 passesThrough ? node.input().input() : node.input(),

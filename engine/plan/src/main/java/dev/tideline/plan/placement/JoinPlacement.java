@@ -53,20 +53,21 @@ final class JoinPlacement {
             }
             // Rows that are on the gateway are already hoped to be few, and one stage from the workers.
             boolean hopeful = right.isOnGateway() && !planner.large.contains(join.right());
-            boolean tooLarge = hasKeys() ? isTooLargeToBroadcast() : planner.large.contains(join.right()) && witness.isEmpty();
-boolean shuffles = join.kind() == JoinKind.FULL || !hopeful && tooLarge;
+            boolean tooLarge =
+                    hasKeys() ? isTooLargeToBroadcast() : planner.large.contains(join.right()) && witness.isEmpty();
+            boolean shuffles = join.kind() == JoinKind.FULL || !hopeful && tooLarge;
             return shuffles ? shuffled(left, right) : broadcast(left, right);
         });
     }
 
     private boolean staysOnGateway(PhysicalNode left) {
         if (planner.recursions.readsFound(join)) {
-return true;
-}
-if (join.kind() == JoinKind.FULL && !hasKeys()) {
-return join.inputs().stream().noneMatch(planner.large::contains);
-}
-boolean smallLeft = left.isOnGateway() ? !planner.large.contains(join.left()) : planner.isSmall(join.left());
+            return true;
+        }
+        if (join.kind() == JoinKind.FULL && !hasKeys()) {
+            return join.inputs().stream().noneMatch(planner.large::contains);
+        }
+        boolean smallLeft = left.isOnGateway() ? !planner.large.contains(join.left()) : planner.isSmall(join.left());
         if (!hasSmallRight()) {
             // Once the left rows are all there, the right ones only pass through.
             return smallLeft && !hasKeys();
@@ -84,14 +85,14 @@ boolean smallLeft = left.isOnGateway() ? !planner.large.contains(join.left()) : 
     }
 
     /**
- * Whether a shuffle can spread it.  Without keys, a shuffle is the last
- * resort: its rows are all one hot key, so reducers share out one input, and each gets the whole of the other.
- */
-private boolean hasKeys() {
-    return !join.hashableKeys().isEmpty();
-}
+     * Whether a shuffle can spread it.  Without keys, a shuffle is the last
+     * resort: its rows are all one hot key, so reducers share out one input, and each gets the whole of the other.
+     */
+    private boolean hasKeys() {
+        return !join.hashableKeys().isEmpty();
+    }
 
-private double rightRows() {
+    private double rightRows() {
         if (witness.isPresent()) {
             return 1;
         }
@@ -147,9 +148,11 @@ private double rightRows() {
     private PhysicalNode shuffled(PhysicalNode left, PhysicalNode right) {
         // A full join pads right rows, so it can take its left input in parts only if it puts the padding off.
         boolean leftStreams = join.kind() == JoinKind.FULL ? rightStreams : step.early();
-        List<Integer> leftKeys = join.hashableKeys().stream().map(Plan.Join.Key::left).toList();
-List<Integer> rightKeys = join.hashableKeys().stream().map(Plan.Join.Key::right).toList();
-return joined(
+        List<Integer> leftKeys =
+                join.hashableKeys().stream().map(Plan.Join.Key::left).toList();
+        List<Integer> rightKeys =
+                join.hashableKeys().stream().map(Plan.Join.Key::right).toList();
+        return joined(
                 Method.SHUFFLED,
                 planner.nodes.shuffle(left, OutputForm.Rows.ALL, leftKeys, leftStreams),
                 planner.nodes.shuffle(right, OutputForm.Rows.ALL, rightKeys, rightStreams));

@@ -1,22 +1,23 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
 import dev.tideline.columns.Column;
-import dev.tideline.plan.estimate.Estimates;
+import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
-import java.util.stream.IntStream;
 import dev.tideline.plan.JoinKind;
-import java.util.List;
-import dev.tideline.plan.estimate.Partitioning;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
-import dev.tideline.plan.certify.StoredColumns;
-import dev.tideline.columns.Type;
 import dev.tideline.plan.Witness;
+import dev.tideline.plan.certify.StoredColumns;
+import dev.tideline.plan.estimate.Estimates;
+import dev.tideline.plan.estimate.Partitioning;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * Only a join's right side can be broadcast, and only an inner join can swap its sides. So an outer, semi or anti join
  * of a few left rows to very many right ones would have to move all of those. Instead the few go to the many as an
@@ -47,7 +48,8 @@ record BroadcastSmallSide(Estimates estimates) {
                 }
                 yield pays(join) ? withUnmatched(JoinKind.LEFT, join) : join;
             }
-            case NOT_IN -> Expressions.isTrue(join.residual()) && isMany(join) && isRepeatable(join.right()) ? notIn(join) : join;
+            case NOT_IN ->
+                Expressions.isTrue(join.residual()) && isMany(join) && isRepeatable(join.right()) ? notIn(join) : join;
         };
     }
 
@@ -77,7 +79,8 @@ record BroadcastSmallSide(Estimates estimates) {
     /** The rows of the join turned round, and then the left rows that have no match, padded. */
     private static Plan withUnmatched(JoinKind turnedKind, Plan.Join join) {
         List<Column> columns = join.columns();
-        List<Expression> padded = new ArrayList<>(Expressions.references(join.left().columns()));
+        List<Expression> padded =
+                new ArrayList<>(Expressions.references(join.left().columns()));
         join.right().types().forEach(type -> padded.add(new Expression.Literal(null, type)));
         return new Plan.Union(
                 List.of(
@@ -107,7 +110,8 @@ record BroadcastSmallSide(Estimates estimates) {
                         .map(key -> new Plan.Join.Key(key.right(), used.indexOf(key.left()), key.nullsMatch()))
                         .toList(),
                 Expressions.remap(
-                        join.residual(), column -> column < leftWidth ? rightWidth + used.indexOf(column) : column - leftWidth));
+                        join.residual(),
+                        column -> column < leftWidth ? rightWidth + used.indexOf(column) : column - leftWidth));
         Plan matched = Plans.distinct(Plans.select(matches, Plans.positions(rightWidth, rightWidth + used.size())));
         List<Plan.Join.Key> same = IntStream.range(0, used.size())
                 .mapToObj(position -> new Plan.Join.Key(used.get(position), position, true))
@@ -121,12 +125,15 @@ record BroadcastSmallSide(Estimates estimates) {
      */
     private Plan notIn(Plan.Join join) {
         Plan.Join.Key key = join.keys().getFirst();
-        Expression rightIsNull = Expressions.test(Function.IS_NULL, Expressions.references(join.right().columns()).get(key.right()));
-        Plan kinds = Plans.distinct(
-                new Plan.Project(join.right(), List.of(rightIsNull), List.of(new Column("is_null", Type.BOOLEAN, false))));
+        Expression rightIsNull = Expressions.test(
+                Function.IS_NULL, Expressions.references(join.right().columns()).get(key.right()));
+        Plan kinds = Plans.distinct(new Plan.Project(
+                join.right(), List.of(rightIsNull), List.of(new Column("is_null", Type.BOOLEAN, false))));
         Expression eitherIsNull = Expressions.test(
                 Function.OR,
-                Expressions.test(Function.IS_NULL, Expressions.references(join.left().columns()).get(key.left())),
+                Expressions.test(
+                        Function.IS_NULL,
+                        Expressions.references(join.left().columns()).get(key.left())),
                 new Expression.Reference(Plans.width(join.left()), Type.BOOLEAN));
         Plan unmatched = new Plan.Join(JoinKind.ANTI, join.left(), join.right(), join.keys(), Expression.TRUE);
         return new Plan.Join(JoinKind.ANTI, apply(unmatched), kinds, List.of(), eitherIsNull);

@@ -36,8 +36,8 @@ public final class Rewriter {
         }
         plan = Plans.transformUp(plan, step -> GroupBeforeJoin.apply(MergeProjections.apply(step), bounds, estimates));
         Plan pruned = PruneColumns.apply(plan);
-plan = Plans.transformUp(pruned, new BroadcastSmallSide(estimates)::apply);
-plan = plan == pruned ? plan : PruneColumns.apply(plan);
+        plan = Plans.transformUp(pruned, new BroadcastSmallSide(estimates)::apply);
+        plan = plan == pruned ? plan : PruneColumns.apply(plan);
         plan = Plans.transformUp(plan, step -> {
             step = MergeProjections.apply(step);
             step = InnerAsSemiJoin.apply(step);
