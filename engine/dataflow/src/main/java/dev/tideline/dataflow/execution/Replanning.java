@@ -60,6 +60,7 @@ public final class Replanning {
         query.ifSetBack(this::recover);
         // The gateway cannot watch what workers keep, so if one has no room, every hope about them is given up.
         query.ifOutOfRoom(() -> startOverIfNews(plan.root().subtree().stream().filter(node -> !node.isOnGateway())));
+        query.ifOutOfRoom(() -> keepRowsOnGateway(plan));
     }
 
     /** The node's output, which ends any worry about its size when it finishes. */
@@ -127,6 +128,15 @@ public final class Replanning {
 
     boolean trustsDisk() {
         return past.lostSpills() < MOST_LOST_SPILLS;
+    }
+
+    private void keepRowsOnGateway(PhysicalPlan plan) {
+        boolean feedsWorkers = plan.root().subtree().stream()
+                .anyMatch(node -> node.operation() instanceof Operation.Exchange && node.input().isOnGateway());
+        if (feedsWorkers && !past.large().overflowedGateway() && canStartOver()) {
+            Past more = new Past(past.large().overflowingGateway(), past.sent(), past.lostSpills(), past.crowdings());
+            query.startOver(() -> runAgain.accept(more));
+        }
     }
 
     private void recover(RuntimeException setback) {

@@ -270,9 +270,6 @@ public final class Query {
     /** Fails once the pieces already accepted have given their rows. */
     void fail(SqlException error) {
         later(() -> {
-            if (error.state() == SqlState.RESOURCE_LIMIT && !(error instanceof CrowdedOutException)) {
-                fallbacks.forEach(Runnable::run);
-            }
             throw error;
         });
     }
@@ -293,6 +290,8 @@ public final class Query {
         try {
             if (failure instanceof SpillLostException || failure instanceof CrowdedOutException) {
                 recovery.accept((RuntimeException) failure);
+            } else if (failure instanceof SqlException error && error.state() == SqlState.RESOURCE_LIMIT) {
+                fallbacks.forEach(Runnable::run);
             }
             failNow(failure);
         } catch (RuntimeException instead) {

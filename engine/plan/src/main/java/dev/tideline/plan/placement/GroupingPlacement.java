@@ -68,7 +68,7 @@ final class GroupingPlacement {
     /** States whose laws are not proved cannot be merged, so a group's rows themselves must meet. */
     private PhysicalNode ofRawRows() {
         PhysicalNode input = planner.place(step.input());
-        boolean onGateway = grouped.keys().isEmpty() || !isLarge() && planner.isSmall(grouped.input());
+        boolean onGateway = grouped.keys().isEmpty() || planner.mustStay(input) || !isLarge() && planner.isSmall(grouped.input());
         return aggregate(
                 onGateway
                         ? planner.nodes.gather(input, OutputForm.Rows.ALL, false)
@@ -79,7 +79,7 @@ final class GroupingPlacement {
     }
 
     private PhysicalNode atEnd(PhysicalNode input) {
-        if (grouped.keys().isEmpty() || input.isOnGateway() && !isLarge()) {
+        if (grouped.keys().isEmpty() || input.isOnGateway() && !isLarge() || planner.mustStay(input)) {
             return onGateway(input, OnSight.NONE, Optional.empty());
         }
         // In place, groups leave as their splits end, which only a client that is not waiting for them cannot see.
@@ -100,7 +100,7 @@ final class GroupingPlacement {
     /** However many groups there may be, they start on the gateway, where the first of them are found soonest. */
     private PhysicalNode atOnce() {
         PhysicalNode input = planner.place(step.input());
-        if (!isLarge() || grouped.keys().isEmpty()) {
+        if (!isLarge() || grouped.keys().isEmpty() || planner.mustStay(input)) {
             return onGateway(input, OnSight.PROVED, Optional.empty());
         }
         if (!(grouped instanceof Plan.Having having && new Bounds(planner.snapshot).mayFailMidway(having))) {

@@ -12,14 +12,32 @@ import java.util.Set;
  * only the work that it took to fill the gateway's share of memory. Steps are told apart by identity. Immutable.
  */
 public final class LargeSteps {
-    public static final LargeSteps NONE = new LargeSteps();
+    public static final LargeSteps NONE = new LargeSteps(false);
 
     private final Set<Plan> steps = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    private LargeSteps() {}
+    private final boolean overflowedGateway;
+
+    private LargeSteps(boolean overflowedGateway) {
+        this.overflowedGateway = overflowedGateway;
+    }
+
+    /**
+     * Whether the rows that the gateway kept for workers, to scatter or broadcast, have proved too many for memory. Those
+     * cannot spill, so as a last resort the steps that wanted them run on the gateway, where they can.
+     */
+    public boolean overflowedGateway() {
+        return overflowedGateway;
+    }
+
+    public LargeSteps overflowingGateway() {
+        LargeSteps all = new LargeSteps(true);
+        all.steps.addAll(steps);
+        return all;
+    }
 
     public LargeSteps plus(List<Plan> more) {
-        LargeSteps all = new LargeSteps();
+        LargeSteps all = new LargeSteps(overflowedGateway);
         all.steps.addAll(steps);
         more.forEach(step -> all.steps.add(beneathRowByRow(step)));
         return all;

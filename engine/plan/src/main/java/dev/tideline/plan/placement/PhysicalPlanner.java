@@ -70,6 +70,11 @@ public final class PhysicalPlanner {
         return !large.contains(step) && estimates.rows(step) <= capacity.mostGatewayRows();
     }
 
+    /** Whether these rows are on the gateway, and may not leave it again. */
+    boolean mustStay(PhysicalNode rows) {
+        return large.overflowedGateway() && rows.isOnGateway();
+    }
+
     private PhysicalNode byKind(Step step) {
         return switch (step.plan()) {
             case Plan.Rows rows -> nodes.of(rows, new Operation.Values(rows));
@@ -103,6 +108,9 @@ public final class PhysicalPlanner {
         List<PhysicalNode> inputs = IntStream.range(0, union.inputs().size())
                 .mapToObj(index -> place(step.input(index)))
                 .toList();
+        if (inputs.stream().anyMatch(this::mustStay)) {
+            inputs = inputs.stream().map(input -> nodes.gather(input, OutputForm.Rows.ALL, step.early())).toList();
+        }
         return nodes.union(Optional.of(union), inputs, step.early());
     }
 
@@ -115,6 +123,7 @@ public final class PhysicalPlanner {
     private PhysicalNode setOperation(Plan.SetOperation operation, Step step) {
         List<Integer> row = Plans.positions(0, Plans.width(operation));
         boolean onGateway = row.isEmpty()
+                || large.overflowedGateway()
                 || recursions.readsFound(operation)
                 || !large.contains(operation) && operation.inputs().stream().allMatch(this::isSmall);
         PhysicalNode[] inputs = Stream.of(step.input(0), step.input(1))
