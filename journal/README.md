@@ -31,6 +31,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Tuning the tree on a hundred machines](a-hundred-machines.md): relays that scan nothing, and what two hops are worth.
 - [Spread recursion](spread-recursion.md): over a large graph, the found rows go to the edges.
 - [More than fits](more-than-fits.md): spill the exchange, not the operators.
+- [A pool, and operators that spill](a-pool-and-operators-that-spill.md): grants, revocation, being crowded out, and a window over a partition on disk.
 - [No query kills a node](no-query-kills-a-node.md): four that did, and a reserve for the rest.
 - [One query cannot stop the others](one-query-cannot-stop-the-others.md): cancelling anywhere, blame for a full heap, a collector that thrashes, and idle cursors.
 - [Failing disks under queries](failing-disks-under-queries.md): resuming a sort, leaving a hung read behind, and sending fewer messages.

@@ -1,5 +1,7 @@
 # More than fits
 
+*Since 2027-01-05 the operators spill too: see [A pool, and operators that spill](a-pool-and-operators-that-spill.md).*
+
 ## The problem
 Held pieces stayed in memory, and a streaming DISTINCT, a sort and every broadcast lived on the gateway. With about 350 MB for queries, a grouping or join of
 two event tables was bound to fail, and a broadcast was encoded once for each worker, outside the budget: 3 million rows of text killed a gateway.

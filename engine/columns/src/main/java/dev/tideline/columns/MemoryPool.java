@@ -157,6 +157,14 @@ final class MemoryPool {
     }
 
     private void checkRoom(MemoryBudget.Terms terms, long bytes) {
+        // Revoked memory takes a while to come back, and a sort that is giving its rows keeps it to the end.
+        boolean isOverdrawn = occupiedBytes - limitBytes > limitBytes / 16 - bytes;
+        if (isOverdrawn
+                && terms.givesWay()
+                && terms.query() != null
+                && heldBy(terms.query()) + bytes <= limitBytes / 4 * 3) {
+            throw new CrowdedOutException();
+        }
         long reserved = occupiedBytes - revocableBytes;
         if (reserved <= (terms.givesWay() ? limitBytes - limitBytes / 8 : limitBytes) - bytes) {
             return;
@@ -175,10 +183,13 @@ final class MemoryPool {
         }
     }
 
-    private long reservedBy(Object query) {
+    private long heldBy(Object query) {
         return sum(queries, budget -> budget, query, MemoryBudget::usedBytes)
-                - sum(grants, budget -> budget, query, MemoryBudget::idleBytes)
-                - sum(holders, holder -> holder.budget, query, RevocableMemory::bytes);
+                - sum(grants, budget -> budget, query, MemoryBudget::idleBytes);
+    }
+
+    private long reservedBy(Object query) {
+        return heldBy(query) - sum(holders, holder -> holder.budget, query, RevocableMemory::bytes);
     }
 
     private static <T> long sum(Set<T> all, Function<T, MemoryBudget> budgetOf, Object query, ToLongFunction<T> bytes) {

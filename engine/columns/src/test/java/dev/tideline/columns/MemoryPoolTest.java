@@ -59,6 +59,17 @@ class MemoryPoolTest {
     }
 
     @Test
+    void workThatCanStartAgainDoesNotCountOnMemoryThatHasNotComeBack() {
+        RevocableMemory slowToSpill = node.forQuery("other").revocable();
+        assertThat(slowToSpill.tryResize(110_000)).isTrue();
+        MemoryBudget work = node.forQuery("this").givingWay();
+        work.reserve(20_000);
+        assertThatThrownBy(() -> work.reserve(20_000)).isInstanceOf(CrowdedOutException.class);
+        slowToSpill.resize(0);
+        work.reserve(20_000);
+    }
+
+    @Test
     void grantsComeInTurnAndCannotBeRevoked() {
         List<MemoryBudget> granted = new ArrayList<>();
         MemoryBudget cancelled = node.child();

@@ -59,7 +59,9 @@ public final class Engine {
 
     /** Likewise, under a number by which the nodes' logs name it. */
     public RunningQuery start(long number, Certificate certificate, Snapshot snapshot, QueryOptions options) {
-        RunningQuery results = new RunningQuery(budget.child());
+        // Rows that wait for the client cannot be made again, so unlike an operator's state they spill only for want of
+        // room.
+        RunningQuery results = new RunningQuery(budget.spillingTo(host::newSpillFile, budget.limitBytes() / 2));
         run(number, certificate, snapshot, options, results, Replanning.Past.none());
         return results;
     }

@@ -29,17 +29,37 @@ class CrowdTest {
     private record Heavy(String sql, LongUnaryOperator answer) {}
 
     private static final List<Heavy> HEAVY = List.of(
-            new Heavy("SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY x / 2 ORDER BY x) AS r FROM (SELECT x FROM t ORDER BY x OFFSET 1) o) w", _ -> 2),
-            new Heavy("SELECT count(*) FROM ((SELECT x FROM t ORDER BY x OFFSET 1) INTERSECT ALL SELECT x FROM t) i", n -> n - 1),
-            new Heavy("SELECT count(DISTINCT r) FROM (SELECT row_number() OVER (ORDER BY x) AS r FROM t UNION ALL SELECT x FROM t) u", n -> n + 1),
-            new Heavy("SELECT count(*) FROM (SELECT sum(x) AS s FROM (SELECT x FROM t ORDER BY -x OFFSET 1) o GROUP BY x) g WHERE s >= 0", n -> n - 1),
-            new Heavy("SELECT count(*) FROM (VALUES (0), (1), (-9)) a(v) WHERE EXISTS (SELECT 1 FROM t WHERE x % 7 = v OR x = v - 1)", _ -> 2),
-            new Heavy("SELECT count(*) FROM (SELECT x FROM t WHERE x % 1000000 < 2) a WHERE NOT EXISTS (SELECT 1 FROM t b WHERE b.x * 2 = a.x OR b.x + a.x < 0)", _ -> 1),
-            new Heavy("SELECT count(b.x) FROM (SELECT x FROM t WHERE x % 1000000 < 2) a LEFT JOIN t b ON b.x % 2 <> a.x", n -> n),
+            new Heavy(
+                    "SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY x / 2 ORDER BY x) AS r FROM (SELECT x FROM t ORDER BY x OFFSET 1) o) w",
+                    _ -> 2),
+            new Heavy(
+                    "SELECT count(*) FROM ((SELECT x FROM t ORDER BY x OFFSET 1) INTERSECT ALL SELECT x FROM t) i",
+                    n -> n - 1),
+            new Heavy(
+                    "SELECT count(DISTINCT r) FROM (SELECT row_number() OVER (ORDER BY x) AS r FROM t UNION ALL SELECT x FROM t) u",
+                    n -> n + 1),
+            new Heavy(
+                    "SELECT count(*) FROM (SELECT sum(x) AS s FROM (SELECT x FROM t ORDER BY -x OFFSET 1) o GROUP BY x) g WHERE s >= 0",
+                    n -> n - 1),
+            new Heavy(
+                    "SELECT count(*) FROM (VALUES (0), (1), (-9)) a(v) WHERE EXISTS (SELECT 1 FROM t WHERE x % 7 = v OR x = v - 1)",
+                    _ -> 2),
+            new Heavy(
+                    "SELECT count(*) FROM (SELECT x FROM t WHERE x % 1000000 < 2) a WHERE NOT EXISTS (SELECT 1 FROM t b WHERE b.x * 2 = a.x OR b.x + a.x < 0)",
+                    _ -> 1),
+            new Heavy(
+                    "SELECT count(b.x) FROM (SELECT x FROM t WHERE x % 1000000 < 2) a LEFT JOIN t b ON b.x % 2 <> a.x",
+                    n -> n),
             new Heavy("SELECT count(b.x) FROM t a LEFT JOIN (SELECT x, x % 2 * x AS k FROM t) b ON a.x = b.k", n -> n),
-            new Heavy("SELECT count(*) FROM (SELECT string_agg(x::text, ',') AS s FROM t GROUP BY x / 50) g WHERE s <> ''", n -> (n + 49) / 50),
-            new Heavy("SELECT count(*) FROM (SELECT DISTINCT ON (x % 2 * x) x FROM t ORDER BY x % 2 * x, x) d", n -> n / 2 + 1),
-            new Heavy("SELECT count(*) FROM (SELECT row_number() OVER (ORDER BY x) AS r FROM t) w JOIN t ON x = r", n -> n - 1),
+            new Heavy(
+                    "SELECT count(*) FROM (SELECT string_agg(x::text, ',') AS s FROM t GROUP BY x / 50) g WHERE s <> ''",
+                    n -> (n + 49) / 50),
+            new Heavy(
+                    "SELECT count(*) FROM (SELECT DISTINCT ON (x % 2 * x) x FROM t ORDER BY x % 2 * x, x) d",
+                    n -> n / 2 + 1),
+            new Heavy(
+                    "SELECT count(*) FROM (SELECT row_number() OVER (ORDER BY x) AS r FROM t) w JOIN t ON x = r",
+                    n -> n - 1),
             new Heavy(
                     "SELECT count(*) FROM (SELECT sum(x) AS s FROM t GROUP BY x % 2 * x) g WHERE s >= 0",
                     n -> n / 2 + 1),

@@ -132,7 +132,8 @@ public final class Replanning {
 
     private void keepRowsOnGateway(PhysicalPlan plan) {
         boolean feedsWorkers = plan.root().subtree().stream()
-                .anyMatch(node -> node.operation() instanceof Operation.Exchange && node.input().isOnGateway());
+                .anyMatch(node -> node.operation() instanceof Operation.Exchange
+                        && node.input().isOnGateway());
         if (feedsWorkers && !past.large().overflowedGateway() && canStartOver()) {
             Past more = new Past(past.large().overflowingGateway(), past.sent(), past.lostSpills(), past.crowdings());
             query.startOver(() -> runAgain.accept(more));

@@ -68,7 +68,8 @@ final class GroupingPlacement {
     /** States whose laws are not proved cannot be merged, so a group's rows themselves must meet. */
     private PhysicalNode ofRawRows() {
         PhysicalNode input = planner.place(step.input());
-        boolean onGateway = grouped.keys().isEmpty() || planner.mustStay(input) || !isLarge() && planner.isSmall(grouped.input());
+        boolean onGateway =
+                grouped.keys().isEmpty() || planner.mustStay(input) || !isLarge() && planner.isSmall(grouped.input());
         return aggregate(
                 onGateway
                         ? planner.nodes.gather(input, OutputForm.Rows.ALL, false)

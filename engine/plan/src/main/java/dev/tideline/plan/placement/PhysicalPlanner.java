@@ -109,7 +109,9 @@ public final class PhysicalPlanner {
                 .mapToObj(index -> place(step.input(index)))
                 .toList();
         if (inputs.stream().anyMatch(this::mustStay)) {
-            inputs = inputs.stream().map(input -> nodes.gather(input, OutputForm.Rows.ALL, step.early())).toList();
+            inputs = inputs.stream()
+                    .map(input -> nodes.gather(input, OutputForm.Rows.ALL, step.early()))
+                    .toList();
         }
         return nodes.union(Optional.of(union), inputs, step.early());
     }

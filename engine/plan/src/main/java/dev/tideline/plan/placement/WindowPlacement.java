@@ -46,7 +46,8 @@ final class WindowPlacement {
             return sealed(range);
         }
         PhysicalNode input = planner.place(step.input());
-        boolean small = planner.mustStay(input) || !planner.large.contains(window) && (input.isOnGateway() || planner.isSmall(window.input()));
+        boolean small = planner.mustStay(input)
+                || !planner.large.contains(window) && (input.isOnGateway() || planner.isSmall(window.input()));
         if (window.partition().isEmpty()) {
             return node(Plans.detached(window), gather(input, false), Optional.empty());
         }
