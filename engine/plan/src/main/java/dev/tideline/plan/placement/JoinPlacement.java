@@ -48,10 +48,7 @@ final class JoinPlacement {
         PhysicalNode allRight = planner.place(step.input(1));
         PhysicalNode right = witness.map(order -> best(order, allRight)).orElse(allRight);
         return new CoLocation(planner).join(join, left, right, step.early()).orElseGet(() -> {
-            boolean outgrewWorkers = planner.mustStay(left)
-                    || planner.mustStay(right)
-                    || planner.large.overflowedGateway() && !canShuffle();
-            if (outgrewWorkers || staysOnGateway(left)) {
+            if (planner.mustStay(left) || planner.mustStay(right) || staysOnGateway(left)) {
                 return onGateway(left, right);
             }
             // Rows that are on the gateway are already hoped to be few, and one stage from the workers.
