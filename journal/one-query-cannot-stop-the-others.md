@@ -20,6 +20,9 @@ Two libraries cannot be interrupted, so their input is measured first (`PatternS
 | 2,500 `BETWEEN`s joined by `OR` | 183 s in Calcite's precedence parser, which is cubic there | chains are bounded |
 | 2,000 casts joined by `OR` | the same. My first bound missed it, because a cast reaches Calcite as a subscript | the bound reads the text that Calcite gets |
 
+After that, 300 statements stopped at 0.3 s and 90 stopped at 3 s found nothing. The slowest was over on all five nodes 0.6 s after its time, and bystanders got all of 11,913 answers, the slowest in 1.5 s.
+51 of the 390 were refused as unsupported, and so tested little.
+
 Values in passing were bounded by what a function *added* to its longest argument, so a constant of 64 KB in each of 4,096 rows was free. A bound on the whole result would refuse honest long texts.
 So a batch that passes 16 MB is cut in half and tried again. `greatest` of 12,000 products, which used to fill the heap, now has an answer.
 
