@@ -46,7 +46,7 @@ class ShuffleSizeTest {
         for (long reducerBytes : new long[] {1 << 20, 1 << 16, 1 << 12, 1 << 8, 22}) {
             Client client = start(
                     "SELECT count(*), sum(a.x - b.x) FROM t a JOIN t b ON a.x = b.y",
-                    new Memory(1 << 19, 0, reducerBytes, 1 << 16),
+                    new Memory(1 << 17, 0, reducerBytes, 1 << 16),
                     64 * BUDGET,
                     0);
             assertThat(finish(client)).containsExactly(List.of(ROWS, BigInteger.ZERO));

@@ -79,7 +79,9 @@ public final class TaskInput implements AutoCloseable {
         if (!(selection instanceof Selection.Hashes range) || runs.isEmpty() && bufferedBytes <= 2 * sliceBytes) {
             return List.of(select(selection));
         }
-        takeBuffer().run();
+        // What has fitted in memory so far may stay there.
+ store = store != null ? store : new RunStore(host, budget, Long.MAX_VALUE);
+ takeBuffer().run();
         List<Map<Integer, Iterable<Batch>>> slices = new ArrayList<>();
         int width = 1 << HashIndex.shiftFor(range.from(), range.to() - 1, buckets);
         int from = range.from();
