@@ -73,11 +73,10 @@ final class Fetches {
         fetching.clear();
     }
 
-    /** One more than there are cores, so that the next split's input travels while this one's is in use. If memory is short, only one. */
+    /** Two for each core, so that its next input travels while this one is in use. If memory is short, one. */
     private void startMore() {
         while (!waiting.isEmpty()
-                && fetching.size() + ready
-                        <= (tasks.budget().isTight() ? 0 : post.host().cores())) {
+                && fetching.size() + ready < (tasks.budget().isTight() ? 1 : 2) * post.host().cores()) {
             waiting.poll().start();
         }
     }

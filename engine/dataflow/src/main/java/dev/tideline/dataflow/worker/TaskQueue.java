@@ -109,7 +109,7 @@ final class TaskQueue {
         return !work.isEmpty()
                         && work.getLast() instanceof SplitData.Buckets split
                         && split.weight() >= host.sizes().leastPortionRows()
-                ? split.weight() * Math.ceilDiv(host.cores(), 2)
+                ? split.weight() * host.cores()
                 : 0;
     }
 
