@@ -156,8 +156,8 @@ public final class Fetcher {
             }
         }
         long window = Math.max(1, input.mostBufferedBytes() / 2 / holders);
-byHolder.forEach((holder, its) -> {
-long mostBytes = holder == host.self() ? window : Math.min(window, MOST_MESSAGE_BYTES);
+        byHolder.forEach((holder, its) -> {
+            long mostBytes = holder == host.self() ? window : Math.min(window, MOST_MESSAGE_BYTES);
             List<Message.Fetch.Range> ranges = its.stream()
                     .map(each -> new Message.Fetch.Range(each.location.id(), each.location.pieces(), each.cursor))
                     .toList();

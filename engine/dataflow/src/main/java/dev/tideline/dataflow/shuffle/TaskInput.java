@@ -80,8 +80,8 @@ public final class TaskInput implements AutoCloseable {
             return List.of(select(selection));
         }
         // What has fitted in memory so far may stay there.
- store = store != null ? store : new RunStore(host, budget, Long.MAX_VALUE);
- takeBuffer().run();
+        store = store != null ? store : new RunStore(host, budget, Long.MAX_VALUE);
+        takeBuffer().run();
         List<Map<Integer, Iterable<Batch>>> slices = new ArrayList<>();
         int width = 1 << HashIndex.shiftFor(range.from(), range.to() - 1, buckets);
         int from = range.from();

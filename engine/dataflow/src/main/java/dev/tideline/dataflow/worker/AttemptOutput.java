@@ -20,6 +20,9 @@ import java.util.List;
  * go to the shuffle store in parts, which nobody can read unless the attempt succeeds.
  */
 final class AttemptOutput implements AutoCloseable {
+    /** Rows without columns take no memory, but a part must still be able to count them. */
+    private static final int MOST_LOOSE_BATCHES = 1 << 14;
+
     private final OutputSpec output;
     private final ShuffleStore store;
     private final MemoryBudget budget;
@@ -60,7 +63,9 @@ final class AttemptOutput implements AutoCloseable {
             return;
         }
         long bytes = Batches.bytes(rows);
-        if (looseMemory.bytes() <= mostLooseBytes && looseMemory.tryResize(looseMemory.bytes() + bytes)) {
+        if (looseMemory.bytes() <= mostLooseBytes
+                && loose.size() < MOST_LOOSE_BATCHES
+                && looseMemory.tryResize(looseMemory.bytes() + bytes)) {
             loose.add(rows);
         } else if (shrinks || mostCombinedBytes == Long.MAX_VALUE) {
             startCombining();

@@ -76,7 +76,8 @@ final class Fetches {
     /** Two for each core, so that its next input travels while this one is in use. If memory is short, one. */
     private void startMore() {
         while (!waiting.isEmpty()
-                && fetching.size() + ready < (tasks.budget().isTight() ? 1 : 2) * post.host().cores()) {
+                && fetching.size() + ready
+                        < (tasks.budget().isTight() ? 1 : 2) * post.host().cores()) {
             waiting.poll().start();
         }
     }
