@@ -120,7 +120,8 @@ final class Script {
 
     private void show(Rows rows) {
         rows.running().ifPresent(running -> {
-            browser.send("plan", new RawValue(Explain.json(running.certificate())));
+            Explain explain = new Explain(running.certificate(), running.query().plan(), List.of(), _ -> Optional.empty());
+browser.send("plan", new RawValue(explain.json(Optional.empty())));
             browser.follow(running.query()::progress);
         });
         browser.send(

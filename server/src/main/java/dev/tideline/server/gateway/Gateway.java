@@ -162,7 +162,7 @@ public final class Gateway implements Database {
             Rows.Running run = rows.running().orElseThrow();
             Explain explain = new Explain(
                     run.certificate(),
-                    Optional.of(run.query().plan()),
+                    run.query().plan(),
                     hints,
                     run.query().analysis()::figures);
             return lines(explain, Optional.of(execution.summary()), json);

@@ -35,6 +35,14 @@ function rail(step) {
   ];
 }
 
+function stage({ stage, runs, sends, steps }) {
+  const line = step => html('li', { title: step.step },
+    html('span', {}, '\u2002'.repeat(step.depth), step.step), html('small', {}, `about ${number(step.estimated_rows)}`));
+  return html('section', { class: 'stage' },
+    html('p', {}, html('b', {}, `Stage ${stage}`), ` runs ${runs}, and ${sends}`),
+    html('ul', {}, steps.map(line)));
+}
+
 export function drawPlan(pane, explained) {
   if (!explained) {
     pane.replaceChildren(empty('Each step says here whether it streams, is sealed or is a barrier, and why.'));
@@ -45,5 +53,6 @@ export function drawPlan(pane, explained) {
     html('div', { class: `step result ${explained.waits} ${held(explained)}` },
       html('p', {}, html('b', {}, 'Result')),
       html('p', { class: 'reason' }, html('b', {}, explained.waits), `: ${OUTCOMES[explained.waits]}`)),
-    ...rail(explained.plan));
+    ...rail(explained.plan),
+    ...(explained.stages ?? []).map(stage));
 }

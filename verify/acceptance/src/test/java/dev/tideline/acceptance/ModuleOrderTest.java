@@ -8,6 +8,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.ObjectInputStream;
 import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 /** A query passes through the modules once, and each knows only what it must. */
@@ -47,7 +48,15 @@ class ModuleOrderTest {
     }
 
     @Test
-    void keepingDataKnowsNothingOfQueries() {
+void noTwoClassesShareAName() {
+    Map<String, List<String>> byName = CLASSES.stream()
+            .filter(type -> type.isTopLevelClass() && !List.of("Main", "package-info").contains(type.getSimpleName()))
+            .collect(Collectors.groupingBy(type -> type.getSimpleName(), Collectors.mapping(type -> type.getName(), Collectors.toList())));
+    assertThat(byName.values().stream().filter(names -> names.size() > 1)).isEmpty();
+}
+
+@Test
+void keepingDataKnowsNothingOfQueries() {
         for (String name : List.of("transport", "catalog", "storage")) {
             forbid(name, module("plan"), module("sql"), module("operators"));
         }

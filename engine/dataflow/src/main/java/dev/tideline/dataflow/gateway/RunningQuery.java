@@ -17,6 +17,8 @@ import java.util.concurrent.TimeUnit;
 
 /** The client's end of a query: certain rows, then either "final" or an error. Thread-safe. */
 public final class RunningQuery implements AutoCloseable {
+private static final Duration PLANNING_PATIENCE = Duration.ofSeconds(1);
+
 
     private final MemoryBudget budget;
     private final UnreadRows unread;
@@ -27,7 +29,7 @@ public final class RunningQuery implements AutoCloseable {
     private final List<PassProgress> passes = new CopyOnWriteArrayList<>();
     private final Set<Tactic> tactics = new ConcurrentSkipListSet<>();
     private volatile Analysis analysis = Analysis.OFF;
-    private volatile PhysicalPlan plan;
+    private PhysicalPlan plan;
     private Runnable stopWork;
 
     private boolean complete;
@@ -130,16 +132,20 @@ public final class RunningQuery implements AutoCloseable {
         return new Progress(passes.stream().map(PassProgress::read).toList());
     }
 
-    /** How it runs, or ran. Null until it has been planned, and another if it has started over. */
-    public PhysicalPlan plan() {
-        return plan;
+    /** How it runs, or last ran if it has started over. Waits a moment for it to be planned, and is empty if that failed. */
+public synchronized Optional<PhysicalPlan> plan() {
+    if (plan == null) {
+        awaitReady(PLANNING_PATIENCE);
     }
+    return Optional.ofNullable(plan);
+}
 
-    public void follow(PhysicalPlan latest) {
-        plan = latest;
-    }
+public synchronized void follow(PhysicalPlan latest) {
+    plan = latest;
+    notifyAll();
+}
 
-    /** Knows nothing unless the query is measured. */
+/** Knows nothing unless the query is measured. */
     public Analysis analysis() {
         return analysis;
     }

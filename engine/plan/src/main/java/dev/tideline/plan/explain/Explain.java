@@ -99,7 +99,7 @@ public final class Explain {
     private static String stage(StageText.Stage stage) {
         List<String> steps = stage.steps().stream()
                 .map(line -> "{\"depth\": %s, \"step\": %s, \"estimated_rows\": %s}"
-                        .formatted(line.depth(), quote(line.step()), Math.round(line.rows())))
+                        .formatted(line.depth(), quote(line.step()), line.rows()))
                 .toList();
         return "{\"stage\": %s, \"runs\": %s, \"sends\": %s, \"read_by\": %s, \"steps\": %s}"
                 .formatted(

@@ -23,7 +23,12 @@ final class StageText {
     record Stage(int number, String runs, String sends, int readBy, List<Line> steps) {}
 
     /** @param rows an estimate */
-    record Line(int depth, String step, double rows) {}
+    record Line(int depth, String step, long rows) {
+/** Two digits are all that an estimate is worth. */
+Line(int depth, String step, double rows) {
+    this(depth, step, new BigDecimal(Math.min(rows, 1e18)).round(new MathContext(2)).longValue());
+}
+}
 
     private final PhysicalPlan plan;
     private final List<Stage> stages = new ArrayList<>();
@@ -141,10 +146,7 @@ final class StageText {
         };
     }
 
-    /** Two digits are all that an estimate is worth. */
-    private static String about(double rows) {
-        long rounded =
-                new BigDecimal(Math.min(rows, 1e18)).round(new MathContext(2)).longValue();
+    private static String about(long rounded) {
         return String.format(Locale.ROOT, "about %,d %s", rounded, rounded == 1 ? "row" : "rows");
     }
 }

@@ -1,0 +1,2 @@
+/** Reads Parquet and CSV files for loading. */
+package dev.tideline.cli.files;

@@ -1,0 +1,2 @@
+/** Runs Apache Ratis, which orders the catalog's commands among five voters. */
+package dev.tideline.catalog.raft;

@@ -1,0 +1,2 @@
+/** The catalog's content, its commands, and what each does. */
+package dev.tideline.catalog.state;

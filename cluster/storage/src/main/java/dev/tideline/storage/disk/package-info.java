@@ -1,0 +1,2 @@
+/** The segment files on this node's disk. */
+package dev.tideline.storage.disk;

@@ -1,0 +1,2 @@
+/** Keeps each row on three nodes. */
+package dev.tideline.storage;

@@ -1,0 +1,2 @@
+/** Which nodes each partition belongs on. */
+package dev.tideline.storage.placement;

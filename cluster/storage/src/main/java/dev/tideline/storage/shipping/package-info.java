@@ -1,0 +1,2 @@
+/** Replication: copies files to other nodes' disks. */
+package dev.tideline.storage.shipping;

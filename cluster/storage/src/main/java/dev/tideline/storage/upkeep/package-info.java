@@ -1,0 +1,2 @@
+/** Background maintenance: repair, compaction, scrubbing and deletion. */
+package dev.tideline.storage.upkeep;

@@ -1,0 +1,2 @@
+/** Messages and calls between nodes. */
+package dev.tideline.transport;

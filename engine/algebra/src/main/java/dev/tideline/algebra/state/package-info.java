@@ -1,0 +1,2 @@
+/** Each aggregate's states for many groups, in primitive arrays. */
+package dev.tideline.algebra.state;

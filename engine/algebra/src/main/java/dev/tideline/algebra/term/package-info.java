@@ -1,0 +1,2 @@
+/** The small language of merges, and its compiler to bytecode. */
+package dev.tideline.algebra.term;

@@ -1,0 +1,2 @@
+/** Types, vectors, batches and memory budgets: what every other module is built from. */
+package dev.tideline.columns;

@@ -1,0 +1,2 @@
+/** Values as text, in PostgreSQL's forms. */
+package dev.tideline.columns.text;

@@ -1,0 +1,2 @@
+/** A running query on its gateway: its stages, their passes, and the inputs that they wait for. */
+package dev.tideline.dataflow.gateway;

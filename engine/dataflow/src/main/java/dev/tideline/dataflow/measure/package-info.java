@@ -1,0 +1,2 @@
+/** The figures of EXPLAIN ANALYZE. */
+package dev.tideline.dataflow.measure;

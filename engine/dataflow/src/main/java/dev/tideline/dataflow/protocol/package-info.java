@@ -1,0 +1,2 @@
+/** What nodes say to one another about queries: jobs, splits and their outputs. */
+package dev.tideline.dataflow.protocol;

@@ -1,0 +1,2 @@
+/** Evaluates scalar expressions, a batch at a time. */
+package dev.tideline.operators.expression;

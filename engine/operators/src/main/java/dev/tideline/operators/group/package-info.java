@@ -1,0 +1,2 @@
+/** GROUP BY and DISTINCT. */
+package dev.tideline.operators.group;

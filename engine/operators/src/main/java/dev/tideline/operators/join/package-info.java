@@ -1,0 +1,2 @@
+/** Hash joins of every kind, and set operations. */
+package dev.tideline.operators.join;

@@ -1,0 +1,2 @@
+/** The hash tables that number distinct keys. */
+package dev.tideline.operators.key;

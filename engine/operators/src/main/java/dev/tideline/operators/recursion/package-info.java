@@ -1,0 +1,2 @@
+/** The fixpoint of a recursive query. */
+package dev.tideline.operators.recursion;

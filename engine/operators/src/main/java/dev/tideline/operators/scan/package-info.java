@@ -1,0 +1,2 @@
+/** Reads segments, testing pushed-down predicates and runtime filters before it decodes. */
+package dev.tideline.operators.scan;

@@ -1,0 +1,2 @@
+/** ORDER BY, in memory and on disk. */
+package dev.tideline.operators.sort;

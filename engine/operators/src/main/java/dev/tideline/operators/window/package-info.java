@@ -1,0 +1,2 @@
+/** Window functions. */
+package dev.tideline.operators.window;

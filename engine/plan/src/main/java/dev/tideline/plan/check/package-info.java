@@ -1,0 +1,2 @@
+/** Verifies a certificate, sharing none of the certifier's reasoning. */
+package dev.tideline.plan.check;

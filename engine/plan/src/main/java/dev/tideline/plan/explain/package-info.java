@@ -1,0 +1,2 @@
+/** EXPLAIN's text and JSON. */
+package dev.tideline.plan.explain;

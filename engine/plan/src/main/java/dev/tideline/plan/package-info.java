@@ -1,0 +1,2 @@
+/** The logical plan: what a query means. */
+package dev.tideline.plan;

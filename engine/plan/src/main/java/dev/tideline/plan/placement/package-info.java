@@ -1,0 +1,2 @@
+/** The physical planner, which decides where each step runs. */
+package dev.tideline.plan.placement;

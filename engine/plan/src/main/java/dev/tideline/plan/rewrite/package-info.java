@@ -1,0 +1,2 @@
+/** Rewrites of a logical plan that keep its rows and make it cheaper. */
+package dev.tideline.plan.rewrite;

@@ -1,0 +1,2 @@
+/** From SQL text to statements and logical plans. */
+package dev.tideline.sql;

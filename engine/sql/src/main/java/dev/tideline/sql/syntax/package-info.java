@@ -1,0 +1,2 @@
+/** Tokens, and what the parser needs to accept PostgreSQL's dialect. */
+package dev.tideline.sql.syntax;

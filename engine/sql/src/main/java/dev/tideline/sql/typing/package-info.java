@@ -1,0 +1,2 @@
+/** The types of literals, operators and functions. */
+package dev.tideline.sql.typing;

@@ -1,0 +1,2 @@
+/** Logins, passwords and users. */
+package dev.tideline.server.access;

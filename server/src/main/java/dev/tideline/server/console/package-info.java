@@ -1,0 +1,2 @@
+/** The web console. */
+package dev.tideline.server.console;

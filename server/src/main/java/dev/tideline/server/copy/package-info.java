@@ -1,0 +1,2 @@
+/** COPY's text, CSV and batch formats. */
+package dev.tideline.server.copy;

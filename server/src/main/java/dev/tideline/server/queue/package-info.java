@@ -1,0 +1,2 @@
+/** Admission control for large queries. */
+package dev.tideline.server.queue;

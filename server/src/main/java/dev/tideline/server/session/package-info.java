@@ -1,0 +1,2 @@
+/** One client's settings, cursors and transaction blocks. */
+package dev.tideline.server.session;

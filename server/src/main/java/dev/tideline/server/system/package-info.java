@@ -1,0 +1,2 @@
+/** The system tables, and the pg_catalog that tools read. */
+package dev.tideline.server.system;

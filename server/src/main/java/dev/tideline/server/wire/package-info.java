@@ -1,0 +1,2 @@
+/** The PostgreSQL protocol. */
+package dev.tideline.server.wire;

@@ -1,0 +1,2 @@
+/** The benchmark's and the demo's commands. */
+package dev.tideline.bench;

@@ -1,0 +1,2 @@
+/** Limits, tables and plots. */
+package dev.tideline.bench.report;

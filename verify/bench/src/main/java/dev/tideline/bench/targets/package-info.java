@@ -1,0 +1,2 @@
+/** One class for each part of the table of targets. */
+package dev.tideline.bench.targets;

@@ -1,0 +1,2 @@
+/** Judges a recorded history against each promise. */
+package dev.tideline.drill.check;

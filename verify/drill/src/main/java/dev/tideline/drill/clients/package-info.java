@@ -1,0 +1,2 @@
+/** The drill's readers and writers. */
+package dev.tideline.drill.clients;

@@ -1,0 +1,2 @@
+/** A long run that watches for leaks. */
+package dev.tideline.drill.soak;

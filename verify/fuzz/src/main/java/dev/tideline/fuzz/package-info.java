@@ -1,0 +1,2 @@
+/** Feeds hostile input to the ports and the file readers. */
+package dev.tideline.fuzz;

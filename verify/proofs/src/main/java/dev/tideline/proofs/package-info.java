@@ -1,0 +1,2 @@
+/** The command that checks the proofs. */
+package dev.tideline.proofs;
