@@ -120,8 +120,9 @@ final class Script {
 
     private void show(Rows rows) {
         rows.running().ifPresent(running -> {
-            Explain explain = new Explain(running.certificate(), running.query().plan(), List.of(), _ -> Optional.empty());
-browser.send("plan", new RawValue(explain.json(Optional.empty())));
+            Explain explain =
+                    new Explain(running.certificate(), running.query().plan(), List.of(), _ -> Optional.empty());
+            browser.send("plan", new RawValue(explain.json(Optional.empty())));
             browser.follow(running.query()::progress);
         });
         browser.send(

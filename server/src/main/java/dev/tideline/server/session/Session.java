@@ -25,7 +25,7 @@ public final class Session implements AutoCloseable {
         FAILED
     }
 
-    private record Cursor(Rows rows, Scope scope) {}
+    private record Cursor(Rows rows, BlockScope scope) {}
 
     private static final int MAX_CURSORS = 100;
 
@@ -58,7 +58,7 @@ public final class Session implements AutoCloseable {
     }
 
     /** For a portal that begins now. */
-    public Scope scope() {
+    public BlockScope scope() {
         return block().scope();
     }
 

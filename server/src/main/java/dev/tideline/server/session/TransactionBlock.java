@@ -18,7 +18,12 @@ final class TransactionBlock {
 
     /** @param outer the scope in which it was made */
     private record Savepoint(
-            String name, Scope outer, Scope scope, Settings.Saved settings, LoadIdClaim.Saved claim, Runnable undo) {}
+            String name,
+            BlockScope outer,
+            BlockScope scope,
+            Settings.Saved settings,
+            LoadIdClaim.Saved claim,
+            Runnable undo) {}
 
     private final Transaction transaction;
     private final Caller caller;
@@ -26,8 +31,8 @@ final class TransactionBlock {
     private final Settings.Saved settingsBefore;
     private final LoadIdClaim claim;
     private final List<Savepoint> savepoints = new ArrayList<>();
-    private final Scope whole = new Scope(null);
-    private Scope scope = whole;
+    private final BlockScope whole = new BlockScope(null);
+    private BlockScope scope = whole;
     private boolean explicit;
     private boolean hasQueried;
     private boolean hasWritten;
@@ -44,7 +49,7 @@ final class TransactionBlock {
         this.claim = new LoadIdClaim(settings, transaction);
     }
 
-    Scope scope() {
+    BlockScope scope() {
         return scope;
     }
 
@@ -127,7 +132,7 @@ final class TransactionBlock {
             throw new SqlException(SqlState.RESOURCE_LIMIT, "Too many savepoints are open. RELEASE some.");
         }
         Runnable undo = transaction.savepoint();
-        savepoints.add(new Savepoint(name, scope, new Scope(scope), settings.save(), claim.save(), undo));
+        savepoints.add(new Savepoint(name, scope, new BlockScope(scope), settings.save(), claim.save(), undo));
         scope = savepoints.getLast().scope();
     }
 
@@ -148,7 +153,7 @@ final class TransactionBlock {
         undo(point);
         claim.restore(point.claim());
         failure = null;
-        scope = new Scope(point.outer());
+        scope = new BlockScope(point.outer());
         savepoints.add(new Savepoint(name, point.outer(), scope, point.settings(), point.claim(), point.undo()));
     }
 

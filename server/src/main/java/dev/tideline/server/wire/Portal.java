@@ -2,9 +2,9 @@ package dev.tideline.server.wire;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.server.session.BlockScope;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
-import dev.tideline.server.session.Scope;
 import dev.tideline.server.session.Session;
 import dev.tideline.sql.Planner.Parameter;
 import java.util.List;
@@ -15,11 +15,11 @@ final class Portal implements AutoCloseable {
     private final Prepared prepared;
     private final Request request;
     private final FormatCodes formats;
-    private final Scope scope;
+    private final BlockScope scope;
     private Optional<Rows> rows = Optional.empty();
     private boolean hasRun;
 
-    Portal(Prepared prepared, List<Parameter> parameters, FormatCodes formats, Scope scope) {
+    Portal(Prepared prepared, List<Parameter> parameters, FormatCodes formats, BlockScope scope) {
         this.scope = scope;
         this.prepared = prepared;
         this.request = prepared.with(parameters);

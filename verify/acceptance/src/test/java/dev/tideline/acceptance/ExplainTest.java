@@ -43,17 +43,19 @@ class ExplainTest extends SharedCluster {
     }
 
     @Test
-void stagesSayWhereEachRunsAndHowRowsMove() throws Exception {
-    String query = "SELECT depot, sum(kilos) FROM weighed GROUP BY depot";
-    JsonNode stages = new ObjectMapper().readTree(CLUSTER.query(0, "EXPLAIN (FORMAT JSON) " + query).getFirst()).get("stages");
-    assertThat(stages.findValuesAsText("runs")).containsExactly("on the gateway", "beside the segments of weighed");
-    assertThat(stages.at("/1/sends").asText()).isEqualTo("sends its groups' partial states to the gateway");
-    assertThat(stages.at("/1/read_by").asInt()).isEqualTo(1);
-    assertThat(stages.at("/1/steps/0/estimated_rows").asLong()).isEqualTo(20_000);
-    assertThat(CLUSTER.query(0, "EXPLAIN " + query)).anyMatch(line -> line.startsWith("Stage 2 runs beside"));
-}
+    void stagesSayWhereEachRunsAndHowRowsMove() throws Exception {
+        String query = "SELECT depot, sum(kilos) FROM weighed GROUP BY depot";
+        JsonNode stages = new ObjectMapper()
+                .readTree(CLUSTER.query(0, "EXPLAIN (FORMAT JSON) " + query).getFirst())
+                .get("stages");
+        assertThat(stages.findValuesAsText("runs")).containsExactly("on the gateway", "beside the segments of weighed");
+        assertThat(stages.at("/1/sends").asText()).isEqualTo("sends its groups' partial states to the gateway");
+        assertThat(stages.at("/1/read_by").asInt()).isEqualTo(1);
+        assertThat(stages.at("/1/steps/0/estimated_rows").asLong()).isEqualTo(20_000);
+        assertThat(CLUSTER.query(0, "EXPLAIN " + query)).anyMatch(line -> line.startsWith("Stage 2 runs beside"));
+    }
 
-@ParameterizedTest
+    @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             SELECT depot, sum(kilos) AS total FROM weighed GROUP BY 1 HAVING sum(kilos) > 9 | Without total in the select list, this query would stream.
             SELECT id FROM weighed WHERE kilos > 5 ORDER BY kilos % 7 LIMIT 3 | Without ORDER BY, this query would stream.

@@ -2,13 +2,15 @@ package dev.tideline.acceptance;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.ObjectInputStream;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** A query passes through the modules once, and each knows only what it must. */
@@ -48,15 +50,17 @@ class ModuleOrderTest {
     }
 
     @Test
-void noTwoClassesShareAName() {
-    Map<String, List<String>> byName = CLASSES.stream()
-            .filter(type -> type.isTopLevelClass() && !List.of("Main", "package-info").contains(type.getSimpleName()))
-            .collect(Collectors.groupingBy(type -> type.getSimpleName(), Collectors.mapping(type -> type.getName(), Collectors.toList())));
-    assertThat(byName.values().stream().filter(names -> names.size() > 1)).isEmpty();
-}
+    void noTwoClassesShareAName() {
+        Map<String, List<String>> byName = CLASSES.stream()
+                .filter(type -> type.isTopLevelClass()
+                        && !List.of("Main", "package-info").contains(type.getSimpleName()))
+                .collect(Collectors.groupingBy(
+                        type -> type.getSimpleName(), Collectors.mapping(type -> type.getName(), Collectors.toList())));
+        assertThat(byName.values().stream().filter(names -> names.size() > 1)).isEmpty();
+    }
 
-@Test
-void keepingDataKnowsNothingOfQueries() {
+    @Test
+    void keepingDataKnowsNothingOfQueries() {
         for (String name : List.of("transport", "catalog", "storage")) {
             forbid(name, module("plan"), module("sql"), module("operators"));
         }

@@ -8,8 +8,8 @@ import dev.tideline.bench.report.Scorecard;
 import dev.tideline.bench.run.Condition;
 import dev.tideline.bench.run.Cpus;
 import dev.tideline.bench.run.Loading;
-import dev.tideline.bench.run.Run;
 import dev.tideline.bench.run.Runner;
+import dev.tideline.bench.run.TimedRun;
 import dev.tideline.bench.run.Venue;
 import dev.tideline.bench.targets.Section;
 import dev.tideline.bench.targets.Study;
@@ -178,7 +178,7 @@ final class BenchCommand implements Callable<Integer> {
         runner.run("warm-up", Condition.parse("healthy"), clientCount, workload.drawMix(warmUp, random));
         double tail = 0;
         for (Condition condition : parsed) {
-            Run run = runner.run(condition.name(), condition, clientCount, workload.drawEachKind(perKind, random));
+            TimedRun run = runner.run(condition.name(), condition, clientCount, workload.drawEachKind(perKind, random));
             System.out.printf("%n== %s%n", condition.name());
             run.timings().print(System.out);
             tail = run.timings().tail();

@@ -1,6 +1,6 @@
 package dev.tideline.columns.chunk;
 
-import static dev.tideline.columns.chunk.Selection.WORDS_PER_BLOCK;
+import static dev.tideline.columns.chunk.RowMask.WORDS_PER_BLOCK;
 
 import dev.tideline.columns.wire.WireReader;
 import dev.tideline.columns.wire.WireWriter;

@@ -1,7 +1,7 @@
 package dev.tideline.columns.chunk;
 
 import static dev.tideline.columns.chunk.Chunk.BLOCK_ROWS;
-import static dev.tideline.columns.chunk.Selection.WORDS_PER_BLOCK;
+import static dev.tideline.columns.chunk.RowMask.WORDS_PER_BLOCK;
 
 import dev.tideline.columns.wire.WireReader;
 import dev.tideline.columns.wire.WireWriter;
@@ -154,7 +154,7 @@ final class PackedLongs {
      * Narrows a selection. The lowest numbers pass or not as given, and the verdict flips just above each of
      * the strictly ascending limits. A block with no limit inside is decided without reading it.
      */
-    void keep(Selection selection, boolean lowestPasses, long[] limits, NullMask nulls, boolean nullPasses) {
+    void keep(RowMask selection, boolean lowestPasses, long[] limits, NullMask nulls, boolean nullPasses) {
         for (int block = 0; block < selection.blocks(); block++) {
             if (selection.count(block) == 0) {
                 continue;
@@ -177,7 +177,7 @@ final class PackedLongs {
         }
     }
 
-    private void flipAtLimits(Selection selection, int block, long[] limits, int from, int to) {
+    private void flipAtLimits(RowMask selection, int block, long[] limits, int from, int to) {
         int width = width(block);
         boolean simd = SIMD && width <= SimdPacking.MAX_COMPARED_WIDTH;
         int steps = rows(block) / (simd ? 16 : BitPacking.groupSize(width));
@@ -197,7 +197,7 @@ final class PackedLongs {
         }
     }
 
-    private void flipRowByRow(Selection selection, int block, long[] limits, int from) {
+    private void flipRowByRow(RowMask selection, int block, long[] limits, int from) {
         int width = width(block);
         for (int i = 0; i < WORDS_PER_BLOCK; i++) {
             for (long word = selection.words[block * WORDS_PER_BLOCK + i]; word != 0; word &= word - 1) {

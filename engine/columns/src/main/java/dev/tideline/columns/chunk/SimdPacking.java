@@ -86,7 +86,7 @@ final class SimdPacking {
     static void warmUp() {
         int width = 9;
         byte[] bytes = new byte[Chunk.BLOCK_ROWS * 2];
-        long[] words = new long[Selection.WORDS_PER_BLOCK];
+        long[] words = new long[RowMask.WORDS_PER_BLOCK];
         long[] out = new long[Chunk.BLOCK_ROWS + LONGS];
         new SplittableRandom(0).nextBytes(bytes);
         for (int round = 0; round < 1500; round++) {

@@ -1,6 +1,6 @@
 package dev.tideline.columns.chunk;
 
-import static dev.tideline.columns.chunk.Selection.WORDS_PER_BLOCK;
+import static dev.tideline.columns.chunk.RowMask.WORDS_PER_BLOCK;
 
 import dev.tideline.columns.Batch;
 
@@ -17,7 +17,7 @@ public final class Slice {
     /** Inner loops write a few values at a time, needed or not. */
     private static final int SLACK = 8;
 
-    final Selection selection;
+    final RowMask selection;
 
     /** Room for stored numbers on their way to becoming values. */
     final long[] scratch = new long[MAX_ROWS + SLACK];
@@ -32,7 +32,7 @@ public final class Slice {
     private boolean listed;
     private int size;
 
-    public Slice(Selection selection) {
+    public Slice(RowMask selection) {
         this.selection = selection;
     }
 

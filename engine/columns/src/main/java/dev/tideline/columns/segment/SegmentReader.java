@@ -5,7 +5,7 @@ import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
-import dev.tideline.columns.chunk.Selection;
+import dev.tideline.columns.chunk.RowMask;
 import dev.tideline.columns.chunk.Slice;
 import dev.tideline.columns.wire.MalformedException;
 import java.io.IOException;
@@ -137,7 +137,7 @@ public final class SegmentReader {
     /** Every row, in order. This is for rewriting a segment, so it leaves the cache alone. */
     public List<Batch> readAll() {
         Chunk[] chunks = new Chunk[columns()];
-        Selection selection = new Selection();
+        RowMask selection = new RowMask();
         Slice slice = new Slice(selection);
         List<Batch> batches = new ArrayList<>();
         for (int stripe = 0; stripe < Math.ceilDiv(rows(), Chunk.MAX_ROWS); stripe++) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.chunk.Chunk;
-import dev.tideline.columns.chunk.Selection;
+import dev.tideline.columns.chunk.RowMask;
 import dev.tideline.columns.chunk.Slice;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -78,7 +78,7 @@ class ChunkCacheTest {
         for (long limit : new long[] {0, 10_000, 200_000}) {
             ChunkCache cache = new ChunkCache(limit);
             new Random(1).ints(3000, 0, SEGMENTS).parallel().forEach(number -> {
-                Selection selection = new Selection();
+                RowMask selection = new RowMask();
                 selection.selectFirst(1);
                 Slice slice = new Slice(selection);
                 slice.next();

@@ -17,8 +17,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The client's end of a query: certain rows, then either "final" or an error. Thread-safe. */
 public final class RunningQuery implements AutoCloseable {
-private static final Duration PLANNING_PATIENCE = Duration.ofSeconds(1);
-
+    private static final Duration PLANNING_PATIENCE = Duration.ofSeconds(1);
 
     private final MemoryBudget budget;
     private final UnreadRows unread;
@@ -133,19 +132,19 @@ private static final Duration PLANNING_PATIENCE = Duration.ofSeconds(1);
     }
 
     /** How it runs, or last ran if it has started over. Waits a moment for it to be planned, and is empty if that failed. */
-public synchronized Optional<PhysicalPlan> plan() {
-    if (plan == null) {
-        awaitReady(PLANNING_PATIENCE);
+    public synchronized Optional<PhysicalPlan> plan() {
+        if (plan == null) {
+            awaitReady(PLANNING_PATIENCE);
+        }
+        return Optional.ofNullable(plan);
     }
-    return Optional.ofNullable(plan);
-}
 
-public synchronized void follow(PhysicalPlan latest) {
-    plan = latest;
-    notifyAll();
-}
+    public synchronized void follow(PhysicalPlan latest) {
+        plan = latest;
+        notifyAll();
+    }
 
-/** Knows nothing unless the query is measured. */
+    /** Knows nothing unless the query is measured. */
     public Analysis analysis() {
         return analysis;
     }

@@ -6,7 +6,7 @@ import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
-import dev.tideline.columns.chunk.Selection;
+import dev.tideline.columns.chunk.RowMask;
 import dev.tideline.columns.chunk.Slice;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.table.Table;
@@ -18,7 +18,7 @@ import java.util.List;
 
 /** The stripe of a segment that a scanner is at, and the rows still wanted. A column is fetched only when asked for. */
 final class Stripe {
-    final Selection selection = new Selection();
+    final RowMask selection = new RowMask();
     final Slice slice = new Slice(selection);
 
     /** Room for a bit for each of the slice's rows that passes a filter. */

@@ -24,11 +24,16 @@ final class StageText {
 
     /** @param rows an estimate */
     record Line(int depth, String step, long rows) {
-/** Two digits are all that an estimate is worth. */
-Line(int depth, String step, double rows) {
-    this(depth, step, new BigDecimal(Math.min(rows, 1e18)).round(new MathContext(2)).longValue());
-}
-}
+        /** Two digits are all that an estimate is worth. */
+        Line(int depth, String step, double rows) {
+            this(
+                    depth,
+                    step,
+                    new BigDecimal(Math.min(rows, 1e18))
+                            .round(new MathContext(2))
+                            .longValue());
+        }
+    }
 
     private final PhysicalPlan plan;
     private final List<Stage> stages = new ArrayList<>();

@@ -147,7 +147,7 @@ class ConsoleTest {
         assertThat(page.text("#explained .sealed")).contains("avg(kilos)", "sealed: ");
         assertThat(page.text("#explained .barrier")).contains("by depot", "barrier: ");
         assertThat(page.text("#explained .stage")).contains("Stage 1 runs on the gateway");
-page.photograph("analyzed");
+        page.photograph("analyzed");
 
         page.type("#sql", SOME + " ORDER BY kilos % 5");
         page.click("#explain");

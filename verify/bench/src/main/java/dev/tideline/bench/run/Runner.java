@@ -62,12 +62,13 @@ public final class Runner {
         loading.settle();
     }
 
-    public Run run(String name, Condition condition, int clients, List<Template.Instance> queries) throws Exception {
+    public TimedRun run(String name, Condition condition, int clients, List<Template.Instance> queries)
+            throws Exception {
         return run(name, condition, clients, queries, () -> () -> {});
     }
 
     /** @param meanwhile starts something else, which goes on until the last query has ended */
-    public Run run(
+    public TimedRun run(
             String name,
             Condition condition,
             int clients,
@@ -78,7 +79,7 @@ public final class Runner {
         List<Integer> gateways = gateways(clients, leader);
         Clients analysts =
                 new Clients(clients, gateways.stream().map(venue.urls()::get).toList());
-        Run run;
+        TimedRun run;
         try (var _ = venue.clientCpus().occupy();
                 var _ = new FaultInjector(venue, gateways, severity.victims(), random).impose(condition, leader);
                 var _ = meanwhile.call()) {
@@ -86,7 +87,7 @@ public final class Runner {
             double cpuBefore = Meters.cpuSeconds(nodes);
             long start = System.nanoTime();
             Timings timings = new Timings(analysts.run(queries, condition.settings(severity.failureRate())));
-            run = new Run(timings, secondsSince(start), Meters.cpuSeconds(nodes) - cpuBefore);
+            run = new TimedRun(timings, secondsSince(start), Meters.cpuSeconds(nodes) - cpuBefore);
         }
         check(name, run.timings());
         return run;

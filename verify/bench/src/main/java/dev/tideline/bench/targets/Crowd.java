@@ -3,8 +3,8 @@ package dev.tideline.bench.targets;
 import dev.tideline.bench.report.Check;
 import dev.tideline.bench.run.Condition;
 import dev.tideline.bench.run.Loading;
-import dev.tideline.bench.run.Run;
 import dev.tideline.bench.run.Runner;
+import dev.tideline.bench.run.TimedRun;
 import dev.tideline.bench.run.Timings;
 import dev.tideline.bench.workload.GeneratedTable;
 import dev.tideline.bench.workload.Template;
@@ -34,11 +34,11 @@ record Crowd(Study study) {
 
         Runner runner = study.runner();
         runner.run("warm-up", Condition.parse("healthy"), CLIENTS, queries.subList(0, queries.size() / 3));
-        Run healthy = runner.run("crowd: healthy", Condition.parse("healthy"), CLIENTS, queries);
+        TimedRun healthy = runner.run("crowd: healthy", Condition.parse("healthy"), CLIENTS, queries);
         Loading incoming = new Loading(study.scratchTable(), study.venue().urls());
         incoming.createTables();
         AtomicLong loaded = new AtomicLong();
-        Run hindered = runner.run(
+        TimedRun hindered = runner.run(
                 "crowd: loading, slow",
                 Condition.parse("slow"),
                 CLIENTS,

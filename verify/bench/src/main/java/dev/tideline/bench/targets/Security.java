@@ -3,8 +3,8 @@ package dev.tideline.bench.targets;
 import dev.tideline.bench.report.ReportTable;
 import dev.tideline.bench.run.Loading;
 import dev.tideline.bench.run.Meters;
-import dev.tideline.bench.run.Run;
 import dev.tideline.bench.run.Runner;
+import dev.tideline.bench.run.TimedRun;
 import dev.tideline.bench.run.Venue;
 import dev.tideline.cli.client.StreamingClient;
 import java.util.Arrays;
@@ -53,7 +53,7 @@ record Security(Study study) {
                 study.run(name + "cold", "healthy", first).seconds());
         study.warmUp(study.workload(), study.effort().warmUp());
 
-        Run healthy = study.run(name + "healthy", "healthy", queries);
+        TimedRun healthy = study.run(name + "healthy", "healthy", queries);
         figures.put("healthy, typical ms", healthy.timings().typical());
         figures.put("healthy, p99 ms", healthy.timings().tail());
         figures.put("healthy, CPU ms a query", 1000 * healthy.cpuSeconds() / queries.size());

@@ -3,8 +3,8 @@ package dev.tideline.bench.targets;
 import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.report.Scorecard;
 import dev.tideline.bench.run.Condition;
-import dev.tideline.bench.run.Run;
 import dev.tideline.bench.run.Runner;
+import dev.tideline.bench.run.TimedRun;
 import dev.tideline.bench.run.Timings;
 import dev.tideline.bench.run.Venue;
 import dev.tideline.bench.workload.Template;
@@ -85,7 +85,7 @@ public final class Study {
         return mixRuns;
     }
 
-    Run run(String name, String condition, List<Template.Instance> queries) throws Exception {
+    TimedRun run(String name, String condition, List<Template.Instance> queries) throws Exception {
         return runner.run(name, Condition.parse(condition), 1, queries);
     }
 

@@ -3,7 +3,7 @@ package dev.tideline.columns.chunk;
 import java.util.Arrays;
 
 /** The rows of a chunk that a scan still wants, one bit each. Filters only ever clear bits. */
-public final class Selection {
+public final class RowMask {
     static final int WORDS_PER_BLOCK = Chunk.BLOCK_ROWS / Long.SIZE;
 
     final long[] words = new long[Chunk.MAX_ROWS / Long.SIZE];

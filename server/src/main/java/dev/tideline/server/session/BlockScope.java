@@ -1,17 +1,17 @@
 package dev.tideline.server.session;
 
 /** A transaction, or the part of one after a savepoint. A cursor or a portal lasts as long as the scope that it began in. */
-public final class Scope {
-    private final Scope outer;
+public final class BlockScope {
+    private final BlockScope outer;
     private boolean ended;
 
     /** @param outer null for a whole transaction */
-    Scope(Scope outer) {
+    BlockScope(BlockScope outer) {
         this.outer = outer;
     }
 
     public boolean hasEnded() {
-        for (Scope scope = this; scope != null; scope = scope.outer) {
+        for (BlockScope scope = this; scope != null; scope = scope.outer) {
             if (scope.ended) {
                 return true;
             }

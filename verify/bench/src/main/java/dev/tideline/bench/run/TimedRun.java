@@ -1,7 +1,7 @@
 package dev.tideline.bench.run;
 
 /** @param cpuSeconds what all the nodes' processes used meanwhile */
-public record Run(Timings timings, double seconds, double cpuSeconds) {
+public record TimedRun(Timings timings, double seconds, double cpuSeconds) {
     public double queriesPerSecond() {
         return timings.count() / seconds;
     }
