@@ -72,16 +72,12 @@ final class JoinPlacement {
             // Once the left rows are all there, the right ones only pass through.
             return smallLeft && !hasKeys();
         }
-        return smallLeft && !(isProduct() && planner.estimates.rows(join) > planner.capacity.mostBroadcastRows());
-    }
+        // A few rows can make very many.
+return smallLeft && !planner.large.contains(join) && planner.estimates.rows(join) <= planner.capacity.mostBroadcastRows();
+}
 
-    private boolean hasSmallRight() {
+private boolean hasSmallRight() {
         return rightRows() <= planner.capacity.mostBroadcastRows();
-    }
-
-    /** Whether it has no keys, so that a few rows can make very many, and those are not just for the client. */
-    private boolean isProduct() {
-        return join.keys().isEmpty() && !step.early() && join.kind() != JoinKind.FULL;
     }
 
     /**

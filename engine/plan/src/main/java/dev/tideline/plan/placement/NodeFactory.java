@@ -1,5 +1,6 @@
 package dev.tideline.plan.placement;
 
+import java.util.stream.Stream;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Estimates;
@@ -84,8 +85,16 @@ final class NodeFactory {
 
     /** Has workers take over rows that are on the gateway. */
     PhysicalNode spread(PhysicalNode input, boolean eager) {
-        return input.isOnGateway() ? exchange(input, Distribution.ARBITRARY, OutputForm.Rows.ALL, eager) : input;
+        return input.isOnGateway() ? exchange(input, Distribution.ARBITRARY, OutputForm.Rows.ALL, eager).thinkingSmall(movableSteps(input).toList()) : input;
+}
+
+/** The steps on the gateway that make these rows, and that workers could take over. */
+private static Stream<Plan> movableSteps(PhysicalNode node) {
+    if (!node.origin().thoughtSmall().isEmpty()) {
+        return node.origin().step().stream();
     }
+    return node.operation() instanceof Operation.Exchange ? Stream.empty() : node.inputs().stream().flatMap(NodeFactory::movableSteps);
+}
 
     private PhysicalNode exchange(PhysicalNode input, Distribution to, OutputForm form, boolean eager) {
         return helper(
