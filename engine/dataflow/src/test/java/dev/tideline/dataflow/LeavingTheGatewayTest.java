@@ -71,16 +71,17 @@ class LeavingTheGatewayTest {
     }
 
     /** The keys are thought to be distinct, and are all the same. */
-@Test
-void aJoinOfAFewRowsThatGivesVeryManyMovesToWorkers() {
-    Memory memory = new Memory(1 << 20, 1 << 20, 1 << 20, 400_000);
-    Trial trial = new Trial().table("t", 1000, 10).on(new Sizes(20, 200, 1000, 100, 2000, 5000, 1000, 1 << 16, memory));
-    Client client = trial.run("SELECT count(*), max(a.x + b.x) FROM t a JOIN t b ON a.x - a.x = b.x - b.x");
-    assertThat(client.rows()).containsExactly(List.of(1_000_000L, 1998L));
-    assertThat(client.tactics()).contains(Tactic.START_OVER);
-}
+    @Test
+    void aJoinOfAFewRowsThatGivesVeryManyMovesToWorkers() {
+        Memory memory = new Memory(1 << 20, 1 << 20, 1 << 20, 400_000);
+        Trial trial =
+                new Trial().table("t", 1000, 10).on(new Sizes(20, 200, 1000, 100, 2000, 5000, 1000, 1 << 16, memory));
+        Client client = trial.run("SELECT count(*), max(a.x + b.x) FROM t a JOIN t b ON a.x - a.x = b.x - b.x");
+        assertThat(client.rows()).containsExactly(List.of(1_000_000L, 1998L));
+        assertThat(client.tactics()).contains(Tactic.START_OVER);
+    }
 
-/** Returns the only column, having seen that some rows left before the query started over. */
+    /** Returns the only column, having seen that some rows left before the query started over. */
     private static List<Long> afterStartingOver(String sql) {
         Memory memory = new Memory(1 << 20, 1 << 20, 1 << 20, 40_000);
         Trial trial = new Trial().table("t", ROWS, 100).on(new Sizes(20, 200, 1000, 0, 0, 0, 1000, 1 << 16, memory));

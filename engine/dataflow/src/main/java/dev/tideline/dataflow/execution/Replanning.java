@@ -70,23 +70,23 @@ public final class Replanning {
         }
         growing.put(node.id(), node);
         return Sink.of(node.operation() instanceof Operation.Join ? watchFanOut(node, out) : out::accept, () -> {
-growing.remove(node.id());
+            growing.remove(node.id());
             out.finish();
         });
     }
 
     /** A join that keeps little may still give far more rows than one thread should handle. */
-private Consumer<Batch> watchFanOut(PhysicalNode join, Sink out) {
-    AtomicLong bytes = new AtomicLong();
-    return batch -> {
-        if (isTooMuch(bytes.addAndGet(Batches.bytes(batch)))) {
-            startOverIfLarge(join.origin().step().stream().toList());
-        }
-        out.accept(batch);
-    };
-}
+    private Consumer<Batch> watchFanOut(PhysicalNode join, Sink out) {
+        AtomicLong bytes = new AtomicLong();
+        return batch -> {
+            if (isTooMuch(bytes.addAndGet(Batches.bytes(batch)))) {
+                startOverIfLarge(join.origin().step().stream().toList());
+            }
+            out.accept(batch);
+        };
+    }
 
-/** An operator's input, with a look at what it keeps after each batch. */
+    /** An operator's input, with a look at what it keeps after each batch. */
     Sink watchMemory(PhysicalNode node, MemoryBudget kept, Sink input) {
         return node.origin().thoughtSmall().isEmpty()
                 ? input
@@ -194,10 +194,11 @@ private Consumer<Batch> watchFanOut(PhysicalNode join, Sink out) {
 
     /** If it is news that the steps behind these nodes are large, starts over if it can, and then does not return. */
     private void startOverIfNews(Stream<PhysicalNode> nodes) {
-        startOverIfLarge(nodes.flatMap(node -> node.origin().thoughtSmall().stream()).toList());
-}
+        startOverIfLarge(
+                nodes.flatMap(node -> node.origin().thoughtSmall().stream()).toList());
+    }
 
-private void startOverIfLarge(List<Plan> steps) {
+    private void startOverIfLarge(List<Plan> steps) {
         if (!steps.stream().allMatch(past.large()::contains) && canStartOver()) {
             query.startOver(() -> runAgain.accept(
                     new Past(past.large().plus(steps), past.sent(), past.lostSpills(), past.crowdings())));

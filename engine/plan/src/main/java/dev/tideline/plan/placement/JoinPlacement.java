@@ -73,10 +73,12 @@ final class JoinPlacement {
             return smallLeft && !hasKeys();
         }
         // A few rows can make very many.
-return smallLeft && !planner.large.contains(join) && planner.estimates.rows(join) <= planner.capacity.mostBroadcastRows();
-}
+        return smallLeft
+                && !planner.large.contains(join)
+                && planner.estimates.rows(join) <= planner.capacity.mostBroadcastRows();
+    }
 
-private boolean hasSmallRight() {
+    private boolean hasSmallRight() {
         return rightRows() <= planner.capacity.mostBroadcastRows();
     }
 

@@ -1,6 +1,5 @@
 package dev.tideline.plan.placement;
 
-import java.util.stream.Stream;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Estimates;
@@ -11,6 +10,7 @@ import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalNode.Origin;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Makes and numbers the nodes of one physical plan. */
 final class NodeFactory {
@@ -85,16 +85,21 @@ final class NodeFactory {
 
     /** Has workers take over rows that are on the gateway. */
     PhysicalNode spread(PhysicalNode input, boolean eager) {
-        return input.isOnGateway() ? exchange(input, Distribution.ARBITRARY, OutputForm.Rows.ALL, eager).thinkingSmall(movableSteps(input).toList()) : input;
-}
-
-/** The steps on the gateway that make these rows, and that workers could take over. */
-private static Stream<Plan> movableSteps(PhysicalNode node) {
-    if (!node.origin().thoughtSmall().isEmpty()) {
-        return node.origin().step().stream();
+        return input.isOnGateway()
+                ? exchange(input, Distribution.ARBITRARY, OutputForm.Rows.ALL, eager)
+                        .thinkingSmall(movableSteps(input).toList())
+                : input;
     }
-    return node.operation() instanceof Operation.Exchange ? Stream.empty() : node.inputs().stream().flatMap(NodeFactory::movableSteps);
-}
+
+    /** The steps on the gateway that make these rows, and that workers could take over. */
+    private static Stream<Plan> movableSteps(PhysicalNode node) {
+        if (!node.origin().thoughtSmall().isEmpty()) {
+            return node.origin().step().stream();
+        }
+        return node.operation() instanceof Operation.Exchange
+                ? Stream.empty()
+                : node.inputs().stream().flatMap(NodeFactory::movableSteps);
+    }
 
     private PhysicalNode exchange(PhysicalNode input, Distribution to, OutputForm form, boolean eager) {
         return helper(
