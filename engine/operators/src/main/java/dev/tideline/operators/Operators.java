@@ -6,6 +6,7 @@ import dev.tideline.columns.Sink;
 import dev.tideline.operators.group.Grouping;
 import dev.tideline.operators.join.HashJoin;
 import dev.tideline.operators.join.SetOperator;
+import dev.tideline.operators.recursion.NoveltyFilter;
 import dev.tideline.operators.sort.BestSoFar;
 import dev.tideline.operators.window.Windowing;
 import dev.tideline.plan.Expression;
@@ -33,6 +34,10 @@ public final class Operators {
             case Operation.Join(var step, var _) -> {
                 HashJoin join = new HashJoin(step, budget, out);
                 yield taking(join.left(), join.right());
+            }
+            case Operation.NewRows(var step) -> {
+                NoveltyFilter filter = new NoveltyFilter(step, budget, out);
+                yield taking(filter.found(), filter.derived());
             }
             case Operation.SetOperation(var step) -> {
                 SetOperator operator = new SetOperator(step, budget, out);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** What a query means: each step is a bag of rows. When rows may leave is the certifier's business. */
 public sealed interface Plan {
@@ -223,6 +224,14 @@ public sealed interface Plan {
         @Override
         public List<Plan> inputs() {
             return List.of(seed, step);
+        }
+
+        /** The columns that tell found rows apart: all but the one whose best value is wanted. */
+        public List<Integer> keys() {
+            return IntStream.range(0, columns.size())
+                    .filter(column -> best.isEmpty() || column != best.get().column())
+                    .boxed()
+                    .toList();
         }
     }
 }

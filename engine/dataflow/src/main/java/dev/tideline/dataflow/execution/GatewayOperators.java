@@ -48,7 +48,7 @@ public final class GatewayOperators {
         this.query = query;
         this.replanning = replanning;
         this.workers = new WorkerStages(query, tables, this);
-        this.recursions = new RecursionLoops(query, tables, this);
+        this.recursions = new RecursionLoops(query, tables, this, replanning);
     }
 
     /** Call while the query is wiring. */
@@ -62,6 +62,10 @@ public final class GatewayOperators {
 
     void connectToWorkers(PhysicalNode exchange, Sink workersSide) {
         connect(exchange.input(), Downstream.to(replanning.watchRows(exchange, workersSide)));
+    }
+
+    GatewayBursts bursts(PhysicalNode runAhead) {
+        return new GatewayBursts(query, out -> recursions.connectStep(runAhead, out));
     }
 
     void connect(PhysicalNode node, Downstream downstream) {
@@ -98,16 +102,24 @@ public final class GatewayOperators {
             case Operation.Recursion _ -> recursions.connect(node, out);
             case Operation.WorkTable _ -> recursions.connectWorkTable(out.sink());
             case Operation.Lookup _ -> recursions.connectLookup(node, out.sink());
-            case Operation.Scan _, Operation.KeysSoFar _, Operation.Partners _ ->
-                throw new IllegalArgumentException("Only workers run " + node.operation());
+            case Operation.RunAhead _ ->
+                throw new IllegalArgumentException("Only its rounds start " + node.operation());
+            case Operation.Scan _,
+                    Operation.KeysSoFar _,
+                    Operation.Partners _,
+                    Operation.Rounds _,
+                    Operation.FoundRows _ -> throw new IllegalArgumentException("Only workers run " + node.operation());
         }
     }
 
     private void connectStateful(PhysicalNode node, Downstream out, BiFunction<MemoryBudget, Sink, Operator> make) {
         // A recursion ends when its step has no more rows to give, so nothing in the step may hold any back on disk.
-        MemoryBudget kept = readsWorkTable(node) || !replanning.trustsDisk()
-                ? query.budget().pinned()
-                : query.budget().child();
+        MemoryBudget kept = recursions
+                .stepMemory()
+                .map(MemoryBudget::pinned)
+                .orElseGet(() -> replanning.trustsDisk()
+                        ? query.budget().child()
+                        : query.budget().pinned());
         Operator operator = make.apply(kept, replanning.untilFinished(node, out.sink()));
         Optional<Consumer<int[]>> whenMerged = Optional.empty();
         if (node.operation() instanceof Operation.Sealable step && step.seal().isPresent()) {
@@ -119,15 +131,6 @@ public final class GatewayOperators {
             Sink input = replanning.watchMemory(node, kept, operator.input(index));
             connect(node.inputs().get(index), new Downstream(input, whenMerged, new ArrayList<>()));
         }
-    }
-
-    /** Whether it is in the step of a recursion above it, and depends on what that has found. */
-    private static boolean readsWorkTable(PhysicalNode node) {
-        return switch (node.operation()) {
-            case Operation.WorkTable _ -> true;
-            case Operation.Recursion _ -> readsWorkTable(node.input());
-            default -> node.inputs().stream().anyMatch(GatewayOperators::readsWorkTable);
-        };
     }
 
     private static void emit(Plan.Rows rows, Sink sink) {

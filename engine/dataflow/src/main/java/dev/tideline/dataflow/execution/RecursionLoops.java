@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.execution;
 
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.execution.GatewayOperators.Downstream;
 import dev.tideline.dataflow.gateway.EdgeGathering;
@@ -7,7 +8,6 @@ import dev.tideline.dataflow.gateway.Lookup;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.operators.Operators;
-import dev.tideline.operators.recursion.Fixpoint;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
@@ -16,98 +16,69 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/**
- * Closes a plan's recursions on the gateway. One is over when nothing is left to expand, and the ledgers say that the
- * seed, every other input and every lookup are complete.
- */
+/** Connects the recursions that run on the gateway, and starts the query over if one outgrows it. */
 final class RecursionLoops {
-    /** Lookups are cheaper in bulk, so this many batches may come round before any is sent. */
-    private static final int MOST_TURNS_BEFORE_LOOKUP = 256;
-
-    private final class Loop {
-        final int id;
-        final Fixpoint fixpoint;
-        final Sink out;
-        final List<Lookup> lookups = new ArrayList<>();
-        boolean stopped;
-        int openInputs;
-        boolean scheduled;
-        boolean finished;
-
-        Loop(Plan.Recursion recursion, Sink out) {
-            this.id = recursion.id();
-            this.fixpoint = new Fixpoint(recursion, query.budget(), out);
-            this.out = out;
-        }
-
-        /** The same sink, each batch of which may give the loop more to do. */
-        Sink watch(Sink input) {
-            openInputs++;
-            return Sink.of(
-                    batch -> {
-                        input.accept(batch);
-                        schedule();
-                    },
-                    () -> {
-                        input.finish();
-                        openInputs--;
-                        schedule();
-                    });
-        }
-
-        void stop() {
-            stopped = true;
-            schedule();
-        }
-
-        private void schedule() {
-            if (!scheduled) {
-                scheduled = true;
-                query.later(this::advance);
-            }
-        }
-
-        private void advance() {
-            scheduled = false;
-            if (finished) {
-                return;
-            }
-            boolean advanced = !stopped && fixpoint.advance();
-            for (int turn = 1; advanced && !lookups.isEmpty() && turn < MOST_TURNS_BEFORE_LOOKUP; turn++) {
-                advanced = !stopped && fixpoint.advance();
-            }
-            lookups.forEach(stopped ? Lookup::stop : Lookup::launchIfDue);
-            if (advanced) {
-                schedule();
-            } else if (openInputs == 0 && lookups.stream().allMatch(Lookup::isSettled)) {
-                finished = true;
-                if (stopped) {
-                    out.finish();
-                } else {
-                    fixpoint.finish();
-                }
-            }
-        }
-    }
+    /** Gathered edges are worth more memory than other steps get: without them every hop needs messages. */
+    private static final int STEP_TIMES_USUAL_BYTES = 4;
 
     private final Query query;
     private final TableSplits tables;
     private final GatewayOperators gateway;
+    private final Replanning replanning;
 
     /** The recursion whose step is being connected, if any. */
-    private Loop current;
+    private GatewayLoop current;
 
-    RecursionLoops(Query query, TableSplits tables, GatewayOperators gateway) {
+    RecursionLoops(Query query, TableSplits tables, GatewayOperators gateway, Replanning replanning) {
+        this.replanning = replanning;
         this.query = query;
         this.tables = tables;
         this.gateway = gateway;
     }
 
     void connect(PhysicalNode node, Downstream out) {
-        Loop loop = new Loop(((Operation.Recursion) node.operation()).step(), out.sink());
+        Sink rows = replanning.untilFinished(node, out.sink());
+        GatewayLoop loop = newLoop(node, rows);
         out.stoppers().add(loop::stop);
         gateway.connect(node.input(), Downstream.to(loop.watch(loop.fixpoint.seed())));
         within(loop, node.inputs().getLast(), loop.fixpoint.derived());
+        loop.turnUntilSettled(() -> {
+            if (loop.isStopped()) {
+                rows.finish();
+            } else {
+                loop.fixpoint.finish();
+            }
+        });
+    }
+
+    /** A loop with no seed, for a run-ahead. */
+    GatewayLoop connectStep(PhysicalNode node, Sink out) {
+        GatewayLoop loop = newLoop(node, out);
+        within(loop, node.inputs().getLast(), loop.fixpoint.derived());
+        return loop;
+    }
+
+    private GatewayLoop newLoop(PhysicalNode node, Sink out) {
+        GatewayLoop loop = new GatewayLoop(query, (Plan.Recursion) ((Operation.OfStep) node.operation()).step(), out);
+        node.origin()
+                .thoughtSmall()
+                .forEach(recursion -> loop.watchSize(() -> checkSize(loop, (Plan.Recursion) recursion)));
+        return loop;
+    }
+
+    /** For the operators of the step that is being connected, if any. */
+    Optional<MemoryBudget> stepMemory() {
+        return Optional.ofNullable(current).map(loop -> loop.stepMemory);
+    }
+
+    private void checkSize(GatewayLoop loop, Plan.Recursion recursion) {
+        long mostBytes = query.sizes().memory().mostGatewayBytes();
+        if (loop.stepMemory.usedBytes() / STEP_TIMES_USUAL_BYTES > mostBytes) {
+            replanning.startOverIfLarge(List.of(recursion, recursion.step()));
+        } else if (loop.foundMemory.usedBytes() > mostBytes
+                || loop.lookups.stream().anyMatch(Lookup::isBottleneck)) {
+            replanning.startOverIfLarge(List.of(recursion));
+        }
     }
 
     void connectWorkTable(Sink sink) {
@@ -172,8 +143,8 @@ final class RecursionLoops {
         return Optional.of(new Lookup(query, route, gathering, out, current::schedule));
     }
 
-    private void within(Loop loop, PhysicalNode node, Sink sink) {
-        Loop outer = current;
+    private void within(GatewayLoop loop, PhysicalNode node, Sink sink) {
+        GatewayLoop outer = current;
         current = loop;
         gateway.connect(node, Downstream.to(sink));
         current = outer;

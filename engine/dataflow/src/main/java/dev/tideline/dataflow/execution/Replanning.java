@@ -198,7 +198,7 @@ public final class Replanning {
                 nodes.flatMap(node -> node.origin().thoughtSmall().stream()).toList());
     }
 
-    private void startOverIfLarge(List<Plan> steps) {
+    void startOverIfLarge(List<Plan> steps) {
         if (!steps.stream().allMatch(past.large()::contains) && canStartOver()) {
             query.startOver(() -> runAgain.accept(
                     new Past(past.large().plus(steps), past.sent(), past.lostSpills(), past.crowdings())));

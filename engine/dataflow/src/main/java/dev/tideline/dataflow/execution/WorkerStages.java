@@ -6,6 +6,8 @@ import dev.tideline.dataflow.gateway.GatewayRows;
 import dev.tideline.dataflow.gateway.OutputConsumer;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.dataflow.gateway.Rounds;
+import dev.tideline.dataflow.gateway.RunAhead;
 import dev.tideline.dataflow.gateway.Shuffle;
 import dev.tideline.dataflow.gateway.Side;
 import dev.tideline.dataflow.gateway.Stage;
@@ -21,7 +23,9 @@ import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PlanFragment;
 import dev.tideline.plan.physical.ScanProgress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -32,6 +36,12 @@ final class WorkerStages {
     private final Query query;
     private final TableSplits tables;
     private final GatewayOperators gateway;
+
+    /** Every stage so far, each after those that feed it. */
+    private final List<Stage> made = new ArrayList<>();
+
+    /** By the id of the recursion. */
+    private final Map<Integer, Rounds> recursions = new HashMap<>();
 
     WorkerStages(Query query, TableSplits tables, GatewayOperators gateway) {
         this.query = query;
@@ -89,6 +99,7 @@ final class WorkerStages {
         int splitsSoFar = 0;
         for (Pipeline pipeline : pipelines) {
             stages.add(new Stage(query, pipeline, output, consumers.apply(pipeline)));
+            made.add(stages.getLast());
             if (followed) {
                 stages.getLast().reportScannedSplits(splitsSoFar);
                 splitsSoFar += pipeline.scanSplits().size();
@@ -107,10 +118,16 @@ final class WorkerStages {
 
     /** A split has one source, so the steps above a union run apart for each of its inputs. */
     private List<Pipeline> branches(PhysicalNode node, PhysicalNode reader) {
-        if (node.inputs().isEmpty() || node.operation() instanceof Operation.Exchange) {
-            List<Pipeline.Input> inputs = node.operation() instanceof Operation.Exchange exchange
-                    ? List.of(new Pipeline.Input(node.id(), side(node, reader), exchange.eager()))
-                    : List.of();
+        List<Pipeline.Input> inputs = switch (node.operation()) {
+            case Operation.Exchange exchange ->
+                List.of(new Pipeline.Input(node.id(), side(node, reader), exchange.eager()));
+            case Operation.Rounds rounds -> List.of(new Pipeline.Input(node.id(), found(node, rounds), rounds.eager()));
+            case Operation.FoundRows rows ->
+                List.of(new Pipeline.Input(
+                        node.id(), recursions.get(rows.recursion()).found(), !rows.all()));
+            default -> List.of();
+        };
+        if (node.inputs().isEmpty() || !inputs.isEmpty()) {
             return List.of(new Pipeline(new PlanFragment(node.id(), node.operation(), List.of()), List.of(), inputs));
         }
         if (node.operation() instanceof Operation.Union) {
@@ -138,8 +155,26 @@ final class WorkerStages {
                 inputs.stream().flatMap(input -> input.inputs().stream()).toList());
     }
 
+    private Shuffle found(PhysicalNode node, Operation.Rounds how) {
+        OutputSpec output = new OutputSpec(OutputForm.Rows.ALL, new OutputSpec.Route.Hold(how.keys()));
+        Rounds rounds = new Rounds(query, how.step(), output);
+        recursions.put(how.step().id(), rounds);
+        int first = made.size();
+        stages(pipelines(node.input()), output, false, _ -> rounds.found());
+        rounds.drive(List.copyOf(made.subList(first, made.size())));
+        return rounds.found();
+    }
+
     private Side side(PhysicalNode exchange, PhysicalNode reader) {
         Operation.Exchange how = (Operation.Exchange) exchange.operation();
+        if (exchange.input().operation() instanceof Operation.RunAhead(var recursion)) {
+            GatewayBursts bursts = gateway.bursts(exchange.input());
+            Stage latestRows = gather(exchange.input().input(), bursts.latestRows(), Optional.empty())
+                    .getFirst();
+            RunAhead runAhead = new RunAhead(query, latestRows, bursts);
+            recursions.get(recursion.id()).use(runAhead);
+            return runAhead.rows();
+        }
         if (!(how.to() instanceof Distribution.Hashed hashed)) {
             GatewayRows rows = new GatewayRows(query, how.to() instanceof Distribution.Replicated);
             gateway.connectToWorkers(exchange, rows.inlet());
@@ -147,12 +182,17 @@ final class WorkerStages {
         }
         OutputSpec output = new OutputSpec(
                 how.form(), new OutputSpec.Route.Hold(hashed.partitioning().columns()));
-        Optional<Seal> seal = reader.operation() instanceof Operation.Sealable step
+        Optional<Seal> seal = reader != null
+                        && reader.operation() instanceof Operation.Sealable step
                         && step.seal().isPresent()
                 ? Optional.of(seal(reader))
                 : Optional.empty();
         List<Pipeline> pipelines = pipelines(exchange.input());
         Shuffle shuffle = new Shuffle(pipelines.size(), output, seal);
+        if (exchange.input().operation() instanceof Operation.Exchange before
+                && before.to().equals(how.to())) {
+            shuffle.keptInPlace();
+        }
         stages(pipelines, output, seal.isPresent(), _ -> shuffle);
         return shuffle;
     }

@@ -36,6 +36,12 @@ public final class GatewayRows extends Side {
                 () -> query.decide(this::markComplete));
     }
 
+    /** For rows that are on the control thread already, and never end. */
+    void add(List<Batch> rows) {
+        budget.reserve(copies * rows.stream().mapToLong(Batches::bytes).sum());
+        batches.addAll(rows);
+    }
+
     @Override
     int entries() {
         return batches.size();

@@ -40,6 +40,7 @@ public final class Lookup implements Sink {
     /** Each wave scans its sites anew, so a small one does not follow on the heels of one much larger than this. */
     private static final int FEW_SPLITS = 8;
 
+    private static final int BYTES_PER_ROW = 64;
     private static final long WATCH_INTERVAL = 10 * MILLISECOND;
     private static final long STANDSTILL = 50 * MILLISECOND;
     private static final long LONGEST_LAST_WAIT = 2 * SECOND;
@@ -69,10 +70,13 @@ public final class Lookup implements Sink {
     private final Waiting waiting;
     private final Set<Flight> flights = new LinkedHashSet<>();
     private final int[] splitsAtSite;
+    private final long edgesPerNode;
     private final BitSet busy = new BitSet();
     private SqlException unreachable;
     private int unheardSites;
     private long newsAt;
+    private long waves;
+    private long derivedRows;
     private boolean watching;
     private boolean stopped;
 
@@ -86,6 +90,8 @@ public final class Lookup implements Sink {
         var sites = route.edges().scanSplits();
         long mostBytes = query.sizes().mostBytesUnasked();
         this.newsAt = query.host().nanos();
+        this.edgesPerNode =
+                sites.stream().mapToLong(site -> site.work().weight()).sum() / query.nodeCount();
         this.splitsAtSite = new int[sites.size()];
         this.waiting = route.partitionKey().isPresent()
                 ? new Waiting.ByPartition(
@@ -121,10 +127,17 @@ public final class Lookup implements Sink {
         return unreachable == null && unheardSites == 0 && (stopped || flights.isEmpty() && waiting.isEmpty());
     }
 
+    /** Whether its waves are wide, and have cost the gateway as much as shuffling the edges would cost each node. */
+    public boolean isBottleneck() {
+        return derivedRows > Math.max(edgesPerNode, query.sizes().memory().mostGatewayBytes() / BYTES_PER_ROW)
+                && derivedRows > waves * query.sizes().leastReducerRows() / 4;
+    }
+
     public void launchIfDue() {
         int ready = waiting.ready(busy);
         if (ready > 0 && !query.isCongested() && isWorthAWave(ready)) {
             launch();
+            waves++;
             shortcut.waveLaunched();
         }
         keepWatch();
@@ -203,6 +216,7 @@ public final class Lookup implements Sink {
         if (stopped) {
             return;
         }
+        derivedRows += rows.stream().mapToLong(Batch::size).sum();
         rows.forEach(out::accept);
         for (int split : counted) {
             flight.uncounted.clear(numbers[split]);

@@ -40,6 +40,7 @@ public final class Pass {
     private final JobMeter meter;
     private final Map<Integer, OutputSpec> madeAs = new TreeMap<>();
     private final Map<Integer, List<MapOutput>> shuffled = new TreeMap<>();
+    private final Set<Integer> inPlace = new HashSet<>();
     private final ArrayDeque<Runnable> waitingRedos = new ArrayDeque<>();
     private final IntUnaryOperator lotOf;
     private final Supplier<List<Split>> chooseSplits;
@@ -53,7 +54,8 @@ public final class Pass {
     private Downloads downloads;
     private Attempt main;
 
-    Pass(Query query, Pipeline pipeline, OutputSpec output, int[] from, int[] to) {
+    /** @param atHomes it reads or makes a shuffle that is {@linkplain Shuffle#keptInPlace kept in place} */
+    Pass(Query query, Pipeline pipeline, OutputSpec output, int[] from, int[] to, boolean atHomes) {
         Map<Integer, List<Batch>> broadcasts = new HashMap<>();
         PlanFragment fragment = pipeline.fragment();
         int source = fragment.source().id();
@@ -86,7 +88,7 @@ public final class Pass {
                 ? pipeline.scanSplits()
                 : pipeline.inputs().getFirst().side() instanceof GatewayRows rows
                         ? rows.scattered(from[0], to[0])
-                        : new Reducers(query, shuffled, pipeline.divisibleInputs()).splits(output, stripes);
+                        : new Reducers(query, shuffled, pipeline.divisibleInputs()).splits(output, stripes, atHomes);
     }
 
     /** A pass that only combines another's input. */
@@ -146,8 +148,9 @@ public final class Pass {
 
     private void combineIfWide(int input, Runnable whenDone) {
         List<MapOutput> holdings = shuffled.get(input);
-        Optional<Combiners> combiners =
-                Combiners.of(query, holdings, madeAs.get(input).form());
+        Optional<Combiners> combiners = inPlace.contains(input)
+                ? Optional.empty()
+                : Combiners.of(query, holdings, madeAs.get(input).form());
         if (combiners.isEmpty()) {
             whenDone.run();
             return;
@@ -195,7 +198,13 @@ public final class Pass {
     private void startRedos() {
         while (freeRedos > 0 && !waitingRedos.isEmpty()) {
             freeRedos--;
-            waitingRedos.poll().run();
+            Runnable redo = waitingRedos.poll();
+            // A round's redo starts that of the round before, and so on further than a stack would reach.
+            if (inPlace.isEmpty()) {
+                redo.run();
+            } else {
+                query.decide(redo);
+            }
         }
     }
 
@@ -205,6 +214,9 @@ public final class Pass {
             case Shuffle shuffle -> {
                 shuffled.put(input, shuffle.holdings(from, to));
                 madeAs.put(input, shuffle.output());
+                if (shuffle.isInPlace()) {
+                    inPlace.add(input);
+                }
             }
         }
     }
@@ -234,10 +246,18 @@ public final class Pass {
         }
 
         void start() {
+            if (!inPlace.isEmpty()) {
+                recomputation.remakeDoomedThen(needed(), coordinator::start);
+                return;
+            }
             if (!shuffled.isEmpty()) {
-                recomputation.remakeDoomed(shuffled().neededBy(splits.stream().map(Split::work)));
+                recomputation.remakeDoomed(needed());
             }
             coordinator.start();
+        }
+
+        private ShuffleInputs needed() {
+            return shuffled().neededBy(splits.stream().map(Split::work));
         }
 
         @Override

@@ -60,7 +60,11 @@ public record Pipeline(PlanFragment fragment, List<Split> scanSplits, List<Input
     /** Whether a pass over these parts of an input must also be given all the earlier ones. */
     boolean needsEarlier(Input input, int from, int to) {
         // A step that keeps state needs them to add to, and to know which of its rows have left.
-        boolean keepsState = input.side() instanceof Shuffle && !(readerOf(input) instanceof Operation.Join);
+        Operation reader = readerOf(input);
+        boolean keepsState = input.side() instanceof Shuffle
+                && (reader instanceof Operation.Sealable
+                        || reader instanceof Operation.SetOperation
+                        || reader instanceof Operation.KeysSoFar);
         return from > 0
                 && (keepsState
                         || joinWith(input) == JoinKind.SEMI

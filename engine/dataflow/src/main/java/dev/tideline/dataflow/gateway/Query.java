@@ -36,6 +36,9 @@ public final class Query {
 
     private static final long LOOK_FOR_ROOM = 2 * Durations.MILLISECOND;
 
+    /** Long enough for every stage to lose patience with a late input. */
+    private static final long LAST_WAIT = Durations.SECOND;
+
     private final QueryId id;
     private final JobRegistry jobRegistry;
     private final QueryOptions options;
@@ -52,6 +55,8 @@ public final class Query {
     private final long startedAt;
     private long progressedAt;
     private Consumer<RuntimeException> recovery = _ -> {};
+    private ReducerPlacement homes;
+    private volatile boolean postponesUnreachable;
     private boolean over;
     private volatile boolean superseded;
 
@@ -195,6 +200,17 @@ public final class Query {
         return failedHolders;
     }
 
+    /** Where buckets that are kept in place belong. It is chosen once, so that they stay put. */
+    ReducerPlacement homes() {
+        homes = homes == null ? ReducerPlacement.inCluster(this, Long.MAX_VALUE) : homes;
+        return homes;
+    }
+
+    /** Call while wiring, if rows that the reachable partitions prove may take longer to find than the deadline. */
+    void postponeUnreachable() {
+        postponesUnreachable = true;
+    }
+
     FetchRequests fetchRequests() {
         return jobRegistry.fetchRequests();
     }
@@ -269,6 +285,15 @@ public final class Query {
 
     /** Fails once the pieces already accepted have given their rows. */
     void fail(SqlException error) {
+        if (postponesUnreachable && error.state() == SqlState.UNREACHABLE) {
+            if (isCongested()) {
+                progressed();
+            }
+            if (nanosSinceProgress() < LAST_WAIT) {
+                host().controlAfter(Patience.WATCH_INTERVAL, () -> decide(() -> fail(error)));
+                return;
+            }
+        }
         later(() -> {
             throw error;
         });

@@ -7,6 +7,7 @@ import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,16 +47,42 @@ final class Recomputation {
 
     /** Does not wait for reducers to ask nodes that are known to be down, or that have failed the query already. */
     void remakeDoomed(ShuffleInputs needed) {
+        doomed(needed).forEach(holding -> remake(holding, isLost(holding)));
+    }
+
+    /**
+     * Likewise, but the job starts only once all that it needs is there. A recursion's rounds are made again one after
+     * another, and the reducers of hundreds of them must not all be asking for their inputs meanwhile.
+     */
+    void remakeDoomedThen(ShuffleInputs needed, Runnable start) {
+        List<MapOutput> doomed = doomed(needed);
+        if (doomed.isEmpty()) {
+            start.run();
+            return;
+        }
+        AtomicInteger left = new AtomicInteger(doomed.size());
+        Runnable oneLess = () -> {
+            if (left.decrementAndGet() == 0) {
+                query.decide(start);
+            }
+        };
+        doomed.forEach(holding -> holding.remake(isLost(holding), oneLess));
+    }
+
+    private List<MapOutput> doomed(ShuffleInputs needed) {
         Set<Long> doomed = needed.all()
-                .filter(piece -> query.suspicion().isDown(piece.node())
+                .filter(piece -> piece.beingRemade()
+                        || query.suspicion().isDown(piece.node())
                         || query.failedHolders().nodes().contains(piece.node()))
                 .map(TaskOutput.Location::id)
                 .collect(Collectors.toSet());
-        holdings.get()
+        return holdings.get()
                 .filter(holding -> doomed.contains(holding.held().id()))
-                .toList()
-                .forEach(holding ->
-                        remake(holding, query.suspicion().isDown(holding.held().node())));
+                .toList();
+    }
+
+    private boolean isLost(MapOutput holding) {
+        return query.suspicion().isDown(holding.held().node());
     }
 
     /** If it takes long the reducers are told, so that they keep what they have fetched and go on waiting. */

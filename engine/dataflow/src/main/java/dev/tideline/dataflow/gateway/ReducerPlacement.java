@@ -1,9 +1,12 @@
 package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.table.Cells;
+import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import dev.tideline.dataflow.schedule.RelayTree;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -79,6 +82,21 @@ final class ReducerPlacement {
             others = standIns.get(seat).stream();
         }
         return Stream.concat(Stream.of(nodes.get(seat)), others).distinct().toList();
+    }
+
+    /**
+     * Each seat is home to one stretch of buckets, so that what it made in one pass is at hand in the next. The seats
+     * take turns in the list, since a scheduler deals each split to whoever has least.
+     */
+    List<Split> atHomes(List<Buckets> work) {
+        TreeMap<Integer, List<Split>> byTurn = new TreeMap<>();
+        int[] taken = new int[size()];
+        for (Buckets range : work) {
+            int seat = (int) ((range.from() + (long) range.to()) / 2 * size() >> Buckets.POSITION_BITS);
+            byTurn.computeIfAbsent(taken[seat]++, _ -> new ArrayList<>())
+                    .add(new Split(range, replicas(seat, Math.max(work.size(), 2 * size()))));
+        }
+        return byTurn.values().stream().flatMap(List::stream).toList();
     }
 
     private static List<Integer> healthy(Query query, int from, int to, int startingAt) {

@@ -58,12 +58,15 @@ final class Reducers {
     }
 
     /** @param stripes how the inputs are already cut, so that no reducer need lie across two stripes */
-    List<Split> splits(OutputSpec output, int stripes) {
-        ReducerPlacement seats = ReducerPlacement.inCluster(query, rows);
+    List<Split> splits(OutputSpec output, int stripes, boolean atHomes) {
+        ReducerPlacement seats = atHomes ? query.homes() : ReducerPlacement.inCluster(query, rows);
         long mostBytes = query.sizes().memory().mostReducerBytes();
         // Every node's result may reach the gateway at the same moment.
         boolean sendsRows = output.route() instanceof OutputSpec.Route.Send && output.form() instanceof OutputForm.Rows;
         List<Buckets> work = cut(seats.size() * query.host().cores(), stripes, sendsRows ? mostBytes / 3 : mostBytes);
+        if (atHomes) {
+            return seats.atHomes(work);
+        }
         int count = work.size();
         List<Split> splits = new ArrayList<>();
         for (int reducer = 0; reducer < count; reducer++) {

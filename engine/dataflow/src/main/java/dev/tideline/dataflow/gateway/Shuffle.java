@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** The accepted pieces that workers hold, in buckets, for the next stage's reducers to fetch. */
@@ -19,14 +20,16 @@ public final class Shuffle extends Side implements OutputConsumer {
     private final List<MapOutput> holdings = new ArrayList<>();
     private final List<Mark> marks = new ArrayList<>(List.of(new Mark(0, Expression.FALSE, new int[0])));
 
-    /** Passes over the same range share its holdings, so that those are made again only once. */
-    private final Map<List<Integer>, List<MapOutput>> joined = new HashMap<>();
+    /** By where each range begins and ends. Passes share these, so that a lost piece is not made again for each. */
+    private final Map<Integer, TreeMap<Integer, List<MapOutput>>> joined = new HashMap<>();
 
     private final OutputSpec output;
     private final Optional<Seal> seal;
     private IntStream.Builder mergedSinceMark = IntStream.builder();
     private int openStages;
     private long bytes;
+    private long rows;
+    private boolean inPlace;
 
     /**
      * @param seal without one, each piece that has rows is an entry. With one, an entry
@@ -38,11 +41,18 @@ public final class Shuffle extends Side implements OutputConsumer {
         this.seal = seal;
     }
 
+    /** Call while wiring, if its rows stay in their buckets. Each bucket is then made, and read, on its home node. */
+    public Shuffle keptInPlace() {
+        inPlace = true;
+        return this;
+    }
+
     @Override
     public void accept(Pass pass, TaskOutput piece, int[] counted) {
         MapOutput.of(pass, piece).ifPresent(holding -> {
             holdings.add(holding);
             bytes += holding.held().bytes();
+            rows += holding.held().rows();
         });
         if (!isSealed() && holdings.size() > entries()) {
             mark(Expression.FALSE);
@@ -74,6 +84,14 @@ public final class Shuffle extends Side implements OutputConsumer {
         return bytes;
     }
 
+    long rows() {
+        return rows;
+    }
+
+    boolean isInPlace() {
+        return inPlace;
+    }
+
     boolean isSealed() {
         return seal.isPresent();
     }
@@ -95,9 +113,17 @@ public final class Shuffle extends Side implements OutputConsumer {
     }
 
     List<MapOutput> holdings(int from, int to) {
-        return joined.computeIfAbsent(
-                List.of(marks.get(from).holdings(), marks.get(to).holdings()),
-                range -> MapOutput.joined(holdings.subList(range.getFirst(), range.getLast())));
+        List<MapOutput> all = new ArrayList<>();
+        int end = marks.get(to).holdings();
+        for (int at = marks.get(from).holdings(); at < end; ) {
+            TreeMap<Integer, List<MapOutput>> ranges = joined.computeIfAbsent(at, _ -> new TreeMap<>());
+            if (ranges.floorKey(end) == null) {
+                ranges.put(end, MapOutput.joined(holdings.subList(at, end)));
+            }
+            at = ranges.floorKey(end);
+            all.addAll(ranges.get(at));
+        }
+        return all;
     }
 
     private void mark(Expression settled) {

@@ -6,6 +6,8 @@ import java.util.List;
 /** An input to later stages that only ever grows, so a range of its entries is a fixed thing to compute with. */
 public abstract sealed class Side permits GatewayRows, Shuffle {
     private final List<Runnable> watchers = new ArrayList<>();
+    private final List<Runnable> growthWatchers = new ArrayList<>();
+    private Runnable whenUnwanted = () -> {};
     private boolean complete;
 
     abstract int entries();
@@ -16,6 +18,24 @@ public abstract sealed class Side permits GatewayRows, Shuffle {
 
     void whenComplete(Runnable watcher) {
         watchers.add(watcher);
+    }
+
+    void whenGrown(Runnable watcher) {
+        growthWatchers.add(watcher);
+    }
+
+    /** Says that now is a good moment for readers to take what there is. */
+    void announceGrowth() {
+        growthWatchers.forEach(Runnable::run);
+    }
+
+    /** For a producer that might otherwise never end. */
+    void whenUnwanted(Runnable stop) {
+        whenUnwanted = stop;
+    }
+
+    void markUnwanted() {
+        whenUnwanted.run();
     }
 
     void markComplete() {

@@ -1,14 +1,13 @@
 package dev.tideline.dataflow.gateway;
 
-import static dev.tideline.dataflow.host.Durations.MILLISECOND;
-import static dev.tideline.dataflow.host.Durations.SECOND;
-
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Runs a pipeline, in one pass if its other inputs arrive promptly. A join never waits for the last of
@@ -16,13 +15,6 @@ import java.util.stream.IntStream;
  * entries that earlier ones did not.
  */
 public final class Stage {
-    /** A query that has stood still this long has idle nodes, so an extra pass delays nothing. */
-    private static final long STANDSTILL = 50 * MILLISECOND;
-
-    private static final long LONGEST_STANDSTILL = 400 * MILLISECOND;
-    private static final long FIRST_HEAD_START = 2 * SECOND;
-    private static final long WATCH_INTERVAL = 20 * MILLISECOND;
-
     private final Query query;
     private final Pipeline pipeline;
     private final OutputSpec output;
@@ -33,7 +25,9 @@ public final class Stage {
     /** For each input, how many entries earlier passes have covered. */
     private int[] covered;
 
-    private long headStart = FIRST_HEAD_START;
+    private final Patience patience;
+    private final List<Runnable> idleWatchers = new ArrayList<>();
+    private boolean driven;
     private boolean anyLaunched;
     private boolean allLaunched;
     private boolean rollCall;
@@ -51,7 +45,9 @@ public final class Stage {
         this.output = output;
         this.outputConsumer = outputConsumer;
         this.covered = new int[pipeline.inputs().size()];
-        pipeline.inputs().forEach(input -> input.side().whenComplete(this::launchIfComplete));
+        this.patience = new Patience(query);
+        sides().forEach(side -> side.whenComplete(this::launchIfComplete));
+        sides().forEach(side -> side.whenGrown(this::launchIfIdle));
         query.add(this);
     }
 
@@ -69,9 +65,56 @@ public final class Stage {
     public void rollCall() {
         rollCall = true;
         List.copyOf(running).forEach(Pass::rollCall);
+        sides().forEach(Side::markUnwanted);
+    }
+
+    /** Call while wiring. Its passes are then launched from outside, and its consumer is never finished. */
+    void driveBy(Runnable driver) {
+        driven = true;
+        whenIdle(driver);
+    }
+
+    void whenIdle(Runnable watcher) {
+        idleWatchers.add(watcher);
+    }
+
+    Stream<Side> sides() {
+        return pipeline.inputs().stream().map(Pipeline.Input::side);
+    }
+
+    OutputConsumer consumer() {
+        return outputConsumer;
+    }
+
+    boolean isRunning() {
+        return !running.isEmpty();
+    }
+
+    boolean isFinished() {
+        return allLaunched && running.isEmpty();
+    }
+
+    /** Whether a pass could cover more. It need not wait for the end of these sides, which have none. */
+    boolean hasNews(Set<Side> endless) {
+        List<Pipeline.Input> inputs = pipeline.inputs();
+        return inputs.stream()
+                        .allMatch(input ->
+                                input.piecemeal() || input.side().isComplete() || endless.contains(input.side()))
+                && IntStream.range(0, inputs.size())
+                        .anyMatch(input ->
+                                inputs.get(input).piecemeal() && pipeline.parts(inputs.get(input)) > covered[input]);
+    }
+
+    /** What its inputs have gained is dealt with elsewhere. */
+    void skip() {
+        covered = pipeline.inputs().stream().mapToInt(pipeline::parts).toArray();
     }
 
     void start() {
+        if (driven) {
+            idleWatchers.forEach(Runnable::run);
+            return;
+        }
         launchIfComplete();
         if (pipeline.inputs().stream().anyMatch(Pipeline.Input::piecemeal)) {
             watch();
@@ -79,7 +122,8 @@ public final class Stage {
     }
 
     private void launchIfComplete() {
-        if (!allLaunched
+        if (!driven
+                && !allLaunched
                 && pipeline.inputs().stream().allMatch(input -> input.side().isComplete())) {
             allLaunched = true;
             launch();
@@ -96,19 +140,25 @@ public final class Stage {
         if (allLaunched || query.isOver()) {
             return;
         }
-        boolean possible = pipeline.inputs().stream()
-                .allMatch(input -> input.piecemeal() || input.side().isComplete());
-        boolean standstill =
-                query.nanosSinceProgress() > Math.min(STANDSTILL + query.ageNanos() / 4, LONGEST_STANDSTILL);
-        if (possible && !query.isCongested() && (standstill || query.ageNanos() > headStart)) {
-            headStart = Math.max(headStart, 4 * query.ageNanos());
+        if (canStartEarly() && patience.hasRunOut()) {
             launch();
         }
-        query.host().controlAfter(WATCH_INTERVAL, () -> query.decide(this::watch));
+        query.host().controlAfter(Patience.WATCH_INTERVAL, () -> query.decide(this::watch));
+    }
+
+    private void launchIfIdle() {
+        if (!driven && !allLaunched && running.isEmpty() && canStartEarly()) {
+            launch();
+        }
+    }
+
+    private boolean canStartEarly() {
+        return pipeline.inputs().stream()
+                .allMatch(input -> input.piecemeal() || input.side().isComplete());
     }
 
     /** With old entries A, B and new ones a, b, what is new is a with B, and then A and a with b. */
-    private void launch() {
+    void launch() {
         List<Pipeline.Input> inputs = pipeline.inputs();
         int[] present = inputs.stream().mapToInt(pipeline::parts).toArray();
         int[] to = covered.clone();
@@ -148,7 +198,9 @@ public final class Stage {
 
     private void launch(int[] from, int[] to) {
         anyLaunched = true;
-        Pass pass = new Pass(query, pipeline, output, from, to);
+        boolean atHomes = Stream.concat(sides(), Stream.of(outputConsumer))
+                .anyMatch(side -> side instanceof Shuffle shuffle && shuffle.isInPlace());
+        Pass pass = new Pass(query, pipeline, output, from, to, atHomes);
         query.progressed();
         if (running.isEmpty() || !crowdsReducers()) {
             start(pass);
@@ -201,8 +253,11 @@ public final class Stage {
     }
 
     private void finishIfDone() {
-        if (allLaunched && running.isEmpty()) {
+        if (isFinished()) {
             outputConsumer.finish();
+        }
+        if (running.isEmpty()) {
+            idleWatchers.forEach(Runnable::run);
         }
     }
 }

@@ -17,6 +17,8 @@ public enum Tactic {
     SEAL,
     /** A recursion went to its edges. */
     LOOKUP,
+    /** A recursion kept its rows on the workers. */
+    ROUNDS,
     /** The gateway wrote to its disk. */
     SPILL,
     START_OVER;
@@ -33,6 +35,7 @@ public enum Tactic {
                 case Operation.Join join when join.method().isCoLocated() -> tactics.add(CO_PARTITIONED_JOIN);
                 case Operation.Sealable step when step.seal().isPresent() -> tactics.add(SEAL);
                 case Operation.Lookup _ -> tactics.add(LOOKUP);
+                case Operation.Rounds _ -> tactics.add(ROUNDS);
                 default -> {}
             }
         }

@@ -62,6 +62,8 @@ final class Fragment {
             case Operation.Join _ -> !broadcastTables.containsKey(node.id());
             case Operation.Scan _,
                     Operation.Exchange _,
+                    Operation.Rounds _,
+                    Operation.FoundRows _,
                     Operation.Partners _,
                     Operation.Union _,
                     Operation.Filter _,

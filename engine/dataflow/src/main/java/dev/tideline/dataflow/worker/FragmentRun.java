@@ -72,7 +72,7 @@ final class FragmentRun {
         Sink out = gauges.giving(node, sink);
         switch (node.operation()) {
             case Operation.Scan _ -> scan(node, keepsRows, out);
-            case Operation.Exchange _ -> {
+            case Operation.Exchange _, Operation.Rounds _, Operation.FoundRows _ -> {
                 (work instanceof SplitData.Inline inline ? inline.rows() : shuffled.rows(node)).forEach(out::accept);
                 finish(out);
             }

@@ -42,10 +42,11 @@ record ShuffledInputs(
 
     /** Whether a step keeps state, and reads a shuffle that is taken in parts. */
     boolean comeInPasses(PlanFragment node) {
-        return node.inputs().stream()
-                .anyMatch(input -> input.operation() instanceof Operation.Exchange exchange
-                        && exchange.eager()
-                        && exchange.to() instanceof Distribution.Hashed);
+        return !(node.operation() instanceof Operation.NewRows)
+                && node.inputs().stream()
+                        .anyMatch(input -> input.operation() instanceof Operation.Exchange exchange
+                                && exchange.eager()
+                                && exchange.to() instanceof Distribution.Hashed);
     }
 
     void runPass(PlanFragment node, Sink out) {

@@ -9,6 +9,8 @@ import dev.tideline.columns.Type;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.plan.Plan;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * The loop of a recursive query. There are no rounds: a row is certain as soon as it is derived, and
@@ -17,11 +19,11 @@ import java.util.List;
  */
 public final class Fixpoint {
     /** UNION ALL over a cycle never ends, and may need no memory to go on. */
-    private static final long MAX_DERIVED_ROWS = 20_000_000;
+    public static final long MAX_DERIVED_ROWS = 20_000_000;
 
     private final Sink out;
     private final Reservation memory;
-    private final boolean distinct;
+    private final Plan.Recursion recursion;
     private Frontier frontier;
     private Sink found;
     private long derivedRows;
@@ -29,10 +31,8 @@ public final class Fixpoint {
     public Fixpoint(Plan.Recursion recursion, MemoryBudget budget, Sink out) {
         this.out = out;
         memory = new Reservation(budget);
-        distinct = recursion.distinct();
-        frontier = recursion.best().isPresent()
-                ? new Frontier.BetterRows(recursion.types(), recursion.best().get())
-                : distinct ? newRows(recursion.types()) : new Frontier.AllRows();
+        this.recursion = recursion;
+        frontier = emptyFrontier();
     }
 
     /** Where the seed's rows go. Only queues them. */
@@ -79,6 +79,33 @@ public final class Fixpoint {
         out.finish();
     }
 
+    /** Pushes rows that were found elsewhere through the step, and not to the result. */
+    public void follow(Batch rows) {
+        found.accept(rows);
+    }
+
+    /** Takes out the rows that are queued, and forgets all that has been found. */
+    public List<Batch> handOver() {
+        List<Batch> queued =
+                Stream.generate(frontier::poll).takeWhile(Objects::nonNull).toList();
+        frontier = emptyFrontier();
+        memory.resize(0);
+        return queued;
+    }
+
+    public static SqlException tooManyRows(long most) {
+        return new SqlException(
+                SqlState.RESOURCE_LIMIT,
+                "The recursion derived more than %,d rows. If the data has a cycle, use UNION rather than UNION ALL."
+                        .formatted(most));
+    }
+
+    private Frontier emptyFrontier() {
+        return recursion.best().isPresent()
+                ? new Frontier.BetterRows(recursion.types(), recursion.best().get())
+                : recursion.distinct() ? newRows(recursion.types()) : new Frontier.AllRows();
+    }
+
     private static Frontier newRows(List<Type> types) {
         return types.size() == 1 && types.getFirst().layout() == Type.Layout.LONG
                 ? new NewNumbers(types.getFirst())
@@ -98,11 +125,8 @@ public final class Fixpoint {
                 return;
             }
             derivedRows += fromStep ? batch.size() : 0;
-            if (!distinct && derivedRows > MAX_DERIVED_ROWS) {
-                throw new SqlException(
-                        SqlState.RESOURCE_LIMIT,
-                        "The recursion derived more than %,d rows. If the data has a cycle, use UNION rather than UNION ALL."
-                                .formatted(MAX_DERIVED_ROWS));
+            if (!recursion.distinct() && derivedRows > MAX_DERIVED_ROWS) {
+                throw tooManyRows(MAX_DERIVED_ROWS);
             }
             frontier.add(batch);
             memory.resizeTable(frontier.retainedBytes());

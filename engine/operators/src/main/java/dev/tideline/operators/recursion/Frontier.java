@@ -2,18 +2,14 @@ package dev.tideline.operators.recursion;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
-import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
-import dev.tideline.columns.VectorBuilder;
 import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.Plan;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
@@ -73,46 +69,33 @@ sealed interface Frontier permits Frontier.NewRows, NewNumbers, Frontier.BetterR
         /** A cycle of negative cost improves for ever. */
         private static final long MAX_IMPROVEMENTS = 20_000_000;
 
-        private static final int BYTES_PER_KEY = 64;
+        private static final int BYTES_PER_QUEUED_KEY = 24;
 
-        private final Plan.Recursion.Best best;
-        private final Type valueType;
         private final GroupHashTable keys;
-        private final List<Object> values = new ArrayList<>();
+        private final BestValues values;
         private final Deque<Integer> queue = new ArrayDeque<>();
         private boolean[] queued = Room.NO_BOOLEANS;
         private int[] groups = Room.NO_INTS;
         private long improvements;
 
         BetterRows(List<Type> types, Plan.Recursion.Best best) {
-            List<Type> keyTypes = new ArrayList<>(types);
-            this.best = best;
-            valueType = keyTypes.remove(best.column());
-            if (valueType.layout() == Type.Layout.DOUBLE) {
-                keyTypes.add(Type.DOUBLE);
-            }
-            keys = GroupHashTable.of(keyTypes);
+            values = new BestValues(types, best);
+            keys = GroupHashTable.of(values.keyTypes());
         }
 
         @Override
         public void add(Batch batch) {
-            List<Vector> keyColumns = new ArrayList<>(batch.columns());
-            Vector offered = keyColumns.remove(best.column());
-            if (offered instanceof DoubleVector doubles) {
-                keyColumns.add(nonFinite(doubles));
-            }
+            int known = keys.size();
             groups = Room.ensure(groups, batch.size());
-            keys.insert(keyColumns, batch.size(), groups);
+            keys.insert(values.keysOf(batch), batch.size(), groups);
             queued = Room.ensure(queued, keys.size());
-            while (values.size() < keys.size()) {
-                enqueue(values.size());
-                values.add(null);
+            values.makeRoom(keys.size());
+            for (int key = known; key < keys.size(); key++) {
+                enqueue(key);
             }
+            Vector offered = values.of(batch);
             for (int row = 0; row < batch.size(); row++) {
-                Object value = offered.get(row);
-                Object known = values.get(groups[row]);
-                if (value != null && (known == null || isBetter(value, known))) {
-                    values.set(groups[row], value);
+                if (values.offer(groups[row], offered, row) > 0) {
                     improvements += enqueue(groups[row]) ? 1 : 0;
                 }
             }
@@ -122,22 +105,6 @@ sealed interface Frontier permits Frontier.NewRows, NewNumbers, Frontier.BetterR
                         "The recursion improved its keys more than %,d times. Does going round a cycle make a value better?"
                                 .formatted(MAX_IMPROVEMENTS));
             }
-        }
-
-        /** Zero for an ordinary value. As part of the key, it keeps NaN and each infinity from competing with other values. */
-        private static Vector nonFinite(DoubleVector offered) {
-            double[] kinds = new double[offered.size()];
-            for (int row = 0; row < kinds.length; row++) {
-                kinds[row] = offered.isNull(row) || Double.isFinite(offered.values()[row]) ? 0 : offered.values()[row];
-            }
-            return new DoubleVector(kinds, null, kinds.length);
-        }
-
-        /** As in MIN and MAX, minus zero is below zero, or whichever came first would stay. */
-        private boolean isBetter(Object value, Object known) {
-            int order =
-                    value instanceof Double number ? number.compareTo((Double) known) : Values.compare(value, known);
-            return best.least() ? order < 0 : order > 0;
         }
 
         private boolean enqueue(int key) {
@@ -152,23 +119,19 @@ sealed interface Frontier permits Frontier.NewRows, NewNumbers, Frontier.BetterR
             if (next.length == 0) {
                 return null;
             }
-            VectorBuilder bestValues = new VectorBuilder(valueType);
             for (int i = 0; i < next.length; i++) {
                 next[i] = queue.remove();
                 queued[next[i]] = false;
-                bestValues.add(values.get(next[i]));
             }
-            List<Vector> columns = keys.keys(next, next.length);
-            if (valueType.layout() == Type.Layout.DOUBLE) {
-                columns.removeLast();
-            }
-            columns.add(best.column(), bestValues.build());
-            return new Batch(next.length, columns);
+            return values.rows(keys.keys(next, next.length), next, next.length);
         }
 
         @Override
         public long retainedBytes() {
-            return keys.retainedBytes() + (long) queued.length * BYTES_PER_KEY;
+            return keys.retainedBytes()
+                    + values.retainedBytes()
+                    + queued.length
+                    + (long) queue.size() * BYTES_PER_QUEUED_KEY;
         }
     }
 

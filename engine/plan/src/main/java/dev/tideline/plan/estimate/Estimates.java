@@ -17,20 +17,29 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Guesses at sizes. Only speed may depend on them. */
 public final class Estimates {
     private static final double UNKNOWN_ROWS = 1000;
+    private static final double LARGE_RECURSION_ROWS = 1e8;
     private static final double UNKNOWN_SHARE = 0.3;
     private static final double PATTERN_SHARE = 0.1;
     private static final double MOST_SHARED_VALUES = 1024;
 
     private final Snapshot snapshot;
+    private final Predicate<Plan> provedLarge;
     private final Bounds bounds;
     private final Map<Plan, Double> knownRows = new IdentityHashMap<>();
 
     public Estimates(Snapshot snapshot) {
+        this(snapshot, _ -> false);
+    }
+
+    /** @param provedLarge the recursions that have outgrown one node */
+    public Estimates(Snapshot snapshot, Predicate<Plan> provedLarge) {
         this.snapshot = snapshot;
+        this.provedLarge = provedLarge;
         this.bounds = new Bounds(snapshot);
     }
 
@@ -60,7 +69,9 @@ public final class Estimates {
             case Plan.Union union ->
                 union.inputs().stream().mapToDouble(this::rows).sum();
             case Plan.SetOperation tally -> rows(tally.left());
-            case Plan.Recursion recursion -> rows(recursion.seed()) + 10 * rows(recursion.step());
+            case Plan.Recursion recursion ->
+                rows(recursion.seed())
+                        + (provedLarge.test(recursion) ? LARGE_RECURSION_ROWS : 10 * rows(recursion.step()));
         };
         return Math.max(1, rows);
     }

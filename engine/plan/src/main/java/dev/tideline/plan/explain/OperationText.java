@@ -29,6 +29,10 @@ final class OperationText {
                         };
             case Operation.KeysSoFar(var step) -> StepText.of(step) + ", giving all that qualify so far in each pass";
             case Operation.Best(var step) -> StepText.of(step) + " so far";
+            case Operation.NewRows(var step) ->
+                step.best().isPresent() ? "Keep the rows that improve on those found" : "Keep the rows not yet found";
+            case Operation.RunAhead _ -> "While rounds are narrow, follow many hops here";
+            case Operation.FoundRows found -> found.all() ? "All rows found so far" : "Rows found in the last round";
             case Operation.OfStep other -> StepText.of(other.step());
             case Operation.Union _ -> "Union all";
             case Operation.Barrier _ -> "Hold all rows until the last";

@@ -89,6 +89,13 @@ final class StageText {
                 stage.steps()
                         .add(new Line(
                                 depth + 1, "Read stage " + from, input.origin().rows()));
+            } else if (node.operation() instanceof Operation.Rounds rounds) {
+                String keys = StepText.names(
+                        rounds.keys().stream().map(rounds.columns()::get).toList());
+                int from = add(input, "keeps its rows by " + keys + ", round after round", stage.number());
+                stage.steps()
+                        .add(new Line(
+                                depth + 1, "Read stage " + from, node.origin().rows()));
             } else {
                 addLines(input, depth + 1, stage);
             }
@@ -135,7 +142,9 @@ final class StageText {
 
     private String source(PhysicalNode leaf) {
         if (!(leaf.operation() instanceof Operation.Scan read)) {
-            return leaf.gives() instanceof Distribution.Arbitrary ? "on any workers" : "on reducers";
+            return leaf.operation() instanceof Operation.Exchange && leaf.gives() instanceof Distribution.Arbitrary
+                    ? "on any workers"
+                    : "on reducers";
         }
         String table = read.scan().table().name();
         return read.cut() instanceof Operation.Scan.WholePartitions
@@ -145,7 +154,7 @@ final class StageText {
 
     private static Stream<PhysicalNode> sources(PhysicalNode node) {
         return switch (node.operation()) {
-            case Operation.Scan _, Operation.Exchange _ -> Stream.of(node);
+            case Operation.Scan _, Operation.Exchange _, Operation.Rounds _, Operation.FoundRows _ -> Stream.of(node);
             case Operation.Union _ -> node.inputs().stream().flatMap(StageText::sources);
             default -> sources(node.input());
         };

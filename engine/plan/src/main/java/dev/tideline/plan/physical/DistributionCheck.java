@@ -48,7 +48,8 @@ public final class DistributionCheck {
         return switch (node.operation()) {
             case Operation.Join join ->
                 left.partitioning().linesUp(right.partitioning(), join.step().hashableKeys());
-            case Operation.SetOperation _ -> left.partitioning().equals(right.partitioning());
+            case Operation.SetOperation _, Operation.NewRows _ ->
+                left.partitioning().equals(right.partitioning());
             default -> true;
         };
     }

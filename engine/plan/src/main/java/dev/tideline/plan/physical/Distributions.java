@@ -36,7 +36,10 @@ final class Distributions {
                 List<Integer> row = Plans.positions(0, step.columns().size());
                 yield List.of(keyed(row, true), keyed(row, step.kind() == Plan.SetOperation.Kind.INTERSECT));
             }
-            case Operation.Recursion _ -> List.of(SINGLE, SINGLE);
+            case Operation.Recursion _, Operation.RunAhead _ -> List.of(SINGLE, SINGLE);
+            case Operation.Rounds rounds -> List.of(keyed(rounds.keys(), true));
+            case Operation.FoundRows _ -> List.of();
+            case Operation.NewRows(var step) -> Collections.nCopies(2, keyed(step.keys(), true));
             case Operation.Lookup _ ->
                 Stream.concat(Stream.of(SINGLE), Stream.generate(() -> ARBITRARY))
                         .limit(inputs.size())
@@ -50,9 +53,13 @@ final class Distributions {
             case Operation.Scan scan -> ofScan(scan);
             case Operation.Exchange exchange -> exchange.to();
             case Operation.Partners _ -> REPLICATED;
+            case Operation.Rounds rounds -> rounds.eager() ? ARBITRARY : Distribution.shuffledBy(rounds.keys(), false);
+            case Operation.FoundRows found -> Distribution.shuffledBy(found.keys(), true);
+            case Operation.NewRows _ -> inputs.getLast().gives();
             case Operation.Values _,
                     Operation.WorkTable _,
                     Operation.Recursion _,
+                    Operation.RunAhead _,
                     Operation.Lookup _,
                     Operation.Sort _,
                     Operation.Limit _,

@@ -126,6 +126,27 @@ public sealed interface Operation {
     record WorkTable(Plan.WorkTable step) implements OfStep {}
 
     /**
+     * A recursion on the workers. Like a shuffle, it holds the rows of its input in buckets. Its input reads them back
+     * through {@link FoundRows}, and so runs again and again, until it adds nothing.
+     *
+     * @param keys the columns by which found rows are hashed
+     * @param eager rows are wanted before the last round
+     */
+    record Rounds(Plan.Recursion step, List<Integer> keys, boolean eager) implements OfStep {}
+
+    /** The rows that the {@link Rounds} above it holds: the latest round's, or else {@code all} so far. */
+    record FoundRows(int recursion, List<Integer> keys, boolean all, List<Column> columns) implements Operation {}
+
+    /** The rows of its second input, once each, that are not among the first's. Under USING KEY, those that beat them. */
+    record NewRows(Plan.Recursion step) implements OfStep, Local {}
+
+    /**
+     * Takes the place of narrow {@link Rounds}: the gateway follows the latest rows, its first input, for many hops
+     * through its own copy of the step, the second.
+     */
+    record RunAhead(Plan.Recursion step) implements OfStep {}
+
+    /**
      * Sends a recursion's found rows, its first input, to edges that are too many to gather. Each further input joins
      * one table's edges to the {@link Partners} that reach it.
      *

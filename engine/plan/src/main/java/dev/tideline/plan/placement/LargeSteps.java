@@ -48,6 +48,11 @@ public final class LargeSteps {
         return !steps.isEmpty() && steps.contains(beneathRowByRow(step));
     }
 
+    /** Whether it only filters and projects the rows of a recursion that has proved large. */
+    boolean isRecursion(Plan step) {
+        return contains(step) && beneathRowByRow(step) instanceof Plan.Recursion;
+    }
+
     private static Plan beneathRowByRow(Plan step) {
         return Plans.isRowByRow(step) ? beneathRowByRow(step.inputs().getFirst()) : step;
     }

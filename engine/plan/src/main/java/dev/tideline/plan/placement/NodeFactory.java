@@ -101,7 +101,7 @@ final class NodeFactory {
                 : node.inputs().stream().flatMap(NodeFactory::movableSteps);
     }
 
-    private PhysicalNode exchange(PhysicalNode input, Distribution to, OutputForm form, boolean eager) {
+    PhysicalNode exchange(PhysicalNode input, Distribution to, OutputForm form, boolean eager) {
         return helper(
                 new Operation.Exchange(to, form, eager, input.columns()),
                 input.origin().rows(),

@@ -33,7 +33,7 @@ public final class PhysicalPlanner {
         this.snapshot = snapshot;
         this.capacity = capacity;
         this.large = large;
-        this.estimates = new Estimates(snapshot);
+        this.estimates = new Estimates(snapshot, large::contains);
         this.nodes = new NodeFactory(estimates, allBarriers);
         this.scans = new ScanPlacement(snapshot, nodes);
     }
@@ -118,7 +118,9 @@ public final class PhysicalPlanner {
 
     private PhysicalNode limit(Plan.Limit limit, Step step) {
         long needed = limit.count() > Long.MAX_VALUE - limit.offset() ? Long.MAX_VALUE : limit.offset() + limit.count();
-        PhysicalNode rows = nodes.gather(place(step.input()), new OutputForm.Rows(needed), true);
+        // The limit may be all that ends a recursion, so it must not wait for the last round.
+        Step input = large.isRecursion(limit.input()) ? step.input().wanted(true) : step.input();
+        PhysicalNode rows = nodes.gather(place(input), new OutputForm.Rows(needed), true);
         return nodes.of(limit, new Operation.Limit(Plans.detached(limit)), rows);
     }
 

@@ -16,8 +16,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Where a recursion runs. The gateway keeps the rows found, and joins them to few edges itself, while those are still
- * arriving. To many edges it sends them.
+ * Where a recursion starts. The gateway keeps the rows found, and joins them to few edges itself, while those are still
+ * arriving. To many edges it sends them. One that has outgrown the gateway goes to {@link RoundsPlacement}.
  */
 final class RecursionPlacement {
     private final PhysicalPlanner planner;
@@ -30,9 +30,16 @@ final class RecursionPlacement {
     }
 
     PhysicalNode place(Plan.Recursion recursion, Step step) {
+        // A series needs no memory, and its readers like it in order.
+        boolean canMove = !recursion.columns().isEmpty() && (recursion.distinct() || readsTable(recursion));
+        if (canMove && planner.large.contains(recursion)) {
+            return new RoundsPlacement(planner, step).place();
+        }
         PhysicalNode seed = planner.gather(step.input(0));
         PhysicalNode derived = within(recursion, step.input(1));
-        return planner.nodes.of(recursion, new Operation.Recursion(Plans.detached(recursion)), seed, derived);
+        return planner.nodes
+                .of(recursion, new Operation.Recursion(Plans.detached(recursion)), seed, derived)
+                .thinkingSmall(canMove ? List.of(recursion) : List.of());
     }
 
     PhysicalNode placeWorkTable(Plan.WorkTable found) {
@@ -43,9 +50,16 @@ final class RecursionPlacement {
     }
 
     boolean readsFound(Plan plan) {
-        return current != null
-                && (plan instanceof Plan.WorkTable found && found.id() == current.id()
-                        || plan.inputs().stream().anyMatch(this::readsFound));
+        return current != null && reads(plan, current);
+    }
+
+    static boolean reads(Plan plan, Plan.Recursion recursion) {
+        return plan instanceof Plan.WorkTable found && found.id() == recursion.id()
+                || plan.inputs().stream().anyMatch(input -> reads(input, recursion));
+    }
+
+    private static boolean readsTable(Plan plan) {
+        return plan instanceof Plan.Scan || plan.inputs().stream().anyMatch(RecursionPlacement::readsTable);
     }
 
     /** Whether this is a part of the step that does not depend on what the recursion finds. */
@@ -92,23 +106,28 @@ final class RecursionPlacement {
 
     /** The join with the edges on its left, where a scan can drop those that no found row asks for. */
     private PhysicalNode joinedWhereTheyLie(Plan.Join join, PhysicalNode edges, List<Plan> above) {
-        int foundWidth = Plans.width(join.left());
-        int edgeWidth = edges.columns().size();
-        double rows = planner.estimates.rows(join);
-        Plan.Join turned = Plans.detached(Plans.turnedRound(JoinKind.INNER, join));
         PhysicalNode partners = planner.nodes.helper(
                 new Operation.Partners(join.left().columns()), planner.estimates.rows(join.left()), List.of());
-        PhysicalNode node =
-                planner.nodes.of(join, new Operation.Join(turned, Operation.Join.Method.BROADCAST), edges, partners);
-        List<Integer> order = new ArrayList<>(Plans.positions(edgeWidth, edgeWidth + foundWidth));
-        order.addAll(Plans.positions(0, edgeWidth));
-        if (Plans.select(turned, order) instanceof Plan.Project back) {
-            node = planner.nodes.helper(new Operation.Project(Plans.detached(back)), rows, List.of(node));
-        }
+        PhysicalNode node = turnedRound(join, Operation.Join.Method.BROADCAST, edges, partners);
         for (Plan next : above) {
             node = planner.nodes.rowByRow(next, node);
         }
         return node;
+    }
+
+    /** An inner join that is run with its inputs swapped, and gives its columns in their first order. */
+    PhysicalNode turnedRound(Plan.Join join, Operation.Join.Method method, PhysicalNode right, PhysicalNode left) {
+        int rightWidth = right.columns().size();
+        Plan.Join turned = Plans.detached(Plans.turnedRound(JoinKind.INNER, join));
+        PhysicalNode node = planner.nodes.of(join, new Operation.Join(turned, method), right, left);
+        List<Integer> order = new ArrayList<>(Plans.positions(rightWidth, Plans.width(join)));
+        order.addAll(Plans.positions(0, rightWidth));
+        return Plans.select(turned, order) instanceof Plan.Project back
+                ? planner.nodes.helper(
+                        new Operation.Project(Plans.detached(back)),
+                        node.origin().rows(),
+                        List.of(node))
+                : node;
     }
 
     /** The found rows' columns that the join equates with the table's partition key, if it does so with all of it. */
@@ -131,7 +150,8 @@ final class RecursionPlacement {
                 : Stream.of(plan);
     }
 
-    private PhysicalNode within(Plan.Recursion recursion, Step step) {
+    /** Places a step on the gateway, as a part of this recursion or of none. */
+    PhysicalNode within(Plan.Recursion recursion, Step step) {
         Plan.Recursion outer = current;
         current = recursion;
         PhysicalNode rows = planner.gather(step);

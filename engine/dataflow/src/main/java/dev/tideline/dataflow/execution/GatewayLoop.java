@@ -1,0 +1,120 @@
+package dev.tideline.dataflow.execution;
+
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.gateway.Lookup;
+import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.operators.recursion.Fixpoint;
+import dev.tideline.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Turns one recursion's loop on the gateway. It has settled when nothing is left to expand, and the ledgers say that
+ * the seed, every other input and every lookup are complete. Lives on the strand.
+ */
+final class GatewayLoop {
+    /** Lookups are cheaper in bulk, so this many batches may come round before any is sent. */
+    private static final int MOST_TURNS_BEFORE_LOOKUP = 256;
+
+    final int id;
+    final Fixpoint fixpoint;
+    final List<Lookup> lookups = new ArrayList<>();
+    final MemoryBudget foundMemory;
+    final MemoryBudget stepMemory;
+
+    private final Query query;
+    private Runnable checkSize = () -> {};
+
+    /** Null while it is not being turned. */
+    private Runnable whenSettled;
+
+    private boolean paused;
+    private boolean stopped;
+    private int openInputs;
+    private boolean scheduled;
+
+    GatewayLoop(Query query, Plan.Recursion recursion, Sink out) {
+        this.query = query;
+        this.id = recursion.id();
+        this.foundMemory = query.budget().child();
+        this.stepMemory = query.budget().child();
+        this.fixpoint = new Fixpoint(recursion, foundMemory, out);
+    }
+
+    /** The check runs whenever the loop may have grown. */
+    void watchSize(Runnable check) {
+        checkSize = check;
+    }
+
+    /** The same sink, each batch of which may give the loop more to do. */
+    Sink watch(Sink input) {
+        openInputs++;
+        return Sink.of(
+                batch -> {
+                    input.accept(batch);
+                    checkSize.run();
+                    schedule();
+                },
+                () -> {
+                    input.finish();
+                    openInputs--;
+                    schedule();
+                });
+    }
+
+    void turnUntilSettled(Runnable then) {
+        whenSettled = then;
+        paused = false;
+        schedule();
+    }
+
+    /** No more rows leave the queue, but those that have left it are followed to the end of the step. */
+    void pause() {
+        paused = true;
+    }
+
+    /** No more rows are needed. */
+    void stop() {
+        paused = true;
+        stopped = true;
+        schedule();
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    void schedule() {
+        if (!scheduled) {
+            scheduled = true;
+            query.later(this::advance);
+        }
+    }
+
+    private void advance() {
+        scheduled = false;
+        if (whenSettled == null) {
+            return;
+        }
+        boolean advanced = turn();
+        for (int turn = 1; advanced && !lookups.isEmpty() && turn < MOST_TURNS_BEFORE_LOOKUP; turn++) {
+            advanced = turn();
+        }
+        lookups.forEach(stopped ? Lookup::stop : Lookup::launchIfDue);
+        if (advanced) {
+            schedule();
+        } else if (openInputs == 0 && lookups.stream().allMatch(Lookup::isSettled)) {
+            Runnable then = whenSettled;
+            whenSettled = null;
+            then.run();
+        }
+    }
+
+    private boolean turn() {
+        if (!stopped) {
+            checkSize.run();
+        }
+        return !paused && fixpoint.advance();
+    }
+}

@@ -1,0 +1,164 @@
+package dev.tideline.dataflow.gateway;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.operators.recursion.Fixpoint;
+import dev.tideline.plan.Plan;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Runs a recursion whose found rows are held by the workers. Its stages form a circle, and a round is one pass of each
+ * over what its inputs have gained. Nothing but those passes' outputs is kept anywhere, so a lost part of the found set
+ * is made again like any other shuffled piece, with the same rows, and every reader counts it once.
+ *
+ * <p>One stage runs at a time, so the pass that drops known rows sees all that earlier rounds found. The recursion is
+ * over when no stage has anything new, and all that feeds the circle is complete. Lives on the control thread.
+ */
+public final class Rounds {
+    /** A cycle of negative cost improves a few keys for ever, and so would never reach a limit on rows. */
+    private static final int MOST_IMPROVING_ROUNDS = 10_000;
+
+    private static final int IMPROVEMENTS_PER_ROW_LIMIT = 5;
+
+    private final Query query;
+    private final Plan.Recursion recursion;
+    private final Shuffle found;
+    private final Patience patience;
+
+    /** Each comes after those that feed it, and the last adds to the found rows. */
+    private final List<Stage> circle = new ArrayList<>();
+
+    private final List<Stage> feeders = new ArrayList<>();
+    private final Set<Side> withinCircle = new HashSet<>();
+    private final List<Side> fixedInputs = new ArrayList<>();
+    private RunAhead runAhead;
+    private long rowsBeforeRound;
+    private int rounds;
+    private boolean inRound;
+    private boolean impatient;
+    private boolean watching;
+    private boolean stopped;
+
+    public Rounds(Query query, Plan.Recursion recursion, OutputSpec heldAs) {
+        this.query = query;
+        this.recursion = recursion;
+        this.found = new Shuffle(1, heldAs, Optional.empty()).keptInPlace();
+        this.patience = new Patience(query);
+        withinCircle.add(found);
+        found.whenUnwanted(() -> {
+            stopped = true;
+            advance();
+        });
+        query.postponeUnreachable();
+    }
+
+    public Shuffle found() {
+        return found;
+    }
+
+    /** Call while wiring. */
+    public void use(RunAhead shortcut) {
+        runAhead = shortcut;
+        withinCircle.add(shortcut.rows());
+    }
+
+    /** Call while wiring, with every stage of the seed and the step, each after those that feed it. */
+    public void drive(List<Stage> stages) {
+        for (Stage stage : stages) {
+            if (stage != stages.getLast() && stage.sides().noneMatch(withinCircle::contains)) {
+                feeders.add(stage);
+                stage.whenIdle(this::advanceSoon);
+            } else if (stage.consumer() instanceof Shuffle output) {
+                circle.add(stage);
+                withinCircle.add(output);
+                stage.driveBy(this::advanceSoon);
+            }
+        }
+        circle.stream()
+                .flatMap(Stage::sides)
+                .filter(side -> !withinCircle.contains(side))
+                .forEach(side -> {
+                    fixedInputs.add(side);
+                    side.whenComplete(this::advanceSoon);
+                });
+        if (runAhead != null) {
+            runAhead.attach(found, circle, this::advanceSoon);
+        }
+    }
+
+    private void advanceSoon() {
+        query.decide(this::advance);
+    }
+
+    private void advance() {
+        keepWatch();
+        if (found.isComplete() || circle.stream().anyMatch(Stage::isRunning) || runAhead != null && runAhead.isBusy()) {
+            return;
+        }
+        boolean fed = feeders.stream().allMatch(Stage::isFinished)
+                && fixedInputs.stream().allMatch(Side::isComplete);
+        if (inRound) {
+            endRound(fed);
+        }
+        if (!stopped && (query.isCongested() || runAhead != null && runAhead.proceed())) {
+            return;
+        }
+        Optional<Stage> next = circle.stream()
+                .filter(stage -> !stopped && (fed || impatient) && stage.hasNews(withinCircle))
+                .findFirst();
+        if (next.isPresent()) {
+            inRound = next.get() == circle.getLast();
+            next.get().launch();
+            advanceSoon();
+        } else if (fed) {
+            found.finish();
+        } else {
+            impatient = false;
+        }
+    }
+
+    private void endRound(boolean fed) {
+        inRound = false;
+        rounds++;
+        failIfEndless();
+        found.announceGrowth();
+        if (runAhead != null && fed) {
+            runAhead.roundEnded(found.rows() - rowsBeforeRound);
+        }
+        rowsBeforeRound = found.rows();
+    }
+
+    private void failIfEndless() {
+        long mostRows = Fixpoint.MAX_DERIVED_ROWS * query.nodeCount();
+        if (!recursion.distinct() && found.rows() > mostRows) {
+            throw Fixpoint.tooManyRows(mostRows);
+        }
+        if (recursion.best().isPresent()
+                && (rounds > MOST_IMPROVING_ROUNDS || found.rows() > IMPROVEMENTS_PER_ROW_LIMIT * mostRows)) {
+            throw new SqlException(
+                    SqlState.RESOURCE_LIMIT,
+                    "The recursion has improved its keys %,d times in %,d rounds. Does going round a cycle make a value better?"
+                            .formatted(found.rows(), rounds));
+        }
+    }
+
+    /** While a partition is late, rounds go on with the rows that the others have given. */
+    private void keepWatch() {
+        if (!watching && !found.isComplete()) {
+            watching = true;
+            query.host()
+                    .controlAfter(
+                            Patience.WATCH_INTERVAL,
+                            () -> query.decide(() -> {
+                                watching = false;
+                                impatient |= patience.hasRunOut();
+                                advance();
+                            }));
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package dev.tideline.dataflow.gateway;
+
+import dev.tideline.columns.Batch;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * Spares a deep, narrow stretch of {@link Rounds} a round for every hop. The gateway takes the latest rows and follows
+ * them itself, without knowing what the workers have found. It hands back the rows that it has followed, which a round
+ * adds to the found set and no step need see, and then those that it has not, from which the rounds go on.
+ *
+ * <p>A burst that strays into what was found before only wastes its bounded work. Lives on the control thread.
+ */
+public final class RunAhead {
+    /** The gateway's copy of the step. Called on the strand. */
+    public interface Hops {
+        /** Follows about this many rows at most, and gives those that it followed and those that it only derived. */
+        void follow(long mostRows, BiConsumer<List<Batch>, List<Batch>> whenDone);
+    }
+
+    private enum Phase {
+        IN_ROUNDS,
+        DUE,
+        FETCHING,
+        FOLLOWING,
+        ADDING_FOLLOWED
+    }
+
+    /** Most recursions begin and end with a few narrow rounds. The first also takes in the last of the edges. */
+    private static final int AFTER_NARROW_ROUNDS = 8;
+
+    private static final int BYTES_PER_ROW = 64;
+
+    private final Query query;
+    private final Stage latestRows;
+    private final Hops hops;
+    private final GatewayRows rows;
+    private Shuffle found;
+    private List<Stage> step;
+    private Runnable advance;
+    private Phase phase = Phase.IN_ROUNDS;
+    private List<Batch> unfollowed;
+    private long followedRows;
+    private long foundBeforeBurst;
+    private long mostRows;
+    private int narrowRounds;
+
+    /** @param latestRows brings the found rows to the hops */
+    public RunAhead(Query query, Stage latestRows, Hops hops) {
+        this.query = query;
+        this.latestRows = latestRows;
+        this.hops = hops;
+        this.rows = new GatewayRows(query, false);
+        this.mostRows = leastBurst();
+    }
+
+    /** What it hands back. */
+    public GatewayRows rows() {
+        return rows;
+    }
+
+    void attach(Shuffle foundRows, List<Stage> circle, Runnable advanceRounds) {
+        found = foundRows;
+        advance = advanceRounds;
+        step = circle.subList(0, circle.size() - 1).stream()
+                .filter(stage -> stage.sides().anyMatch(side -> side == found))
+                .toList();
+        latestRows.driveBy(advanceRounds);
+    }
+
+    boolean isBusy() {
+        return latestRows.isRunning() || phase == Phase.FOLLOWING;
+    }
+
+    /** Call only once the seed and the edges are complete. */
+    void roundEnded(long newRows) {
+        if (phase == Phase.ADDING_FOLLOWED) {
+            handOverUnfollowed();
+            return;
+        }
+        narrowRounds = newRows > 0 && newRows < query.sizes().leastReducerRows() ? narrowRounds + 1 : 0;
+        phase = narrowRounds > AFTER_NARROW_ROUNDS ? Phase.DUE : Phase.IN_ROUNDS;
+    }
+
+    /** Call while no stage runs. Returns whether the rounds must wait. */
+    boolean proceed() {
+        switch (phase) {
+            case IN_ROUNDS -> latestRows.skip();
+            case DUE -> {
+                phase = Phase.FETCHING;
+                step.forEach(Stage::skip);
+                latestRows.launch();
+                advance.run();
+            }
+            case FETCHING -> {
+                phase = Phase.FOLLOWING;
+                long most = mostRows;
+                query.later(() -> hops.follow(most, (followed, rest) -> query.decide(() -> handOver(followed, rest))));
+            }
+            case FOLLOWING, ADDING_FOLLOWED -> {}
+        }
+        return phase == Phase.FETCHING || phase == Phase.FOLLOWING;
+    }
+
+    private void handOver(List<Batch> followed, List<Batch> rest) {
+        phase = Phase.ADDING_FOLLOWED;
+        unfollowed = rest;
+        followedRows = followed.stream().mapToLong(Batch::size).sum();
+        foundBeforeBurst = found.rows();
+        rows.add(followed);
+        if (followedRows == 0) {
+            handOverUnfollowed();
+        }
+        advance.run();
+    }
+
+    /** A burst that found mostly new rows is followed at once by a longer one. */
+    private void handOverUnfollowed() {
+        phase = Phase.IN_ROUNDS;
+        step.forEach(Stage::skip);
+        rows.add(unfollowed);
+        unfollowed = null;
+        boolean paid = 2 * (found.rows() - foundBeforeBurst) >= followedRows;
+        long longest = Math.max(leastBurst(), query.sizes().memory().mostGatewayBytes() / BYTES_PER_ROW);
+        mostRows = paid ? Math.min(2 * mostRows, longest) : leastBurst();
+        narrowRounds = paid ? AFTER_NARROW_ROUNDS : 0;
+    }
+
+    private long leastBurst() {
+        return 4 * query.sizes().leastReducerRows();
+    }
+}

@@ -1,0 +1,232 @@
+package dev.tideline.dataflow;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.gateway.Tactic;
+import dev.tideline.dataflow.host.Memory;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.simulation.Client;
+import dev.tideline.dataflow.simulation.Dataset;
+import dev.tideline.dataflow.simulation.SimulatedCluster;
+import dev.tideline.dataflow.simulation.SimulatedCluster.Network;
+import dev.tideline.dataflow.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Recursions that outgrow the gateway, and go on with their rows held by the workers. More seeds: {@code -DroundsSeeds=N}. */
+class RoundsTest {
+    private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
+    private static final long SEEDS = Long.getLong("roundsSeeds", 12);
+    private static final Graph GRAPH = new Graph();
+    private static final int HELD_BACK = 7;
+
+    private static final String PAIRS = """
+            WITH RECURSIVE r(origin, n) AS (
+              SELECT src, dst FROM edges WHERE src < 12 UNION SELECT origin, dst FROM r JOIN edges ON src = n)
+            """;
+
+    /** Four origins walk the chain side by side. */
+    private static final String CHAIN = """
+            WITH RECURSIVE r(origin, n) AS (
+              SELECT src, dst FROM edges WHERE src BETWEEN 1000 AND 1003
+              %s SELECT origin, dst FROM r JOIN edges ON src = n WHERE cost = 0)
+            SELECT origin, n FROM r""";
+
+    private static final String SHORTEST = """
+            WITH RECURSIVE r(origin, n, total) %s AS (
+              SELECT src, dst, cost FROM edges WHERE src < 6 OR src = 1000
+              UNION SELECT origin, dst, total + cost FROM r JOIN edges ON src = n WHERE total + cost < 30)
+            """;
+
+    static final List<String> WITH_A_PARTITION_HELD = List.of(
+            PAIRS + "SELECT origin, n FROM r",
+            pairs("SELECT origin, src FROM r JOIN edges ON dst = n"),
+            pairs(
+                    "SELECT origin, b.dst FROM r JOIN edges a ON a.src = n JOIN edges b ON b.src = a.dst WHERE a.cost < b.cost"),
+            pairs("SELECT origin, n + 1 FROM r WHERE n IN (SELECT src FROM edges WHERE cost < 9)"),
+            PAIRS + "SELECT DISTINCT n FROM r",
+            CHAIN.formatted("UNION"));
+
+    static final List<String> SHAPES = Stream.concat(
+                    WITH_A_PARTITION_HELD.stream(),
+                    Stream.of(
+                            CHAIN.formatted("UNION ALL").replace("BETWEEN 1000 AND 1003", "< 1003"),
+                            pairs("SELECT origin, dst FROM edges JOIN r ON src IS NOT DISTINCT FROM n"),
+                            pairs("SELECT origin, dst FROM r JOIN edges ON src = n + 1 AND dst + cost > n - 100"),
+                            pairs("SELECT origin, coalesce(dst, 7) FROM r LEFT JOIN edges ON src = n AND cost > 2"),
+                            pairs("SELECT origin, dst FROM r JOIN edges ON src BETWEEN n AND n + 1 AND cost < 4"),
+                            pairs("""
+                                    SELECT origin, dst FROM r JOIN edges ON src = n
+                                    WHERE NOT EXISTS (SELECT 1 FROM edges x WHERE x.dst = n AND x.cost = 9)"""),
+                            pairs("""
+                                    SELECT origin, dst FROM r JOIN edges ON src = n
+                                    WHERE dst NOT IN (SELECT src FROM edges WHERE cost = 9 AND src < 99)"""),
+                            pairs("""
+                                    SELECT origin, b FROM r JOIN
+                                      (SELECT src AS a, dst AS b, cost FROM edges UNION ALL SELECT dst, src, cost FROM edges) e
+                                    ON a = n WHERE cost < 5"""),
+                            pairs(
+                                    "(SELECT origin, dst FROM r JOIN edges ON src = n UNION SELECT cost, src FROM edges WHERE dst = 5)"),
+                            pairs("SELECT origin, n + 1 FROM r WHERE n < 330"),
+                            PAIRS + "SELECT origin, count(*), max(n) FROM r GROUP BY origin",
+                            PAIRS + "SELECT n, count(*) FROM r GROUP BY n",
+                            PAIRS + "SELECT origin, cost FROM r JOIN edges ON dst = n WHERE src < 50",
+                            PAIRS + "SELECT origin, n, rank() OVER (PARTITION BY n ORDER BY origin) FROM r",
+                            """
+                            WITH RECURSIVE r(origin, n) AS (
+                              SELECT src, dst FROM named WHERE src < 'v11' AND cost = 1
+                              UNION SELECT origin, dst FROM r JOIN named ON src = n)
+                            SELECT origin, n FROM r""",
+                            """
+                            WITH RECURSIVE r(n, hops) AS (
+                              SELECT src, 0 FROM edges WHERE src < 9
+                              UNION ALL SELECT dst, hops + 1 FROM r JOIN edges ON src = n WHERE hops < 5)
+                            SELECT n, hops FROM r"""))
+            .toList();
+
+    @ParameterizedTest
+    @FieldSource("SHAPES")
+    void faultsNeverChangeAnAnswer(String sql) {
+        assertThat(GRAPH.answer(sql)).hasSizeGreaterThan(5);
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> play(seed, sql, sql));
+    }
+
+    @Test
+    void shortestPathsSurviveFaults() {
+        String sql = SHORTEST.formatted("USING KEY (origin, n, min(total))") + "SELECT origin, n, total FROM r";
+        String everyPath = SHORTEST.formatted("") + "SELECT origin, n, min(total) FROM r GROUP BY origin, n";
+        LongStream.range(FIRST_SEED, FIRST_SEED + 2 * SEEDS).parallel().forEach(seed -> play(seed, sql, everyPath));
+    }
+
+    /** The client has rows of several rounds when the node goes, so its part of each of them must be made again. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
+    void aNodeIsLostHalfway(int victim) {
+        String sql = PAIRS + "SELECT origin, n FROM r";
+        Snapshot snapshot = GRAPH.place(1, 8);
+        SimulatedCluster cluster = new SimulatedCluster(1, 8, GRAPH.dataset, snapshot, sizes(0, 20), Network.RELIABLE);
+        Client client = start(cluster, snapshot, sql, QueryOptions.DEFAULT);
+        cluster.runUntil(() -> client.rows().size() > GRAPH.answer(sql).size() / 2, 60 * SECOND);
+        assertThat(client.isOver()).isFalse();
+        cluster.node(victim).crash();
+
+        assertThat(cluster.runUntil(client::isOver, 60 * SECOND)).isTrue();
+        assertThat(Scenario.bag(client.rows())).isEqualTo(GRAPH.answer(sql));
+        assertThat(client.counts().retries() + client.counts().hedges()).isPositive();
+    }
+
+    @ParameterizedTest
+    @FieldSource("WITH_A_PARTITION_HELD")
+    void provenRowsArriveBeforeTheError(String sql) {
+        Snapshot snapshot = GRAPH.dataset.place(segment -> segment.partition() == HELD_BACK
+                ? List.of(5, 6, 7)
+                : List.of(segment.partition() % 5, (segment.partition() + 1) % 5, 5 + segment.partition() % 3));
+        SimulatedCluster cluster = new SimulatedCluster(1, 8, GRAPH.dataset, snapshot, sizes(0, 20), Network.RELIABLE);
+        cluster.nodes().subList(5, 8).forEach(node -> node.pause(600 * SECOND));
+        Client client = run(cluster, snapshot, sql, new QueryOptions(false, true, 0, Duration.ofMillis(300)));
+
+        assertThat(client.error()).hasMessageContaining("partition_id " + HELD_BACK + ":");
+        assertThat(client.error().state()).isEqualTo(SqlState.UNREACHABLE);
+        assertThat(Scenario.bag(client.rows()))
+                .hasSizeGreaterThan(50)
+                .isEqualTo(GRAPH.answer(sql, row -> Dataset.partitionOf(Graph.EDGES, row) != HELD_BACK));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "SELECT count(*) FROM (%s) few"})
+    void aLimitEndsAnEndlessRecursion(String around) {
+        String sql = around.formatted(PAIRS.replace("UNION", "UNION ALL") + "SELECT n FROM r LIMIT 5000");
+        Snapshot snapshot = GRAPH.place(1, 8);
+        SimulatedCluster cluster = new SimulatedCluster(1, 8, GRAPH.dataset, snapshot, sizes(0, 20), Network.RELIABLE);
+        Client client = run(cluster, snapshot, sql, QueryOptions.DEFAULT);
+
+        assertThat(client.isFinal()).isTrue();
+        assertThat(
+                        client.rows().size() == 1
+                                ? client.rows().getFirst().getFirst()
+                                : (Object) (long) client.rows().size())
+                .isEqualTo(5000L);
+    }
+
+    /** The gateway gathers the chain's edges, so that only rounds cost tasks. One for each hop would take thousands. */
+    @Test
+    void aDeepNarrowRecursionDoesNotTakeARoundForEachHop() {
+        String sql = CHAIN.formatted("UNION");
+        Snapshot snapshot = GRAPH.place(1, 8);
+        Sizes sizes = new Sizes(200, 1000, 1000, 0, 0, 1000, 50, 2000, new Memory(1 << 20, 1 << 20, 1 << 20, 30_000));
+        SimulatedCluster cluster = new SimulatedCluster(1, 8, GRAPH.dataset, snapshot, sizes, Network.RELIABLE);
+        Client client = run(cluster, snapshot, sql, QueryOptions.DEFAULT);
+        long scans = 5 * 160;
+
+        assertThat(Scenario.bag(client.rows())).isEqualTo(GRAPH.answer(sql));
+        assertThat(client.counts().tasks()).isLessThan(scans + Graph.CHAIN_HOPS);
+    }
+
+    /** Two nodes die at any time up to a few seconds in, and others are slowed and cut off. */
+    private static void play(long seed, String sql, String reference) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int nodes = random.nextInt(6) == 0 ? 40 : 8;
+        Snapshot snapshot = GRAPH.place(seed, nodes);
+        Network network = random.nextBoolean() ? Network.RELIABLE : new Network(0.01, 0.1, 0.02);
+        Sizes sizes = sizes(random.nextInt(4) == 0 ? 20_000 : 0, random.nextBoolean() ? 20 : 200);
+        if (random.nextBoolean()) {
+            sizes = sizes.with(new Memory(4096, 0, 8192, sizes.memory().mostGatewayBytes(), 8192));
+        }
+        SimulatedCluster cluster = new SimulatedCluster(seed, nodes, GRAPH.dataset, snapshot, sizes, network);
+        for (int fault = 0; fault < 6; fault++) {
+            SimulatedNode node = cluster.node(1 + random.nextInt(nodes - 1));
+            cluster.after(
+                    random.nextLong((40L << random.nextInt(8)) * MILLISECOND),
+                    switch (fault) {
+                        case 0 -> node::crash;
+                        case 1 -> random.nextBoolean() ? node::crash : node::loseDisk;
+                        case 2 -> () -> node.slowDown(20);
+                        case 3 -> () -> node.pause(700 * MILLISECOND);
+                        case 4 -> () -> node.cutOutgoing(95 * MILLISECOND);
+                        default -> node::restart;
+                    });
+        }
+        QueryOptions options = new QueryOptions(
+                random.nextInt(6) == 0, random.nextInt(4) > 0, random.nextInt(3) * 0.1, Duration.ofSeconds(30));
+        Client client = run(cluster, snapshot, sql, options);
+
+        assertThat(client.error()).as("seed %d", seed).isNull();
+        assertThat(Scenario.bag(client.rows())).as("seed %d", seed).isEqualTo(GRAPH.answer(reference));
+        cluster.runUntil(() -> false, 20 * SECOND);
+        assertThat(cluster.nodes()).as("memory held, seed %d", seed).allMatch(node -> node.reservedBytes() == 0);
+    }
+
+    private static Client run(SimulatedCluster cluster, Snapshot snapshot, String sql, QueryOptions options) {
+        Client client = start(cluster, snapshot, sql, options);
+        assertThat(cluster.runUntil(client::isOver, 300 * SECOND)).as("ends").isTrue();
+        assertThat(client.tactics()).contains(Tactic.ROUNDS);
+        return client;
+    }
+
+    private static Client start(SimulatedCluster cluster, Snapshot snapshot, String sql, QueryOptions options) {
+        return new Client(cluster, 0, GRAPH.certify(sql, snapshot, options.allBarriers()), options, MILLISECOND);
+    }
+
+    /** The gateway has room for a few hundred rows, and looks up its edges. */
+    private static Sizes sizes(long mostGatewayRows, long leastReducerRows) {
+        Memory memory = new Memory(1 << 20, 1 << 20, 1 << 20, 4096);
+        return new Sizes(200, 1000, 1000, 8, mostGatewayRows, 10, leastReducerRows, 20_000, memory);
+    }
+
+    private static String pairs(String step) {
+        return "WITH RECURSIVE r(origin, n) AS (SELECT src, dst FROM edges WHERE src < 40 UNION " + step
+                + ") SELECT origin, n FROM r";
+    }
+}

@@ -1,0 +1,163 @@
+package dev.tideline.plan.placement;
+
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.physical.Distribution;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.Operation.Join.Method;
+import dev.tideline.plan.physical.OutputForm;
+import dev.tideline.plan.physical.PhysicalNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Places a recursion on the workers. Each round joins the latest rows to the edges, shuffles what that derives, and
+ * keeps those that are new. Found rows are hashed by the first join's key where they can be, and the edges are stored
+ * by the same hash, so that only derived rows cross the network.
+ */
+final class RoundsPlacement {
+    private final PhysicalPlanner planner;
+    private final NodeFactory nodes;
+    private final Step step;
+    private final Plan.Recursion recursion;
+    private final List<Integer> keys;
+
+    RoundsPlacement(PhysicalPlanner planner, Step step) {
+        this.planner = planner;
+        this.nodes = planner.nodes;
+        this.step = step;
+        this.recursion = (Plan.Recursion) step.plan();
+        this.keys = firstJoinKey(recursion.step())
+                .filter(columns -> !columns.isEmpty() && recursion.keys().containsAll(columns))
+                .orElse(recursion.keys());
+    }
+
+    PhysicalNode place() {
+        Plan.Recursion detached = Plans.detached(recursion);
+        List<PhysicalNode> sources = new ArrayList<>(List.of(planner.place(step.input(0)), derived(step.input(1))));
+        if (readsFound(recursion.step()) && !planner.large.contains(recursion.step())) {
+            sources.add(runAhead(detached));
+        }
+        PhysicalNode rows =
+                nodes.shuffle(nodes.union(Optional.empty(), sources, true), OutputForm.Rows.ALL, keys, true);
+        if (recursion.distinct()) {
+            rows = nodes.helper(new Operation.NewRows(detached), rows.origin().rows(), List.of(found(true), rows));
+        }
+        return nodes.of(recursion, new Operation.Rounds(detached, keys, step.early()), rows);
+    }
+
+    private PhysicalNode runAhead(Plan.Recursion detached) {
+        PhysicalNode latest = nodes.exchange(found(false), Distribution.SINGLE, OutputForm.Rows.ALL, true);
+        PhysicalNode derived = planner.recursions.within(recursion, step.input(1));
+        return nodes.helper(new Operation.RunAhead(detached), derived.origin().rows(), List.of(latest, derived))
+                .thinkingSmall(List.of(recursion));
+    }
+
+    private PhysicalNode derived(Step part) {
+        if (!readsFound(part.plan())) {
+            return planner.place(part);
+        }
+        return switch (part.plan()) {
+            case Plan.WorkTable table ->
+                nodes.of(table, new Operation.FoundRows(recursion.id(), keys, false, table.columns()));
+            case Plan.Filter _, Plan.Project _ -> nodes.rowByRow(part.plan(), derived(part.input()));
+            case Plan.Union union ->
+                nodes.union(
+                        Optional.of(union),
+                        IntStream.range(0, union.inputs().size())
+                                .mapToObj(index -> derived(part.input(index)))
+                                .toList(),
+                        true);
+            case Plan.Join join -> join(join, part);
+            default -> throw new IllegalArgumentException("Not a part of a linear recursion: " + part.plan());
+        };
+    }
+
+    private PhysicalNode join(Plan.Join join, Step part) {
+        int foundSide = foundSide(join);
+        Step other = part.input(1 - foundSide);
+        PhysicalNode found = derived(part.input(foundSide));
+        PhysicalNode edges = planner.place(other);
+        if (isBroadcast(join)) {
+            PhysicalNode everywhere = nodes.broadcast(edges, other.early()).thinkingSmall(List.of(other.plan()));
+            return joined(join, Method.BROADCAST, found, everywhere, foundSide == 0);
+        }
+        List<Integer> foundKey = key(join, foundSide);
+        List<Integer> edgeKey = key(join, 1 - foundSide);
+        if (!(found.gives() instanceof Distribution.Hashed hashed
+                && hashed.partitioning().columns().equals(foundKey))) {
+            found = nodes.shuffle(found, OutputForm.Rows.ALL, foundKey, true);
+        }
+        // The first shuffle leaves each bucket's edges on every node. The second leaves them where all rounds read
+        // them.
+        PhysicalNode dealt = nodes.shuffle(edges, OutputForm.Rows.ALL, edgeKey, other.early());
+        PhysicalNode stored =
+                edgeKey.isEmpty() ? dealt : nodes.shuffle(dealt, OutputForm.Rows.ALL, edgeKey, other.early());
+        // A join builds its table from its right input, and most rounds have far fewer rows than there are edges.
+        return join.kind() == JoinKind.INNER
+                ? joined(join, Method.SHUFFLED, stored, found, foundSide == 1)
+                : joined(join, Method.SHUFFLED, found, stored, true);
+    }
+
+    private PhysicalNode joined(
+            Plan.Join join, Method method, PhysicalNode left, PhysicalNode right, boolean asPlanned) {
+        return asPlanned
+                ? nodes.of(join, new Operation.Join(Plans.detached(join), method), left, right)
+                : planner.recursions.turnedRound(join, method, left, right);
+    }
+
+    /** Every round sends a broadcast again, so only a small one is worth it. Without keys, a shuffle is the last resort. */
+    private boolean isBroadcast(Plan.Join join) {
+        Plan edges = join.inputs().get(1 - foundSide(join));
+        return join.hashableKeys().isEmpty() ? !planner.large.contains(edges) : planner.isSmall(edges);
+    }
+
+    private PhysicalNode found(boolean all) {
+        return nodes.helper(
+                new Operation.FoundRows(recursion.id(), keys, all, recursion.columns()),
+                planner.estimates.rows(all ? recursion : recursion.step()),
+                List.of());
+    }
+
+    /** The columns of the found rows on which the step's lowest join is shuffled, if it takes them as they are. */
+    private Optional<List<Integer>> firstJoinKey(Plan part) {
+        Optional<List<Integer>> lower =
+                part.inputs().stream().filter(this::readsFound).findFirst().flatMap(this::firstJoinKey);
+        if (lower.isPresent() || !(part instanceof Plan.Join join) || !readsFound(join) || isBroadcast(join)) {
+            return lower;
+        }
+        List<Integer> columns = key(join, foundSide(join));
+        Plan below = join.inputs().get(foundSide(join));
+        for (; Plans.isRowByRow(below); below = below.inputs().getFirst()) {
+            if (below instanceof Plan.Project project) {
+                columns = columns.stream()
+                        .map(column -> project.expressions().get(column) instanceof Expression.Reference copy
+                                ? copy.column()
+                                : -1)
+                        .toList();
+            }
+            if (columns.contains(-1)) {
+                return Optional.empty();
+            }
+        }
+        return below instanceof Plan.WorkTable ? Optional.of(columns) : Optional.empty();
+    }
+
+    private static List<Integer> key(Plan.Join join, int side) {
+        return join.hashableKeys().stream()
+                .map(key -> side == 0 ? key.left() : key.right())
+                .toList();
+    }
+
+    private int foundSide(Plan.Join join) {
+        return readsFound(join.left()) ? 0 : 1;
+    }
+
+    private boolean readsFound(Plan part) {
+        return RecursionPlacement.reads(part, recursion);
+    }
+}
