@@ -166,9 +166,8 @@ public final class Node {
                         cores,
                         budget.limitBytes(),
                         spillFolder),
-                storage,
-                budget);
-        transport.execute(ShortTurns::forThisThread);
+                storage, storage.segmentSink(), budget);
+transport.execute(ShortTurns::forThisThread);
         transport.listen(DATAFLOW, (from, message) -> {
             activity.received(message);
             engine.receive(from, message);

@@ -1,5 +1,8 @@
 package dev.tideline.storage;
 
+import dev.tideline.columns.segment.SegmentSink;
+import dev.tideline.storage.ingest.WorkerUploads;
+
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Member;
@@ -42,6 +45,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private static final String SEGMENTS = "segments";
     private static final int DISK_THREADS = 4;
     private static final int SYNC_THREADS = 8;
+private static final int SHIPPING_THREADS = 8 + 2 * Runtime.getRuntime().availableProcessors();
 
     private final Catalog catalog;
     private final Path scratch;
@@ -53,7 +57,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final Uploads uploads;
     private final Replicas replicas;
     private final Replicator replicator;
-    private final Scrubber scrubber;
+    private final WorkerUploads workerUploads;
+private final Scrubber scrubber;
     private final Reconciler reconciler;
 
     /** Starts serving other nodes, and its background work. Does not wait for the catalog. */
@@ -69,7 +74,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
         Intake intake = new Intake(store, scratch, background.pool("sync", SYNC_THREADS));
         replicas = new Replicas(transport, store, intake, background.pool("disk", DISK_THREADS));
         replicator = new Replicator(replicas, peers);
-        scrubber = new Scrubber(store, cache);
+        workerUploads = new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
+scrubber = new Scrubber(store, cache);
         reconciler = new Reconciler(catalog, peers, uploads, store);
         Sweeper sweeper = new Sweeper(catalog, peers, pins, store, intake);
         Maintenance maintenance = new Maintenance(
@@ -122,6 +128,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
     public WriteSet begin() {
         Staging staging = new Staging(catalog, uploads, replicator, replicas, memory);
         return new WriteSet(catalog, staging, memory, scratch);
+    }
+
+    /** For the segments that this node makes as a worker of any node's statement. */
+    public SegmentSink segmentSink() {
+        return workerUploads;
     }
 
     /** What is left to do for each table, by name. Blocks to read the catalog. */

@@ -1,6 +1,9 @@
 package dev.tideline.storage;
 
+import dev.tideline.columns.table.RowChecks;
+
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.table.BadRowException;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
@@ -36,9 +39,9 @@ public final class Write {
      * be rolled back, at least to a savepoint.
      */
     public void add(Batch batch) {
-        RowChecks.check(table, batch);
+        Batch admitted = RowChecks.admit(table, batch);
         rows += batch.size();
-        cutter.add(TextLimits.fit(table, batch));
+        cutter.add(admitted);
     }
 
     /** How many have been added. */

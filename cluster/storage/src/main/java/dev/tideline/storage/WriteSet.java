@@ -126,6 +126,11 @@ public final class WriteSet implements AutoCloseable {
         });
     }
 
+    /** The upload under which workers may store segments, for {@link #append}. It stays open until the transaction ends. */
+    public long openUpload() {
+        return staging.openUpload();
+    }
+
     /** Adds segments that have been synced under this transaction's upload. */
     public void append(Table table, List<Segment> segments) {
         written.put(table.id(), table);

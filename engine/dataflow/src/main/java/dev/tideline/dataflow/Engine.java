@@ -1,5 +1,7 @@
 package dev.tideline.dataflow;
 
+import dev.tideline.columns.segment.SegmentSink;
+
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.segment.SegmentSource;
@@ -43,13 +45,13 @@ public final class Engine {
     private final MemoryBudget budget;
     private final Set<QueryId> running = new HashSet<>();
 
-    public Engine(Host host, SegmentSource segments, MemoryBudget pool) {
+    public Engine(Host host, SegmentSource segments, SegmentSink sink, MemoryBudget pool) {
         this.host = host;
         this.budget = pool.spillingTo(host::newSpillFile, host.sizes().memory().mostStateBytes());
         this.post = new Outbox(host, message -> handle(host.self(), message));
         this.suspicion = new FailureDetector(post);
         this.jobRegistry = new JobRegistry(post, suspicion);
-        this.worker = new Worker(jobRegistry, segments, budget, this::forget);
+        this.worker = new Worker(jobRegistry, segments, sink, budget, this::forget);
     }
 
     /** Starts a query, from any thread. The snapshot's files must be kept until it ends. */
@@ -88,17 +90,19 @@ public final class Engine {
         Replanning replanning =
                 new Replanning(query, past, more -> run(number, certificate, snapshot, options, results, more));
         query.start(() -> GatewayOperators.run(
-                query, plan(certificate, snapshot, options.allBarriers(), past.large()), replanning));
+                query, plan(certificate, snapshot, options, past.large()), replanning));
     }
 
     /** How a query would run, unless one of its steps proved larger than was thought. */
-    public PhysicalPlan plan(Certificate certificate, Snapshot snapshot, boolean allBarriers) {
-        return plan(certificate, snapshot, allBarriers, LargeSteps.NONE);
+    public PhysicalPlan plan(Certificate certificate, Snapshot snapshot, QueryOptions options) {
+return plan(certificate, snapshot, options, LargeSteps.NONE);
     }
 
-    private PhysicalPlan plan(Certificate certificate, Snapshot snapshot, boolean allBarriers, LargeSteps large) {
+    private PhysicalPlan plan(Certificate certificate, Snapshot snapshot, QueryOptions options, LargeSteps large) {
         Capacity capacity = host.sizes().capacity(host.nodeCount());
-        return PhysicalPlanner.plan(certificate, snapshot, capacity, allBarriers, large);
+        return options.target().isPresent()
+ ? PhysicalPlanner.planInto(options.target().get().table(), certificate, snapshot, capacity, options.allBarriers(), large)
+ : PhysicalPlanner.plan(certificate, snapshot, capacity, options.allBarriers(), large);
     }
 
     /** Call on the control thread. */

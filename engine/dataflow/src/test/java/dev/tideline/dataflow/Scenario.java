@@ -1,5 +1,10 @@
 package dev.tideline.dataflow;
 
+import dev.tideline.columns.Column;
+import dev.tideline.columns.table.Table;
+import dev.tideline.plan.certificate.Certificate;
+import java.util.Optional;
+
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,6 +46,7 @@ final class Scenario {
     private final Snapshot snapshot;
     private final SimulatedCluster cluster;
     private final int gateway;
+private boolean storing;
     private final List<Run> runs = new ArrayList<>();
 
     Scenario(long seed) {
@@ -91,7 +97,14 @@ final class Scenario {
         this.gateway = random.nextInt(nodeCount);
     }
 
-    /** Plays it out and checks the promises. Returns a digest of all that happened. */
+    /** Has each query store its rows in a table of some shape, while storing too is slow and fails. */
+Scenario storing() {
+    storing = true;
+    cluster.storage().misbehave(oneOf(0.0, 0.2), oneOf(2, 200, 3000) * MILLISECOND);
+    return this;
+}
+
+/** Plays it out and checks the promises. Returns a digest of all that happened. */
     long play() {
         planFaults();
         for (int query = 0; query < 3; query++) {
@@ -128,11 +141,9 @@ final class Scenario {
         String sql = queries.get(random.nextInt(queries.size()));
         QueryOptions options = new QueryOptions(
                 random.nextInt(8) == 0, random.nextInt(4) > 0, oneOf(0.0, 0.01, 0.3), Duration.ofSeconds(30));
-        Client client = new Client(
-                cluster,
-                gateway,
-                workload.certify(sql, snapshot, options.allBarriers()),
-                options,
+        Certificate certificate = workload.certify(sql, snapshot, options.allBarriers());
+options = storing ? into(anyTableFor(certificate.plan().columns()), options) : options;
+Client client = new Client(cluster, gateway, certificate, options,
                 oneOf(MILLISECOND, MILLISECOND, 100 * MILLISECOND));
         boolean cancelled = random.nextInt(20) == 0;
         if (cancelled) {
@@ -141,7 +152,24 @@ final class Scenario {
         runs.add(new Run(sql, options, cancelled, client));
     }
 
-    private void planFaults() {
+    static QueryOptions into(Table table, QueryOptions options) {
+    return new QueryOptions(options.allBarriers(), options.hedging(), options.taskFailureRate(), options.partitionDeadline(), false, Optional.of(new QueryOptions.Target(table, 1)));
+}
+
+private Table anyTableFor(List<Column> columns) {
+    List<Integer> key = oneOf(List.of(), List.of(0), List.of(0), List.of(columns.size() - 1));
+    int likeTheSource = snapshot.tables().get("facts").table().partitions();
+    return new Table(99, "stored", columns.stream().map(Column::orNull).toList(), key, oneOf(1, 5, likeTheSource, likeTheSource));
+}
+
+/** What the gateway would commit. */
+private List<List<Object>> rowsOf(Run run) {
+    List<List<Object>> rows = new ArrayList<>(run.client().rows());
+    run.options().target().ifPresent(target -> rows.addAll(cluster.storage().rowsOf(target.table(), run.client().written())));
+    return rows;
+}
+
+private void planFaults() {
         for (int lost = random.nextInt(3); lost > 0; lost--) {
             SimulatedNode node = otherThanGateway();
             cluster.after(moment(), random.nextBoolean() ? node::crash : node::loseDisk);
@@ -178,7 +206,7 @@ final class Scenario {
         } else {
             assertThat(client.error()).as(what).isNull();
             assertThat(client.isFinal()).as("never ended: " + what).isTrue();
-            assertThat(bag(client.rows())).as("wrong rows: " + what).isEqualTo(answer);
+            assertThat(bag(rowsOf(run))).as("wrong rows: " + what).isEqualTo(answer);
             if (workload.isOrdered(run.sql())) {
                 assertThat(client.rows()).as("wrong order: " + what).isEqualTo(workload.answer(run.sql()));
             }

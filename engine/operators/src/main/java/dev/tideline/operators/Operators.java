@@ -30,7 +30,8 @@ public final class Operators {
             case Operation.Window(var step, var seal) ->
                 seal.isPresent() ? sealedWindow(step, budget, out) : taking(new Windowing(step, budget, out));
             case Operation.Best(var step) -> taking(new BestSoFar(step.keys(), out));
-            case Operation.Barrier _ -> taking(new Barrier(budget, out));
+            case Operation.Tile tiles -> taking(new Tiling(tiles, out));
+case Operation.Barrier _ -> taking(new Barrier(budget, out));
             case Operation.Join(var step, var _) -> {
                 HashJoin join = new HashJoin(step, budget, out);
                 yield taking(join.left(), join.right());

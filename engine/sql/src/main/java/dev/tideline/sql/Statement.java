@@ -24,7 +24,7 @@ public sealed interface Statement {
         }
     }
 
-    record Explain(Query query, boolean json, boolean analyze) implements Statement {}
+    record Explain(Statement subject, boolean json, boolean analyze) implements Statement {}
 
     /** Without a PARTITION BY clause the key is empty and {@code partitions} is zero. */
     record CreateTable(

@@ -167,10 +167,15 @@ public final class Statements {
             analyze = tokens.accept("analyze");
             tokens.accept("verbose");
         }
-        if (!(statement() instanceof Statement.Query query)) {
-            throw SqlException.notSupported("EXPLAIN of anything but a query");
-        }
-        return new Statement.Explain(query, json, analyze);
+        Statement subject = statement();
+boolean stores = subject instanceof Statement.Insert || subject instanceof Statement.CreateTableAs;
+if (!(subject instanceof Statement.Query) && !stores) {
+ throw SqlException.notSupported("EXPLAIN of anything but a query, INSERT or CREATE TABLE AS");
+}
+if (stores && analyze) {
+ throw SqlException.notSupported("EXPLAIN ANALYZE of a statement that writes");
+}
+return new Statement.Explain(subject, json, analyze);
     }
 
     private Statement set() {

@@ -93,7 +93,7 @@ final class Script {
         }
         Statement.Query query = switch (statement) {
             case Statement.Query plain -> plain;
-            case Statement.Explain explain -> explain.query();
+            case Statement.Explain explain when explain.subject() instanceof Statement.Query plain -> plain;
             default -> throw SqlException.notSupported("EXPLAIN of anything but a query");
         };
         return new Request(text, new Statement.Explain(query, true, mode == Mode.ANALYZE), List.of());

@@ -1,5 +1,7 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.columns.table.Segment;
+
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
@@ -120,7 +122,8 @@ final class Execution {
             checkCancelled();
             Batch batch = running.next().orElse(null);
             if (batch == null) {
-                end("final", null);
+rowCount += running.written().stream().mapToLong(Segment::rows).sum();
+end("final", null);
             } else {
                 firstRowMillis = rowCount == 0 ? elapsedMillis() : firstRowMillis;
                 rowCount += batch.size();

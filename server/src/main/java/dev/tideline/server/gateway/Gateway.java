@@ -1,5 +1,7 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.columns.table.Table;
+
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Column;
@@ -66,8 +68,8 @@ public final class Gateway implements Database {
         @Override
         public Signature describe(Request request, Caller caller) {
             if (request.statement() instanceof Statement.Explain explain) {
-                return new Signature(
-                        describe(request.part(explain.query()), caller).parameterTypes(), Optional.of(PLAN_COLUMNS));
+                Statement subject = explain.subject() instanceof Statement.CreateTableAs create ? create.query() : explain.subject();
+return new Signature(describe(request.part(subject), caller).parameterTypes(), Optional.of(PLAN_COLUMNS));
             }
             try (StatementSnapshot view = snapshots.next(caller)) {
                 if (request.statement() instanceof Statement.Insert insert) {
@@ -137,7 +139,13 @@ public final class Gateway implements Database {
     }
 
     private Rows explain(Statement.Explain explain, Request request, StatementSnapshot view, Caller caller) {
-        Plan plan = queries.filledIn(planner.plan(explain.query(), view.context(request)), view, caller);
+        Plan planned = switch (explain.subject()) {
+ case Statement.Insert insert -> planner.plan(insert, view.context(request));
+ case Statement.CreateTableAs create -> planner.plan(create.query(), view.context(request));
+ default -> planner.plan((Statement.Query) explain.subject(), view.context(request));
+};
+Optional<Table> target = writes.targetOf(explain.subject(), planned, view);
+Plan plan = queries.filledIn(planned, view, caller);
         Function<Plan, Certificate> certifier = each -> {
             caller.interruption().check();
             return queries.certify(each, view, caller);
@@ -145,13 +153,13 @@ public final class Gateway implements Database {
         List<String> hints = Hints.of(plan, certifier);
         List<String> lines = explain.analyze()
                 ? analyze(queries.measure(request.text(), plan, view, caller), hints, explain.json())
-                : lines(unrun(certifier.apply(plan), hints, view, caller), Optional.empty(), explain.json());
+                : lines(unrun(certifier.apply(plan), target, hints, view, caller), Optional.empty(), explain.json());
         return Rows.of(PLAN_COLUMNS, lines.stream().map(List::of).toList());
     }
 
-    private Explain unrun(Certificate certificate, List<String> hints, StatementSnapshot view, Caller caller) {
+    private Explain unrun(Certificate certificate, Optional<Table> target, List<String> hints, StatementSnapshot view, Caller caller) {
         return new Explain(
-                certificate, Optional.of(queries.place(certificate, view, caller)), hints, _ -> Optional.empty());
+                certificate, Optional.of(queries.place(certificate, target, view, caller)), hints, _ -> Optional.empty());
     }
 
     private static List<String> analyze(Execution execution, List<String> hints, boolean json) {

@@ -1,5 +1,8 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.columns.table.Table;
+import java.util.Optional;
+
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.plan.Plan;
@@ -42,21 +45,30 @@ final class Queries {
         return certify(plan, view, caller, false);
     }
 
-    PhysicalPlan place(Certificate certificate, StatementSnapshot view, Caller caller) {
-        return engine.plan(certificate, view.taken(), caller.settings().allBarriers());
+    PhysicalPlan place(Certificate certificate, Optional<Table> target, StatementSnapshot view, Caller caller) {
+return engine.plan(certificate, view.taken(), options(caller.settings(), false, target.map(table -> new QueryOptions.Target(table, 0))));
     }
 
     /** The execution takes over the view, and closes it however the query ends. */
     Execution start(String text, Supplier<Plan> planning, StatementSnapshot view, Caller caller) {
-        return start(text, planning, view, caller, false);
+        return start(text, planning, view, caller, false, Optional.empty());
+}
+
+/** Like {@link #start}, but workers may store the rows themselves, and then give none. */
+Execution startInto(Table table, String text, Plan plan, StatementSnapshot view, Caller caller) {
+return start(text, () -> plan, view, caller, false, Optional.of(table));
     }
 
     /** Like {@link #start}, with figures for each step. */
     Execution measure(String text, Plan plan, StatementSnapshot view, Caller caller) {
-        return start(text, () -> plan, view, caller, true);
+        return start(text, () -> plan, view, caller, true, Optional.empty());
     }
 
-    private Certificate certify(Plan plan, StatementSnapshot view, Caller caller, boolean measured) {
+    private static QueryOptions options(Settings settings, boolean measured, Optional<QueryOptions.Target> target) {
+return new QueryOptions(settings.allBarriers(), settings.hedging(), settings.taskFailureRate(), settings.partitionDeadline(), measured, target);
+}
+
+private Certificate certify(Plan plan, StatementSnapshot view, Caller caller, boolean measured) {
         Plan rewritten = Rewriter.rewrite(filledIn(plan, view, caller), view.taken());
         PlanSize.check(rewritten);
         return Certifier.certify(
@@ -66,20 +78,15 @@ final class Queries {
     }
 
     private Execution start(
-            String text, Supplier<Plan> planning, StatementSnapshot view, Caller caller, boolean measured) {
-        Settings settings = caller.settings();
+            String text, Supplier<Plan> planning, StatementSnapshot view, Caller caller, boolean measured, Optional<Table> into) {
         Execution execution = new Execution(text, caller, view, log, queue);
         try {
             Plan plan = planning.get();
             Certificate certificate = certify(plan, view, caller, measured);
-            QueryOptions options = new QueryOptions(
-                    settings.allBarriers(),
-                    settings.hedging(),
-                    settings.taskFailureRate(),
-                    settings.partitionDeadline(),
-                    measured);
+            
             execution.awaitTurn(QuerySize.of(certificate.plan(), view.taken()));
-            execution.follow(
+            QueryOptions options = options(caller.settings(), measured, into.map(table -> new QueryOptions.Target(table, view.changes().openUpload())));
+execution.follow(
                     plan.columns(),
                     certificate,
                     idle.watch(engine.start(execution.id(), certificate, view.taken(), options)));

@@ -1,5 +1,8 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.columns.table.Segment;
+import java.util.List;
+
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.columns.Batch;
@@ -20,7 +23,8 @@ import java.util.function.Consumer;
  */
 record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier alone, Caller caller) {
     interface Source {
-        void writeTo(Consumer<Batch> out) throws IOException;
+        /** Returns the segments of any rows that workers have stored instead. */
+List<Segment> writeTo(Consumer<Batch> out) throws IOException;
     }
 
     /** Whether the transaction's load id has been committed already, so that the statement has nothing to do. */
@@ -42,8 +46,11 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
         WriteSet changes = view.changes();
         Write write = changes.write(table);
         long before = write.rows();
-        rows.writeTo(write::add);
-        long added = write.rows() - before;
+        List<Segment> stored = rows.writeTo(write::add);
+if (!stored.isEmpty()) {
+ changes.append(table.table(), stored);
+}
+long added = write.rows() - before + stored.stream().mapToLong(Segment::rows).sum();
         if (!alone.getAsBoolean()) {
             changes.spillIfMemoryIsFull();
             return added;

@@ -1,5 +1,7 @@
 package dev.tideline.server.gateway;
 
+import java.util.Optional;
+
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.catalog.Catalog;
@@ -76,7 +78,16 @@ final class Writes {
         }
     }
 
-    private String run(Request request, WriteStatement write) throws IOException {
+    /** For EXPLAIN: the table in which a statement would store this plan's rows. It changes nothing. */
+Optional<Table> targetOf(Statement statement, Plan plan, StatementSnapshot view) {
+ if (statement instanceof Statement.CreateTableAs create) {
+   Command.CreateTable made = definition(create, plan);
+   return Optional.of(new Table(0, made.name(), made.columns(), made.partitionKey(), made.partitions()));
+ }
+ return statement instanceof Statement.Insert insert ? Optional.of(target(insert.table(), view.state()).table()) : Optional.empty();
+}
+
+private String run(Request request, WriteStatement write) throws IOException {
         return switch (request.statement()) {
             case Statement.CreateTable create -> createTable(create, write);
             case Statement.CreateTableAs create -> createTableAs(create, request, write);
@@ -185,14 +196,8 @@ final class Writes {
                 throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
             }
             Plan plan = planner.plan(create.query(), view.context(request));
-            List<Column> columns = plan.columns().stream().map(Column::orNull).toList();
-            if (new HashSet<>(columns.stream().map(Column::name).toList()).size() < columns.size()) {
-                throw new SqlException(SqlState.DUPLICATE_COLUMN, "the query has two columns of the same name");
-            }
-            List<Integer> key = ColumnLists.positions(create.partitionKey(), columns, create.name());
-            view.changes().define(definition(create.name(), columns, key, create.partitions()), view.committed());
-            return "SELECT "
-                    + write.addRows(view.state().table(create.name()).orElseThrow(), result(request, plan, write));
+            view.changes().define(definition(create, plan), view.committed());
+            return "SELECT " + addResult(view.state().table(create.name()).orElseThrow(), request, plan, write);
         } catch (SqlException e) {
             if (e.state() == SqlState.DUPLICATE_TABLE && create.ifNotExists()) {
                 return "CREATE TABLE AS";
@@ -208,7 +213,12 @@ final class Writes {
         }
     }
 
-    private Command.CreateTable definition(String name, List<Column> columns, List<Integer> key, int partitions) {
+    private Command.CreateTable definition(Statement.CreateTableAs create, Plan plan) {
+List<Column> columns = plan.columns().stream().map(Column::orNull).toList(); if (new HashSet<>(columns.stream().map(Column::name).toList()).size() < columns.size()) { throw new SqlException(SqlState.DUPLICATE_COLUMN, "the query has two columns of the same name"); } List<Integer> key = ColumnLists.positions(create.partitionKey(), columns, create.name());
+return definition(create.name(), columns, key, create.partitions());
+}
+
+private Command.CreateTable definition(String name, List<Column> columns, List<Integer> key, int partitions) {
         checkUnreserved(name);
         if (name.contains(".")) {
             throw SqlException.notSupported("A table outside the schema public, or with a dot in its name,");
@@ -221,8 +231,7 @@ final class Writes {
 
     private long insert(Statement.Insert insert, Request request, WriteStatement write) throws IOException {
         TableSnapshot target = target(insert.table(), write.view().state());
-        return write.addRows(
-                target, result(request, planner.plan(insert, write.view().context(request)), write));
+        return addResult(target, request, planner.plan(insert, write.view().context(request)), write);
     }
 
     private static long copyText(Statement.CopyFrom copy, WriteStatement write) throws IOException {
@@ -237,6 +246,7 @@ final class Writes {
             InputStream data = data(mapping.given().size(), false, write);
             new RecordBatches(new RecordReader(data, copy.format()), mapping, "COPY " + table.name())
                     .readAll(copy.format().header(), out);
+return List.of();
         });
     }
 
@@ -247,7 +257,10 @@ final class Writes {
         }
         TableSnapshot target = target(name, write.view().state());
         List<Column> columns = target.table().columns();
-        return write.addRows(target, out -> BatchFrames.read(data(columns.size(), true, write), columns, out));
+        return write.addRows(target, out -> {
+BatchFrames.read(data(columns.size(), true, write), columns, out);
+return List.of();
+});
     }
 
     /** The table may be gone, if the transaction that is being repeated went on to drop it. */
@@ -262,15 +275,15 @@ final class Writes {
         return write.caller().client().copyIn(columns, binary, write.caller().interruption());
     }
 
-    private WriteStatement.Source result(Request request, Plan plan, WriteStatement write) {
-        return out -> {
-            try (Rows rows = queries.start(request.text(), () -> plan, write.view(), write.caller())
-                    .rows()) {
+    private long addResult(TableSnapshot target, Request request, Plan plan, WriteStatement write) throws IOException {
+return write.addRows(target, out -> {
+try (Rows rows = queries.startInto(target.table(), request.text(), plan, write.view(), write.caller()).rows()) {
                 for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
                     out.accept(batch);
-                }
-            }
-        };
+}
+return rows.running().orElseThrow().query().written();
+}
+});
     }
 
     private static TableSnapshot target(String name, CatalogState state) {

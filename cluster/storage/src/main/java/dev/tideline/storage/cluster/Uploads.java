@@ -1,5 +1,8 @@
 package dev.tideline.storage.cluster;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
@@ -18,18 +21,18 @@ public final class Uploads {
     public final class Ticket implements AutoCloseable {
         private final long versionBefore = catalog.local().version();
         private volatile long upload;
-        private int segments;
+        private final AtomicInteger ids = new AtomicInteger();
 
         public long upload() {
             return upload;
         }
 
         public long nextSegmentId() {
-            return Upload.segmentId(upload, segments++);
+            return Upload.segmentId(upload, ids.getAndIncrement());
         }
 
         public long nextObjectId() {
-            return Upload.objectId(upload, segments++);
+            return Upload.objectId(upload, ids.getAndIncrement());
         }
 
         @Override
@@ -69,6 +72,15 @@ public final class Uploads {
                 ticket.close();
             }
         }
+    }
+
+    /** Ids for segments that another node makes. Throws unless this run of this node is using the upload. Any thread may call. */
+    public long[] allotSegmentIds(long upload, int count) {
+        Ticket ticket = tickets.stream()
+                .filter(each -> each.upload == upload)
+                .findAny()
+                .orElseThrow(() -> new IllegalStateException("Upload " + upload + " has ended"));
+        return LongStream.generate(ticket::nextSegmentId).limit(count).toArray();
     }
 
     /** Always safe: if an upload's owner is alive after all, its commit is refused. */

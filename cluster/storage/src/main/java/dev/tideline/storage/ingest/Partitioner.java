@@ -19,16 +19,12 @@ final class Partitioner {
     }
 
     int[] partitionsOf(Batch batch) {
+        if (!table.partitionKey().isEmpty()) {
+            return table.partitionsOf(batch);
+        }
         int[] partitions = new int[batch.size()];
-        if (table.partitionKey().isEmpty()) {
-            for (int row = 0; row < partitions.length; row++) {
-                partitions[row] = (int) (position++ / KEYLESS_TURN_ROWS % table.partitions());
-            }
-        } else {
-            long[] hashes = RowHash.of(batch.columns(table.partitionKey()), batch.size());
-            for (int row = 0; row < partitions.length; row++) {
-                partitions[row] = RowHash.partition(hashes[row], table.partitions());
-            }
+        for (int row = 0; row < partitions.length; row++) {
+            partitions[row] = (int) (position++ / KEYLESS_TURN_ROWS % table.partitions());
         }
         return partitions;
     }

@@ -53,6 +53,11 @@ public final class Staging implements AutoCloseable {
         return ticket == null ? 0 : ticket.upload();
     }
 
+    /** Begins the upload, if nothing has yet. */
+    public long openUpload() {
+        return ticket().upload();
+    }
+
     /** For a new table or user. */
     public long nextObjectId() {
         return ticket().nextObjectId();
@@ -136,7 +141,7 @@ public final class Staging implements AutoCloseable {
         return ticket;
     }
 
-    private static ReplicationFile.Targets targets(Placement placement, int partition, int shard) {
+    static ReplicationFile.Targets targets(Placement placement, int partition, int shard) {
         return (count, holders, usable) -> placement.choose(partition, shard, count, holders, usable);
     }
 
@@ -166,7 +171,7 @@ public final class Staging implements AutoCloseable {
                 .orElseThrow(() -> tooFewReplicas(table, segment));
     }
 
-    private static SqlException tooFewReplicas(Table table, Segment segment) {
+    static SqlException tooFewReplicas(Table table, Segment segment) {
         return new SqlException(
                 SqlState.UNREACHABLE, """
                 Partition %d of %s needs three replicas, but only nodes %s could store it; the others are \

@@ -1,9 +1,11 @@
 package dev.tideline.storage.placement;
 
+import dev.tideline.columns.table.Segment;
+
 /** Deals out the rows of a partition that would keep three nodes busy long after the others are done. */
 public final class Shards {
     /** Rows are dealt in stretches as long as the largest segment, so that compaction rarely moves any. */
-    public static final int STRETCH_ROWS = 1 << 20;
+    public static final int STRETCH_ROWS = Segment.MOST_ROWS;
 
     /** Three replicas share a partition's work, so up to this many fair shares still leave them slack. */
     private static final int FAIR_SHARES_PER_SHARD = 2;

@@ -16,7 +16,9 @@ public record Segment(
         long bytes,
         List<ColumnStatistics> statistics,
         List<Integer> replicas) {
-    public Segment withReplicas(List<Integer> changed) {
+    public static final int MOST_ROWS = 1 << 20;
+
+public Segment withReplicas(List<Integer> changed) {
         return new Segment(id, checksum, partition, rows, bytes, statistics, changed);
     }
 }

@@ -1,5 +1,8 @@
 package dev.tideline.columns.table;
 
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.RowHash;
+
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import java.util.List;
@@ -22,6 +25,16 @@ public record Table(long id, String name, List<Column> columns, List<Integer> pa
      * replica it is read. It has no statistics.
      */
     public static final Column PLACE = new Column("place", Type.BIGINT, false);
+
+    /** The partition of each of these rows, which have the table's columns first. It must have a key. */
+    public int[] partitionsOf(Batch rows) {
+        long[] hashes = RowHash.of(rows.columns(partitionKey), rows.size());
+        int[] each = new int[rows.size()];
+        for (int row = 0; row < each.length; row++) {
+            each[row] = RowHash.partition(hashes[row], partitions);
+        }
+        return each;
+    }
 
     public int placeOrdinal() {
         return columns.size();

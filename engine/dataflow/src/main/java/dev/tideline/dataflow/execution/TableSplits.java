@@ -23,7 +23,10 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
     List<Split> of(PlanFragment fragment) {
         PlanFragment source = fragment.source();
         Operation.Scan scan = (Operation.Scan) source.operation();
-        if (!(scan.cut() instanceof Operation.Scan.WholePartitions)) {
+        if (scan.cut() instanceof Operation.Scan.Stretches(long mostRows)) {
+return joined(rowRanges(source.id(), scan), mostRows);
+}
+if (!(scan.cut() instanceof Operation.Scan.WholePartitions)) {
             return rowRanges(source.id(), scan);
         }
         List<PlanFragment> scans = fragment.subtree().stream()
@@ -39,10 +42,14 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
 
     /** For a recursion's edges. Row ranges of one partition on the same nodes make one split, and share its found rows. */
     List<Split> sites(PlanFragment fragment, long mostRows) {
+return joined(of(fragment), mostRows);
+}
+
+private static List<Split> joined(List<Split> rowRanges, long mostRows) {
         record Home(int partition, List<Integer> replicas) {}
         Map<Home, SplitData.Scan> open = new HashMap<>();
         List<Split> sites = new ArrayList<>();
-        for (Split split : of(fragment)) {
+        for (Split split : rowRanges) {
             SplitData.Scan morsel = (SplitData.Scan) split.work();
             Home home = new Home(morsel.partition(), split.replicas());
             SplitData.Scan site = open.get(home);

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.execution;
 
+import dev.tideline.dataflow.gateway.WrittenSegments;
+
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.gateway.Delivery;
 import dev.tideline.dataflow.gateway.GatewayRows;
@@ -75,7 +77,16 @@ final class WorkerStages {
         return stages;
     }
 
-    Seal seal(PhysicalNode node) {
+    /** The stages beneath a write, which ends the query once they all have. */
+void write(PhysicalNode node) {
+ long upload = query.options().target().orElseThrow().upload();
+ OutputSpec.Route route = new OutputSpec.Route.Store(upload, (Operation.Write) node.operation());
+ List<Pipeline> pipelines = pipelines(node.input());
+ WrittenSegments written = new WrittenSegments(query, pipelines.size());
+ stages(pipelines, new OutputSpec(OutputForm.Rows.ALL, route), false, _ -> written);
+}
+
+Seal seal(PhysicalNode node) {
         return SealFactory.of(
                 (Operation.Sealable) node.operation(),
                 ScanProgress.scansOf(node).stream().map(tables::scanned).toList());

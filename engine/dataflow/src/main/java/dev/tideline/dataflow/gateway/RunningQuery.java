@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.columns.table.Segment;
+
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
@@ -28,6 +30,7 @@ public final class RunningQuery implements AutoCloseable {
     private final List<PassProgress> passes = new CopyOnWriteArrayList<>();
     private final Set<Tactic> tactics = new ConcurrentSkipListSet<>();
     private volatile Analysis analysis = Analysis.OFF;
+private volatile List<Segment> written = List.of();
     private PhysicalPlan plan;
     private Runnable stopWork;
 
@@ -114,7 +117,16 @@ public final class RunningQuery implements AutoCloseable {
         return isReady();
     }
 
-    public Counts counts() {
+    /** Once it is final: the segments in which workers have stored its rows, for the caller to commit. */
+public List<Segment> written() {
+ return written;
+}
+
+void wrote(List<Segment> segments) {
+ written = segments;
+}
+
+public Counts counts() {
         return counts;
     }
 

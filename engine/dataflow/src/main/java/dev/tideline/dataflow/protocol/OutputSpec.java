@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.plan.physical.Operation;
+
 import dev.tideline.plan.physical.OutputForm;
 import java.util.List;
 
@@ -11,6 +13,9 @@ public record OutputSpec(OutputForm form, Route route) {
 
         /** Kept by the worker, in buckets by these columns, for reducers to fetch. */
         record Hold(List<Integer> keys) implements Route {}
+
+/** Into segments under this upload. Each split is a piece by itself, which describes them. */
+record Store(long upload, Operation.Write write) implements Route {}
     }
 
     /** Whether a split that is part of two accepted pieces does no harm. */

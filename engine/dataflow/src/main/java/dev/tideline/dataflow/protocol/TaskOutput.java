@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.columns.table.Segment;
+
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import java.util.ArrayList;
@@ -17,6 +19,18 @@ public record TaskOutput(int[] splits, Content content, Readings readings) {
         @Override
         public long bytes() {
             return batches.stream().mapToLong(Batches::bytes).sum();
+        }
+    }
+
+    /** Segments that are on three nodes each. Another attempt would give the same rows in other files. */
+    public record Written(List<Stored> segments) implements Content {
+
+        /** @param stretch that of its tile, or zero if there were none */
+        public record Stored(int stretch, Segment segment) {}
+
+        @Override
+        public long bytes() {
+            return 0;
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.dataflow.protocol.OutputSpec;
+
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -90,7 +92,11 @@ final class Reachability {
                 ? "Table %s, partition_id %s%s"
                         .formatted(table.name(), named, partitions.size() > MOST_PARTITIONS_NAMED ? " and more" : "")
                 : "A shuffle";
-        return new SqlException(
+        if (job.output().route() instanceof OutputSpec.Route.Store store) {
+ return new SqlException(SqlState.UNREACHABLE, ("%s: within %d ms no replica could both read these rows and store them in %s on three nodes (tried nodes %s). " 
+ + "Nodes are unreachable or out of disk space. Nothing was saved.").formatted(subject, deadline / MILLISECOND, store.write().table().name(), nodes));
+}
+return new SqlException(
                 SqlState.UNREACHABLE,
                 ("%s: no replica delivered within %d ms (tried nodes %s). "
                                 + "Rows already delivered are correct, but the result is incomplete. "

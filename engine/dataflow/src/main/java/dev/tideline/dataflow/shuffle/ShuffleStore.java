@@ -54,7 +54,8 @@ public final class ShuffleStore {
     public Run write(List<Batch> batches, OutputSpec.Route route) {
         return runs.add(
                 switch (route) {
-                    case OutputSpec.Route.Send _ -> RowIndex.InOrder.of(batches);
+                    case OutputSpec.Route.Store _ -> throw new IllegalArgumentException("Segments are not held");
+case OutputSpec.Route.Send _ -> RowIndex.InOrder.of(batches);
                     case OutputSpec.Route.Hold(var keys) ->
                         HashIndex.of(batches, keys, bucketsFor(batches), LEAST_PAGE_ROWS);
                 });

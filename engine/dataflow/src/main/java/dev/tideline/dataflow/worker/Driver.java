@@ -1,5 +1,8 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.dataflow.write.SegmentMaker;
+import dev.tideline.dataflow.write.UnsentSegments;
+
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -65,10 +68,49 @@ final class Driver {
         Job job = taskQueue.fragment().job();
         InjectedFailure injectedFailure =
                 InjectedFailure.draw(host, job.policy().failureRate());
-        try (AttemptOutput result =
+        try {
+    if (job.output().route() instanceof OutputSpec.Route.Store route) {
+        write(task, route, injectedFailure, scratch);
+    } else {
+        collect(task, job, injectedFailure, scratch);
+    }
+} catch (InjectedFailure.Failure _) {
+    taskQueue.giveBack(task.split(), Reason.FAILED);
+} catch (SegmentUnavailableException missing) {
+    taskQueue.lacksCopy(task.split(), missing.getMessage());
+}
+}
+
+/** Nothing leaves this node until the attempt has made all its segments, so most failures leave no files. */
+private void write(Task task, OutputSpec.Route.Store route, InjectedFailure injectedFailure, MemoryBudget scratch) {
+    long mostBytes = host.sizes().memory().mostDraftBytes();
+    UnsentSegments segments = new UnsentSegments(taskQueue.budget(), mostBytes / 4);
+    try {
+        int turn = (int) (host.random() >>> 48);
+        Sink maker = new SegmentMaker(route.write(), turn, mostBytes, scratch, segments);
+        attempt(task, injectedFailure, scratch, Gauges.of(taskQueue.fragment().job(), host::nanos), maker);
+        maker.finish();
+    } catch (SpillLostException _) {
+        segments.close();
+        taskQueue.giveBack(task.split(), Reason.FAILED);
+        return;
+    } catch (RuntimeException failure) {
+        segments.close();
+        throw failure;
+    }
+    if (injectedFailure == InjectedFailure.AFTER_DELIVERY) {
+        taskQueue.giveBack(task.split(), Reason.FAILED);
+    }
+    taskQueue.store(task.split(), route, segments);
+}
+
+private void collect(Task task, Job job, InjectedFailure injectedFailure, MemoryBudget scratch) {
+try (AttemptOutput result =
                 new AttemptOutput(job, taskQueue.shuffleStore(), scratch, Gauges.of(job, host::nanos), host.sizes())) {
             try {
-                attempt(task, injectedFailure, scratch, result);
+                if (!attempt(task, injectedFailure, scratch, result.gauges(), Sink.of(result::add, () -> {}))) {
+result.close();
+}
             } catch (SpillLostException _) {
                 // A loss after this point would be a draft's, and so is the whole job's.
                 taskQueue.giveBack(task.split(), Reason.FAILED);
@@ -85,12 +127,8 @@ final class Driver {
             } else {
                 first = first == null ? newDraft() : first;
                 first.add(task.split(), result);
-            }
-        } catch (InjectedFailure.Failure _) {
-            taskQueue.giveBack(task.split(), Reason.FAILED);
-        } catch (SegmentUnavailableException missing) {
-            taskQueue.lacksCopy(task.split(), missing.getMessage());
-        }
+}
+}
     }
 
     /** Delivers the drafts that are due, given the task that comes next, if any. */
@@ -127,26 +165,26 @@ final class Driver {
                         age > OLDEST_DRAFT
                                 || outputBuffer.rows() >= MOST_SENT_ROWS
                                 || early && outputBuffer.rows() > 0 && age >= earlyInterval;
-                    case OutputSpec.Route.Hold _ ->
+                    case OutputSpec.Route.Store _ -> true;
+case OutputSpec.Route.Hold _ ->
                         age > Math.clamp(taskQueue.ageNanos() / 8, OLDEST_DRAFT, OLDEST_HELD_DRAFT)
                                 || outputBuffer.rows() >= MOST_HELD_ROWS;
                 };
     }
 
-    private void attempt(Task task, InjectedFailure injectedFailure, MemoryBudget scratch, AttemptOutput result) {
+    /** Finishes the sink after each slice. Returns false if a roll call has cut the attempt short. */
+private boolean attempt(Task task, InjectedFailure injectedFailure, MemoryBudget scratch, Gauges gauges, Sink result) {
         injectedFailure.failAt(InjectedFailure.BEFORE_READING);
         // Earlier splits' rows have been merged into groups, which keep none of the scanned arrays.
         if (scanner != null && taskQueue.fragment().job().output().form() instanceof OutputForm.Partials) {
             scanner.recycle();
         }
-        Gauges gauges = result.gauges();
+        
         Sink out = Sink.of(
                 batch -> {
-                    result.add(batch);
-
-                    injectedFailure.failAt(InjectedFailure.MIDWAY);
-                },
-                () -> {});
+                    result.accept(batch);
+injectedFailure.failAt(InjectedFailure.MIDWAY);
+}, result::finish);
         Fragment fragment = taskQueue.fragment();
         if (task.work() instanceof SplitData.Scan scan && !scan.partners().isEmpty()) {
             fragment = fragment.with(scan.partners(), scratch);
@@ -161,11 +199,11 @@ final class Driver {
                         .run(gauges.leaving(out));
             }
             if (taskQueue.isRollCall()) {
-                result.close();
-                return;
-            }
+return false;
+}
         }
         injectedFailure.failAt(InjectedFailure.BEFORE_DELIVERY);
+return true;
     }
 
     /** Reads an attempt's morsels. */

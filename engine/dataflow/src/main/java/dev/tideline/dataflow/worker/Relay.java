@@ -216,7 +216,7 @@ final class Relay implements StageScheduler.Client {
         List<TaskOutput> pieces = gathered;
         boolean last = complete;
         gathered = new ArrayList<>();
-        if (pieces.size() < 2 || pieces.stream().anyMatch(piece -> piece.content() instanceof TaskOutput.Held)) {
+        if (pieces.size() < 2 || !pieces.stream().allMatch(piece -> piece.content() instanceof TaskOutput.Sent)) {
             report(pieces, last);
             return;
         }

@@ -1,5 +1,10 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.columns.segment.SegmentSink;
+import dev.tideline.dataflow.protocol.Readings;
+import dev.tideline.dataflow.write.UnsentSegments;
+import dev.tideline.dataflow.write.WriteBehind;
+
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.MemoryBudget;
@@ -38,6 +43,7 @@ final class TaskQueue {
     private final MemoryBudget budget;
     private final ShuffleStore shuffleStore;
     private final Fetches fetches;
+private final WriteBehind writeBehind;
     private final Runnable whenDropped;
     private final long startedAt;
 
@@ -63,7 +69,7 @@ final class TaskQueue {
             FetchRequests requests,
             JobId id,
             byte[] definition,
-            SegmentSource segments,
+            SegmentSource segments, SegmentSink sink,
             MemoryBudget budget,
             ShuffleStore shuffleStore,
             Runnable whenDropped) {
@@ -75,7 +81,8 @@ final class TaskQueue {
         this.readAhead = new ReadAhead(host::read, host.cores(), segments, budget);
         this.budget = budget;
         this.shuffleStore = shuffleStore;
-        this.fetches = new Fetches(requests, id, this);
+        this.writeBehind = new WriteBehind(host, sink, budget);
+this.fetches = new Fetches(requests, id, this);
         this.startedAt = host.nanos();
         this.idleSince = startedAt;
         this.nextPieceId = new AtomicLong(host.random() >>> 1);
@@ -133,7 +140,7 @@ final class TaskQueue {
     }
 
     synchronized boolean isIdle() {
-        return fetches.isIdle() && idleDrivers.size() == host.cores();
+        return fetches.isIdle() && writeBehind.isIdle() && idleDrivers.size() == host.cores();
     }
 
     /** If the report of its error was lost, the job is started afresh and meets it again. */
@@ -206,7 +213,19 @@ final class TaskQueue {
         }
     }
 
-    private synchronized void countSent(long bytes) {
+    /** A node that cannot store a split's rows may only be cut off from the others, so the scheduler tries another. */
+void store(int split, OutputSpec.Route.Store route, UnsentSegments segments) {
+    writeBehind.store(route, segments,
+        written -> post.reply(new Message.Delivered(id, new TaskOutput(new int[] {split}, written, Readings.NONE))),
+        failure -> {
+            if (!stopped) {
+                LOG.info("{} must be written by another node: {}", id.query(), failure.getMessage());
+                giveBack(split, Reason.NO_COPY);
+            }
+        });
+}
+
+private synchronized void countSent(long bytes) {
         bytesSinceAsked += bytes;
         if (bytesSinceAsked > host.sizes().mostBytesUnasked() && !queue.isEmpty()) {
             post.reply(new Message.Returned(
@@ -244,7 +263,11 @@ final class TaskQueue {
                     read.thenRun(() -> host.compute(() -> step(driver)));
                     return;
                 }
-                if (!driver.grant().isGranted(isLarge(peek()))) {
+                if (writeBehind.awaited() instanceof CompletableFuture<?> stored) {
+ stored.thenRun(() -> host.compute(() -> step(driver)));
+ return;
+}
+if (!driver.grant().isGranted(isLarge(peek()))) {
                     // Finished splits should not wait with it, nor hold memory meanwhile.
                     driver.deliverDue(null);
                     driver.grant().whenGranted(() -> host.compute(() -> step(driver)));

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.columns.segment.SegmentSink;
+
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.MemoryBudget;
@@ -39,15 +41,17 @@ public final class Worker {
     private final Outbox post;
     private final JobRegistry jobRegistry;
     private final SegmentSource segments;
+private final SegmentSink sink;
     private final MemoryBudget nodeBudget;
     private final Consumer<QueryId> whenAbandoned;
     private final Map<QueryId, Visit> visits = new LinkedHashMap<>();
 
     public Worker(
-            JobRegistry jobRegistry, SegmentSource segments, MemoryBudget nodeBudget, Consumer<QueryId> whenAbandoned) {
+            JobRegistry jobRegistry, SegmentSource segments, SegmentSink sink, MemoryBudget nodeBudget, Consumer<QueryId> whenAbandoned) {
         this.post = jobRegistry.post();
         this.jobRegistry = jobRegistry;
         this.segments = segments;
+this.sink = sink;
         this.nodeBudget = nodeBudget;
         this.whenAbandoned = whenAbandoned;
     }
@@ -124,8 +128,7 @@ public final class Worker {
             assignment = new TaskQueue(
                     jobRegistry.fetchRequests(),
                     job,
-                    definition,
-                    segments,
+                    definition, segments, sink,
                     visit.budget.givingWay(),
                     visit.shuffleStore,
                     this::makeRoom);

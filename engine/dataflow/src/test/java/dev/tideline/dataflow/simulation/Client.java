@@ -1,5 +1,8 @@
 package dev.tideline.dataflow.simulation;
 
+import dev.tideline.columns.table.Segment;
+import dev.tideline.dataflow.gateway.Tactic;
+
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.gateway.Progress;
@@ -46,7 +49,15 @@ public final class Client {
         return rows;
     }
 
-    public Counts counts() {
+    public List<Segment> written() {
+return query.written();
+}
+
+public List<Tactic> tactics() {
+return query.tactics();
+}
+
+public Counts counts() {
         return query.counts();
     }
 

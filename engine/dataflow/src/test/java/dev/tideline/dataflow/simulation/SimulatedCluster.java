@@ -29,6 +29,7 @@ public final class SimulatedCluster {
     final Dataset dataset;
     final Snapshot snapshot;
     private final Network network;
+private final SimulatedStorage storage = new SimulatedStorage(this);
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::time).thenComparingLong(Event::order));
@@ -68,7 +69,11 @@ public final class SimulatedCluster {
         return nodes.get(number);
     }
 
-    public List<SimulatedNode> nodes() {
+    public SimulatedStorage storage() {
+return storage;
+}
+
+public List<SimulatedNode> nodes() {
         return nodes;
     }
 

@@ -19,7 +19,7 @@ final class Distributions {
     static List<Distribution> required(Operation operation, List<PhysicalNode> inputs) {
         return switch (operation) {
             case Operation.Scan _, Operation.Values _, Operation.WorkTable _, Operation.Partners _ -> List.of();
-            case Operation.Filter _, Operation.Project _ -> List.of(ARBITRARY);
+            case Operation.Filter _, Operation.Project _, Operation.Tile _, Operation.Write _ -> List.of(ARBITRARY);
             case Operation.Union _ ->
                 Collections.nCopies(inputs.size(), inputs.getFirst().isOnGateway() ? SINGLE : ARBITRARY);
             case Operation.Aggregate grouping ->
@@ -64,7 +64,8 @@ final class Distributions {
                     Operation.Sort _,
                     Operation.Limit _,
                     Operation.Best _,
-                    Operation.Barrier _ -> SINGLE;
+                    Operation.Barrier _, Operation.Write _ -> SINGLE;
+case Operation.Tile _ -> inputs.getFirst().gives();
             case Operation.Filter(var step) -> through(step, inputs.getFirst().gives());
             case Operation.Project(var step) -> through(step, inputs.getFirst().gives());
             // A group, or a window, leaves in one pass, however its rows came.

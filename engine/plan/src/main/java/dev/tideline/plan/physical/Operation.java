@@ -1,5 +1,9 @@
 package dev.tideline.plan.physical;
 
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Table;
+import java.util.ArrayList;
+
 import dev.tideline.columns.Column;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
@@ -48,6 +52,9 @@ public sealed interface Operation {
         public record LowestFirst(int ordinal) implements Cut {}
 
         public record WholePartitions() implements Cut {}
+
+        /** Runs of neighbouring rows of one partition, long enough to be written as large segments. */
+        public record Stretches(long mostRows) implements Cut {}
 
         @Override
         public List<Column> columns() {
@@ -156,6 +163,34 @@ public sealed interface Operation {
 
     /** The found rows that a {@link Lookup} has sent to a split. */
     record Partners(List<Column> columns) implements Operation {}
+
+    /**
+     * Checks rows that are bound for a table, and gives each the number of its tile: its partition, and a stretch of
+     * that. A tile makes about one segment. The number depends on the row alone, so it is the same at every attempt.
+     *
+     * @param orderedBy the column whose values the stretches divide. Without one, rows are dealt among them by hash.
+     * @param bounds that column's least value in each stretch but the first
+     */
+    record Tile(Table table, int stretches, Optional<Integer> orderedBy, long[] bounds) implements Local {
+        @Override
+        public List<Column> columns() {
+            List<Column> columns = new ArrayList<>(table.columns());
+            columns.add(new Column("tile", Type.BIGINT, false));
+            return columns;
+        }
+    }
+
+    /**
+     * Has each split of its input store its rows as segments of a table. The gateway gets only their descriptions.
+     *
+     * @param tiles how the input is tiled, if it is. Otherwise each split's rows are written in the order they come.
+     */
+    record Write(Table table, long expectedRows, int mostSegmentRows, Optional<Tile> tiles) implements Operation {
+        @Override
+        public List<Column> columns() {
+            return List.of();
+        }
+    }
 
     /**
      * Moves rows between stages: a gather to the gateway, a shuffle, or a broadcast or scatter from the gateway.

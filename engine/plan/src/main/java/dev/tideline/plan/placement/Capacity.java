@@ -1,5 +1,7 @@
 package dev.tideline.plan.placement;
 
+import dev.tideline.columns.table.Segment;
+
 /**
  * How large the cluster is, and how much may be put in one place. None of this can change an answer.
  *
@@ -17,4 +19,14 @@ public record Capacity(
         long mostGatewayGroups,
         long mostGatewayRows,
         long mostBroadcastRows,
-        long mostGatheredEdges) {}
+        long mostGatheredEdges) {
+
+    /** A larger result is stored by the workers. */
+    long mostRowsWrittenByGateway() {
+        return 25 * mostGatewayRows;
+    }
+
+    int mostSegmentRows() {
+        return Math.clamp(mostSplitRows, 1, Segment.MOST_ROWS);
+    }
+}

@@ -1,5 +1,7 @@
 package dev.tideline.plan.placement;
 
+import dev.tideline.columns.table.Table;
+
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -43,8 +45,18 @@ public final class PhysicalPlanner {
             Certificate root, Snapshot snapshot, Capacity capacity, boolean allBarriers, LargeSteps large) {
         PhysicalPlanner planner = new PhysicalPlanner(snapshot, capacity, allBarriers, large);
         PhysicalNode result = planner.gather(new Step(root, !allBarriers));
-        PhysicalPlan plan =
-                new PhysicalPlan(allBarriers ? planner.nodes.barrier(result) : result, planner.scans.segments());
+        return planner.checked(allBarriers ? planner.nodes.barrier(result) : result);
+    }
+
+    /** For rows that have the table's columns. Unless its root is a write, the plan gives them to the gateway to store. */
+    public static PhysicalPlan planInto(
+            Table target, Certificate root, Snapshot snapshot, Capacity capacity, boolean allBarriers, LargeSteps large) {
+        PhysicalPlanner planner = new PhysicalPlanner(snapshot, capacity, allBarriers, large);
+        return planner.checked(new WritePlacement(planner, target).place(new Step(root, false)));
+    }
+
+    private PhysicalPlan checked(PhysicalNode root) {
+        PhysicalPlan plan = new PhysicalPlan(root, scans.segments());
         DistributionCheck.objection(plan).ifPresent(objection -> {
             throw new IllegalStateException("The planner made a mistake: " + objection);
         });

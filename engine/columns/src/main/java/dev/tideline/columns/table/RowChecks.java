@@ -1,4 +1,4 @@
-package dev.tideline.storage;
+package dev.tideline.columns.table;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
@@ -8,15 +8,20 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
-import dev.tideline.columns.table.Table;
 import java.math.BigInteger;
 
 /** The last gate before rows are saved: queries trust that stored values fit their columns. */
-final class RowChecks {
+public final class RowChecks {
     private RowChecks() {}
 
+    /** The rows as they are to be stored. Throws {@link BadRowException} for a value that its column does not allow. */
+    public static Batch admit(Table table, Batch batch) {
+        check(table, batch);
+        return TextLimits.fit(table, batch);
+    }
+
     /** Throws for the earliest bad row. */
-    static void check(Table table, Batch batch) {
+    private static void check(Table table, Batch batch) {
         if (batch.columns().size() != table.columns().size()) {
             throw new IllegalArgumentException("The batch does not have the columns of " + table.name());
         }

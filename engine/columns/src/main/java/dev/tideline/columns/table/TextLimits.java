@@ -1,4 +1,4 @@
-package dev.tideline.storage;
+package dev.tideline.columns.table;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
@@ -7,7 +7,6 @@ import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
-import dev.tideline.columns.table.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,4 +1,4 @@
-package dev.tideline.storage;
+package dev.tideline.columns.table;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;

@@ -1,4 +1,5 @@
-package dev.tideline.storage;
+package dev.tideline.columns.table;
+
 
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -6,7 +7,6 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.table.Table;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,7 +30,7 @@ class RowChecksTest {
 
     @Test
     void theLimitsPassAndOneStepBeyondEachFails() {
-        RowChecks.check(TABLE, Batch.ofRows(TYPES, List.of(GREATEST, LEAST, Arrays.asList(null, 0L, null, null))));
+        RowChecks.admit(TABLE, Batch.ofRows(TYPES, List.of(GREATEST, LEAST, Arrays.asList(null, 0L, null, null))));
         for (int column = 0; column < TYPES.size(); column++) {
             assertBad(SqlState.OVERFLOW, 1, column, List.of(LEAST, step(GREATEST, column, 1)));
             assertBad(SqlState.OVERFLOW, 0, column, List.of(step(LEAST, column, -1), LEAST));
@@ -58,7 +58,7 @@ class RowChecksTest {
 
     private static void assertBad(SqlState state, int row, int column, List<List<Object>> values) {
         assertThatExceptionOfType(BadRowException.class)
-                .isThrownBy(() -> RowChecks.check(TABLE, Batch.ofRows(TYPES, values)))
+                .isThrownBy(() -> RowChecks.admit(TABLE, Batch.ofRows(TYPES, values)))
                 .returns(state, BadRowException::state)
                 .returns(row, BadRowException::row)
                 .returns(column, BadRowException::column);

@@ -1,0 +1,140 @@
+package dev.tideline.dataflow.write;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.RevocableMemory;
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.segment.EncodedSegment;
+import dev.tideline.columns.segment.SegmentSink;
+import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.RowChecks;
+import dev.tideline.columns.table.Table;
+import dev.tideline.operators.sort.Sorter;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.SortKey;
+import dev.tideline.plan.physical.Operation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * Turns one attempt's rows into segments. The plan sees to it that the rows of a partition come together, but only the
+ * size of the segments depends on that: each row's partition is worked out here.
+ */
+public final class SegmentMaker implements Sink {
+
+    private final Operation.Write write;
+    private final Table table;
+    private final List<Type> types;
+    private final MemoryBudget budget;
+    private final RevocableMemory memory;
+    private final long mostBytes;
+    private final UnsentSegments out;
+    private final List<Batch> waiting = new ArrayList<>();
+    private Sink sorter;
+    private int turn;
+    private int partition;
+    private int stretch;
+    private int rows;
+    private long bytes;
+
+    /**
+     * @param turn in a table without a key, partitions take turns at whole segments, beginning with this one
+     * @param mostBytes what one segment's rows may take before they are encoded
+     */
+    public SegmentMaker(Operation.Write write, int turn, long mostBytes, MemoryBudget budget, UnsentSegments out) {
+        this.write = write;
+        this.table = write.table();
+        this.types = table.columns().stream().map(Column::type).toList();
+        this.turn = turn;
+        this.mostBytes = mostBytes;
+        this.budget = budget;
+        this.memory = budget.revocable();
+        this.out = out;
+    }
+
+    @Override
+    public void accept(Batch batch) {
+        if (write.tiles().isEmpty()) {
+            addRuns(RowChecks.admit(table, batch), _ -> 0);
+        } else {
+            sorter = sorter == null ? newSorter(write.tiles().get()) : sorter;
+            sorter.accept(batch);
+        }
+    }
+
+    /** More rows may follow, of other tiles. */
+    @Override
+    public void finish() {
+        if (sorter != null) {
+            sorter.finish();
+            sorter = null;
+        }
+        cut();
+    }
+
+    private Sink newSorter(Operation.Tile tiles) {
+        int tile = types.size();
+        List<SortKey> keys = Stream.concat(Stream.of(tile), tiles.orderedBy().stream())
+                .map(column -> new SortKey(column, false, true))
+                .toList();
+        Plan.Sort sort = new Plan.Sort(new Plan.RemoteSource(0, tiles.columns()), keys, Plan.Sort.ALL);
+        MemoryBudget own = budget.child();
+        return new Sorter(sort, own, Sink.of(
+                sorted -> {
+                    long[] numbers = ((LongVector) sorted.column(tile)).values();
+                    addRuns(new Batch(sorted.size(), sorted.columns().subList(0, tile)), row -> (int) (numbers[row] % tiles.stretches()));
+                },
+                own::close));
+    }
+
+    private void addRuns(Batch batch, IntUnaryOperator stretchOf) {
+        int[] partitions = table.partitionKey().isEmpty() ? new int[batch.size()] : table.partitionsOf(batch);
+        for (int from = 0, to; from < batch.size(); from = to) {
+            if (partitions[from] != partition || stretchOf.applyAsInt(from) != stretch) {
+                cut();
+                partition = partitions[from];
+                stretch = stretchOf.applyAsInt(from);
+            }
+            int end = Math.min(batch.size(), from + write.mostSegmentRows() - rows);
+            to = from + 1;
+            while (to < end && partitions[to] == partition && stretchOf.applyAsInt(to) == stretch) {
+                to++;
+            }
+            add(Batches.slice(batch, from, to - from));
+        }
+    }
+
+    /** Short of memory, segments are smaller, and compaction merges them later. */
+    private void add(Batch run) {
+        waiting.add(run);
+        rows += run.size();
+        bytes += Batches.bytes(run);
+        if (rows == write.mostSegmentRows() || bytes >= mostBytes || !memory.tryResize(bytes)) {
+            cut();
+        }
+    }
+
+    private void cut() {
+        if (rows == 0) {
+            return;
+        }
+        Cancellation.checkBetweenBatches();
+        EncodedSegment file = SegmentWriter.encode(types, waiting);
+        waiting.clear();
+        rows = 0;
+        bytes = 0;
+        memory.resize(0);
+        out.add(new SegmentSink.NewSegment(
+                table.partitionKey().isEmpty() ? turn % table.partitions() : partition,
+                write.tiles().isPresent() ? stretch : turn,
+                file));
+        turn++;
+    }
+}

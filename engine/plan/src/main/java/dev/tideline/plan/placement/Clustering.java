@@ -1,0 +1,104 @@
+package dev.tideline.plan.placement;
+
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.SegmentList;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.OutputForm;
+import dev.tideline.plan.physical.PhysicalNode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The column of a result by which its source was stored, usually a time. A shuffle forgets the order of rows, so the
+ * writers sort by this, and scans of the new table can skip as much as scans of the old.
+ *
+ * @param sample the column's statistics in some of the source's segments, all with bounds
+ */
+record Clustering(int column, boolean isTime, List<ColumnStatistics> sample) {
+
+    private static final int PAGES_SAMPLED = 64;
+
+    /** A segment of a clustered column spans at most this share of all its values. */
+    private static final double MOST_SPREAD = 0.75;
+
+    private static final int POINTS_PER_STRETCH = 16;
+
+    /** A clustered time, else the most clustered column. Failing both any time, whose order within segments cannot be seen. */
+    static Optional<Clustering> of(PhysicalNode result, ScanPlacement scans) {
+        List<Clustering> candidates = new ArrayList<>();
+        for (int column = 0; column < result.columns().size(); column++) {
+            Type type = result.columns().get(column).type();
+            boolean isTime = type.kind() == Type.Kind.TIMESTAMP || type.kind() == Type.Kind.DATE;
+            List<ColumnStatistics> sample = isTime || type.isInteger() ? sample(result, column, scans) : List.of();
+            if (!sample.isEmpty()) {
+                candidates.add(new Clustering(column, isTime, sample));
+            }
+        }
+        return candidates.stream()
+                .filter(each -> each.isTime || each.spread() <= MOST_SPREAD)
+                .min(Comparator.comparing((Clustering each) -> each.spread() > MOST_SPREAD)
+                        .thenComparing(each -> !each.isTime)
+                        .thenComparingDouble(Clustering::spread));
+    }
+
+    /** Values that cut the rows into so many equal stretches, if each segment's values are evenly spread. */
+    long[] bounds(int stretches) {
+        double rowsPerPoint = rows() / (POINTS_PER_STRETCH * Math.max(stretches, sample.size()));
+        long[] points = sample.stream()
+                .flatMapToLong(segment -> {
+                    int count = (int) Math.ceil(segment.rows() / rowsPerPoint);
+                    return IntStream.range(0, count)
+                            .mapToLong(point -> (long) ((Long) segment.minimum() + width(segment) * point / count));
+                })
+                .sorted()
+                .toArray();
+        return IntStream.range(1, stretches)
+                .mapToLong(stretch -> points[(int) ((long) stretch * points.length / stretches)])
+                .toArray();
+    }
+
+    /** The share of all values that the average row's segment spans. */
+    private double spread() {
+        double whole = width(sample.stream().reduce(ColumnStatistics::merge).orElseThrow());
+        return sample.stream().mapToDouble(segment -> segment.rows() * width(segment)).sum() / rows() / whole;
+    }
+
+    private double rows() {
+        return sample.stream().mapToDouble(ColumnStatistics::rows).sum();
+    }
+
+    private static double width(ColumnStatistics values) {
+        return (double) (Long) values.maximum() - (Long) values.minimum() + 1;
+    }
+
+    /** Empty unless the column is an unchanged copy of a stored one. */
+    private static List<ColumnStatistics> sample(PhysicalNode node, int column, ScanPlacement scans) {
+        return switch (node.operation()) {
+            case Operation.Scan read ->
+                sample(scans.segmentsOf(node), read.scan().ordinals().get(read.kept().get(column)));
+            case Operation.Project(var step) when step.expressions().get(column) instanceof Expression.Reference copied ->
+                sample(node.input(), copied.column(), scans);
+            case Operation.Exchange exchange when exchange.form() instanceof OutputForm.Rows -> sample(node.input(), column, scans);
+            case Operation.Filter _, Operation.Union _, Operation.Join _, Operation.Window _
+                    when column < node.input().columns().size() -> sample(node.input(), column, scans);
+            default -> List.of();
+        };
+    }
+
+    private static List<ColumnStatistics> sample(SegmentList segments, int ordinal) {
+        List<SegmentList.Slice> slices = segments.slices();
+        int count = Math.min(slices.size(), PAGES_SAMPLED);
+        return IntStream.range(0, count)
+                .mapToObj(index -> slices.get((int) ((long) index * slices.size() / count)))
+                .flatMap(slice -> slice.segments().stream())
+                .filter(segment -> ordinal < segment.statistics().size())
+                .map(segment -> segment.statistics().get(ordinal))
+                .filter(ColumnStatistics::hasBounds)
+                .toList();
+    }
+}
