@@ -63,7 +63,7 @@ class WorkerWritesTest {
             // This reads only the partition in which the key belongs.
             assertThat(cluster.query(1, "SELECT x FROM other WHERE x = 78 AND note = 'n1'")).containsExactly("78");
         }
-        assertThat(cluster.query(0, "SELECT tactics, row_count FROM system.queries WHERE statement LIKE 'CREATE TABLE other%'"))
+        assertThat(cluster.query(0, "SELECT tactics, row_count FROM system.queries WHERE text LIKE 'CREATE TABLE other%'"))
                 .containsExactlyInAnyOrder("write|100000", "shuffle, write|100000", "write|100000");
         awaitOnlyListedFiles();
     }
