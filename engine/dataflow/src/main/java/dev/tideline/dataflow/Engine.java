@@ -90,18 +90,19 @@ public final class Engine {
         Replanning replanning =
                 new Replanning(query, past, more -> run(number, certificate, snapshot, options, results, more));
         query.start(() -> GatewayOperators.run(
-                query, plan(certificate, snapshot, options, past.large()), replanning));
+                query, plan(certificate, snapshot, options, past), replanning));
     }
 
     /** How a query would run, unless one of its steps proved larger than was thought. */
     public PhysicalPlan plan(Certificate certificate, Snapshot snapshot, QueryOptions options) {
-return plan(certificate, snapshot, options, LargeSteps.NONE);
+return plan(certificate, snapshot, options, Replanning.Past.none());
     }
 
-    private PhysicalPlan plan(Certificate certificate, Snapshot snapshot, QueryOptions options, LargeSteps large) {
+    private PhysicalPlan plan(Certificate certificate, Snapshot snapshot, QueryOptions options, Replanning.Past past) {
+LargeSteps large = past.large();
         Capacity capacity = host.sizes().capacity(host.nodeCount());
         return options.target().isPresent()
- ? PhysicalPlanner.planInto(options.target().get().table(), certificate, snapshot, capacity, options.allBarriers(), large)
+ ? PhysicalPlanner.planInto(options.target().get().table(), past.hasSentRows(), certificate, snapshot, capacity, options.allBarriers(), large)
  : PhysicalPlanner.plan(certificate, snapshot, capacity, options.allBarriers(), large);
     }
 

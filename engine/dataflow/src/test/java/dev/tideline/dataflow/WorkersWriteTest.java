@@ -51,7 +51,8 @@ class WorkersWriteTest {
     @Test
     void losingAttemptsLeaveFilesThatAreNotInTheResult() {
         Table target = table(List.of(1), 3);
-        Client client = store("SELECT x, -x FROM t", target, new QueryOptions(false, true, 0.3, Duration.ofSeconds(30)));
+        trial.cluster.storage().misbehave(0.3, 20 * MILLISECOND);
+Client client = store("SELECT x, -x FROM t", target, new QueryOptions(false, true, 0.3, Duration.ofSeconds(30)));
         assertHoldsAll(client, target);
         assertThat(trial.cluster.storage().fileCount()).isGreaterThan(client.written().size());
     }

@@ -53,9 +53,7 @@ public final class Client {
 return query.written();
 }
 
-public List<Tactic> tactics() {
-return query.tactics();
-}
+
 
 public Counts counts() {
         return query.counts();

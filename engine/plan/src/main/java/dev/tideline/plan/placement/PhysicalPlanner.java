@@ -48,11 +48,15 @@ public final class PhysicalPlanner {
         return planner.checked(allBarriers ? planner.nodes.barrier(result) : result);
     }
 
-    /** For rows that have the table's columns. Unless its root is a write, the plan gives them to the gateway to store. */
+    /**
+ * For rows that have the table's columns. Unless its root is a write, the plan gives them to the gateway to store.
+ *
+ * @param gatewayHasRows an earlier run has given it some. Only the gateway can leave those out, so it must get the rest.
+ */
     public static PhysicalPlan planInto(
-            Table target, Certificate root, Snapshot snapshot, Capacity capacity, boolean allBarriers, LargeSteps large) {
+            Table target, boolean gatewayHasRows, Certificate root, Snapshot snapshot, Capacity capacity, boolean allBarriers, LargeSteps large) {
         PhysicalPlanner planner = new PhysicalPlanner(snapshot, capacity, allBarriers, large);
-        return planner.checked(new WritePlacement(planner, target).place(new Step(root, false)));
+        return planner.checked(new WritePlacement(planner, target).place(new Step(root, false), gatewayHasRows));
     }
 
     private PhysicalPlan checked(PhysicalNode root) {

@@ -36,11 +36,14 @@ final class WritePlacement {
         this.segmentRows = planner.capacity.mostSegmentRows();
     }
 
-    PhysicalNode place(Step step) {
-        PhysicalNode input = planner.place(step);
-        if (input.isOnGateway()) {
-            return input;
-        }
+    PhysicalNode place(Step step, boolean gatewayHasRows) {
+PhysicalNode input = planner.place(step);
+if (gatewayHasRows) {
+ return planner.nodes.gather(input, OutputForm.Rows.ALL, false);
+}
+if (input.isOnGateway()) {
+ return mayStreamAndThenProveLarge(input) ? planner.nodes.barrier(input) : input;
+}
         double rows = planner.estimates.rows(step.plan());
         boolean provedLarge = planner.large.contains(step.plan());
         if (!provedLarge && rows <= planner.capacity.mostRowsWrittenByGateway()) {
@@ -52,7 +55,16 @@ final class WritePlacement {
         return byWorkers(input, provedLarge ? Math.max(rows, rowsOfLargestStep(input)) : rows);
     }
 
-    private PhysicalNode byWorkers(PhysicalNode input, double rows) {
+    /** Its first row would commit the gateway to storing them all. */
+private static boolean mayStreamAndThenProveLarge(PhysicalNode node) {
+ return switch (node.operation()) {
+  case Operation.Filter _, Operation.Project _ -> mayStreamAndThenProveLarge(node.input());
+  case Operation.Join _, Operation.SetOperation _, Operation.Union _ -> node.subtree().stream().anyMatch(below -> !below.origin().thoughtSmall().isEmpty());
+  default -> false;
+ };
+}
+
+private PhysicalNode byWorkers(PhysicalNode input, double rows) {
         if (target.partitionKey().isEmpty() || liesByPartition(input)) {
             return write(withScansCut(input, scan -> stretchesOf(scan, rows)), rows, Optional.empty());
         }
