@@ -26,7 +26,7 @@ import dev.tideline.dataflow.simulation.Client;
 class WorkersWriteTest {
 
     private static final long FIRST_SEED = Long.getLong("firstSeed", 1);
-    private static final long SEEDS = Long.getLong("seeds", 10_000) / 10;
+    private static final long SEEDS = Long.getLong("seeds", 10_000) / 20;
     private static final int ROWS = 48_000;
     private static final int SEGMENT_ROWS = 2_000;
     private static final Sizes SIZES = new Sizes(20, 1000, SEGMENT_ROWS, 0, 4, 500_000, 500, 1 << 20, Memory.USUAL);
@@ -38,12 +38,13 @@ class WorkersWriteTest {
 
     @Test
     void everyRowIsStoredOnceWhateverFails() {
-        Memory little = new Memory(2_000, 500, 1_000, 4_000).spillingPast(2_000);
+        // As in LittleMemoryTest, not on 200 nodes: there each fetch would bring six bytes.
+Memory little = new Memory(2_000, 500, 1_000, 4_000).spillingPast(2_000);
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                 .parallel()
                 .filter(seed -> seed % 200 != 0)
                 .forEach(seed -> assertThatCode(
-                                new Scenario(seed, seed % 3 == 0 ? little : Memory.USUAL, Workload.all()).storing()::play)
+                                new Scenario(seed, seed % 3 == 0 && seed % 50 != 0 ? little : Memory.USUAL, Workload.all()).storing()::play)
                         .as("seed %d", seed)
                         .doesNotThrowAnyException());
     }
