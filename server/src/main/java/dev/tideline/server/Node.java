@@ -166,8 +166,10 @@ public final class Node {
                         cores,
                         budget.limitBytes(),
                         spillFolder),
-                storage, storage.segmentSink(), budget);
-transport.execute(ShortTurns::forThisThread);
+                storage,
+                storage.segmentSink(),
+                budget);
+        transport.execute(ShortTurns::forThisThread);
         transport.listen(DATAFLOW, (from, message) -> {
             activity.received(message);
             engine.receive(from, message);

@@ -1,13 +1,11 @@
 package dev.tideline.storage;
 
-import dev.tideline.columns.segment.SegmentSink;
-import dev.tideline.storage.ingest.WorkerUploads;
-
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.PeerHealth;
@@ -17,6 +15,7 @@ import dev.tideline.storage.disk.Intake;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.ingest.Staging;
+import dev.tideline.storage.ingest.WorkerUploads;
 import dev.tideline.storage.placement.Placement;
 import dev.tideline.storage.shipping.Replicas;
 import dev.tideline.storage.shipping.Replicator;
@@ -45,7 +44,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private static final String SEGMENTS = "segments";
     private static final int DISK_THREADS = 4;
     private static final int SYNC_THREADS = 8;
-private static final int SHIPPING_THREADS = 8 + 2 * Runtime.getRuntime().availableProcessors();
+    private static final int SHIPPING_THREADS = 8 + 2 * Runtime.getRuntime().availableProcessors();
 
     private final Catalog catalog;
     private final Path scratch;
@@ -58,7 +57,7 @@ private static final int SHIPPING_THREADS = 8 + 2 * Runtime.getRuntime().availab
     private final Replicas replicas;
     private final Replicator replicator;
     private final WorkerUploads workerUploads;
-private final Scrubber scrubber;
+    private final Scrubber scrubber;
     private final Reconciler reconciler;
 
     /** Starts serving other nodes, and its background work. Does not wait for the catalog. */
@@ -74,8 +73,9 @@ private final Scrubber scrubber;
         Intake intake = new Intake(store, scratch, background.pool("sync", SYNC_THREADS));
         replicas = new Replicas(transport, store, intake, background.pool("disk", DISK_THREADS));
         replicator = new Replicator(replicas, peers);
-        workerUploads = new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
-scrubber = new Scrubber(store, cache);
+        workerUploads =
+                new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
+        scrubber = new Scrubber(store, cache);
         reconciler = new Reconciler(catalog, peers, uploads, store);
         Sweeper sweeper = new Sweeper(catalog, peers, pins, store, intake);
         Maintenance maintenance = new Maintenance(

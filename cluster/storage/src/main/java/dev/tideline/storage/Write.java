@@ -1,10 +1,9 @@
 package dev.tideline.storage;
 
-import dev.tideline.columns.table.RowChecks;
-
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.table.BadRowException;
 import dev.tideline.columns.segment.EncodedSegment;
+import dev.tideline.columns.table.BadRowException;
+import dev.tideline.columns.table.RowChecks;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;

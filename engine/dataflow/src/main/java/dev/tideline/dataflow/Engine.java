@@ -1,9 +1,8 @@
 package dev.tideline.dataflow;
 
-import dev.tideline.columns.segment.SegmentSink;
-
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.execution.GatewayOperators;
@@ -89,21 +88,27 @@ public final class Engine {
         });
         Replanning replanning =
                 new Replanning(query, past, more -> run(number, certificate, snapshot, options, results, more));
-        query.start(() -> GatewayOperators.run(
-                query, plan(certificate, snapshot, options, past), replanning));
+        query.start(() -> GatewayOperators.run(query, plan(certificate, snapshot, options, past), replanning));
     }
 
     /** How a query would run, unless one of its steps proved larger than was thought. */
     public PhysicalPlan plan(Certificate certificate, Snapshot snapshot, QueryOptions options) {
-return plan(certificate, snapshot, options, Replanning.Past.none());
+        return plan(certificate, snapshot, options, Replanning.Past.none());
     }
 
     private PhysicalPlan plan(Certificate certificate, Snapshot snapshot, QueryOptions options, Replanning.Past past) {
-LargeSteps large = past.large();
+        LargeSteps large = past.large();
         Capacity capacity = host.sizes().capacity(host.nodeCount());
         return options.target().isPresent()
- ? PhysicalPlanner.planInto(options.target().get().table(), past.hasSentRows(), certificate, snapshot, capacity, options.allBarriers(), large)
- : PhysicalPlanner.plan(certificate, snapshot, capacity, options.allBarriers(), large);
+                ? PhysicalPlanner.planInto(
+                        options.target().get().table(),
+                        past.hasSentRows(),
+                        certificate,
+                        snapshot,
+                        capacity,
+                        options.allBarriers(),
+                        large)
+                : PhysicalPlanner.plan(certificate, snapshot, capacity, options.allBarriers(), large);
     }
 
     /** Call on the control thread. */

@@ -1,16 +1,13 @@
 package dev.tideline.dataflow;
 
-import dev.tideline.columns.Column;
-import dev.tideline.columns.table.Table;
-import dev.tideline.plan.certificate.Certificate;
-import java.util.Optional;
-
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
@@ -19,11 +16,13 @@ import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.SimulatedCluster;
 import dev.tideline.dataflow.simulation.SimulatedCluster.Network;
 import dev.tideline.dataflow.simulation.SimulatedNode;
+import dev.tideline.plan.certificate.Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
@@ -46,7 +45,7 @@ final class Scenario {
     private final Snapshot snapshot;
     private final SimulatedCluster cluster;
     private final int gateway;
-private boolean storing;
+    private boolean storing;
     private final List<Run> runs = new ArrayList<>();
 
     Scenario(long seed) {
@@ -98,13 +97,13 @@ private boolean storing;
     }
 
     /** Has each query store its rows in a table of some shape, while storing too is slow and fails. */
-Scenario storing() {
-    storing = true;
-    cluster.storage().misbehave(oneOf(0.0, 0.2), oneOf(2, 200, 3000) * MILLISECOND);
-    return this;
-}
+    Scenario storing() {
+        storing = true;
+        cluster.storage().misbehave(oneOf(0.0, 0.2), oneOf(2, 200, 3000) * MILLISECOND);
+        return this;
+    }
 
-/** Plays it out and checks the promises. Returns a digest of all that happened. */
+    /** Plays it out and checks the promises. Returns a digest of all that happened. */
     long play() {
         planFaults();
         for (int query = 0; query < 3; query++) {
@@ -142,9 +141,9 @@ Scenario storing() {
         QueryOptions options = new QueryOptions(
                 random.nextInt(8) == 0, random.nextInt(4) > 0, oneOf(0.0, 0.01, 0.3), Duration.ofSeconds(30));
         Certificate certificate = workload.certify(sql, snapshot, options.allBarriers());
-options = storing ? into(anyTableFor(certificate.plan().columns()), options) : options;
-Client client = new Client(cluster, gateway, certificate, options,
-                oneOf(MILLISECOND, MILLISECOND, 100 * MILLISECOND));
+        options = storing ? into(anyTableFor(certificate.plan().columns()), options) : options;
+        Client client =
+                new Client(cluster, gateway, certificate, options, oneOf(MILLISECOND, MILLISECOND, 100 * MILLISECOND));
         boolean cancelled = random.nextInt(20) == 0;
         if (cancelled) {
             cluster.after(random.nextLong(50 * MILLISECOND), client::cancel);
@@ -153,23 +152,37 @@ Client client = new Client(cluster, gateway, certificate, options,
     }
 
     static QueryOptions into(Table table, QueryOptions options) {
-    return new QueryOptions(options.allBarriers(), options.hedging(), options.taskFailureRate(), options.partitionDeadline(), false, Optional.of(new QueryOptions.Target(table, 1)));
-}
+        return new QueryOptions(
+                options.allBarriers(),
+                options.hedging(),
+                options.taskFailureRate(),
+                options.partitionDeadline(),
+                false,
+                Optional.of(new QueryOptions.Target(table, 1)));
+    }
 
-private Table anyTableFor(List<Column> columns) {
-    List<Integer> key = oneOf(List.of(), List.of(0), List.of(0), List.of(columns.size() - 1));
-    int likeTheSource = snapshot.tables().get("facts").table().partitions();
-    return new Table(99, "stored", columns.stream().map(Column::orNull).toList(), key, oneOf(1, 5, likeTheSource, likeTheSource));
-}
+    private Table anyTableFor(List<Column> columns) {
+        List<Integer> key = oneOf(List.of(), List.of(0), List.of(0), List.of(columns.size() - 1));
+        int likeTheSource = snapshot.tables().get("facts").table().partitions();
+        return new Table(
+                99,
+                "stored",
+                columns.stream().map(Column::orNull).toList(),
+                key,
+                oneOf(1, 5, likeTheSource, likeTheSource));
+    }
 
-/** What the gateway would commit. */
-private List<List<Object>> rowsOf(Run run) {
-    List<List<Object>> rows = new ArrayList<>(run.client().rows());
-    run.options().target().ifPresent(target -> rows.addAll(cluster.storage().rowsOf(target.table(), run.client().written())));
-    return rows;
-}
+    /** What the gateway would commit. */
+    private List<List<Object>> rowsOf(Run run) {
+        List<List<Object>> rows = new ArrayList<>(run.client().rows());
+        run.options()
+                .target()
+                .ifPresent(target -> rows.addAll(
+                        cluster.storage().rowsOf(target.table(), run.client().written())));
+        return rows;
+    }
 
-private void planFaults() {
+    private void planFaults() {
         for (int lost = random.nextInt(3); lost > 0; lost--) {
             SimulatedNode node = otherThanGateway();
             cluster.after(moment(), random.nextBoolean() ? node::crash : node::loseDisk);

@@ -1,5 +1,10 @@
 package dev.tideline.dataflow;
 
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -9,18 +14,12 @@ import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-
-import static dev.tideline.dataflow.host.Durations.MILLISECOND;
-import static dev.tideline.dataflow.host.Durations.SECOND;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-
-import dev.tideline.dataflow.simulation.Client;
 
 /** Results that workers store. To replay a failure: {@code -DfirstSeed=N -Dseeds=10}. */
 class WorkersWriteTest {
@@ -39,12 +38,13 @@ class WorkersWriteTest {
     @Test
     void everyRowIsStoredOnceWhateverFails() {
         // As in LittleMemoryTest, not on 200 nodes: there each fetch would bring six bytes.
-Memory little = new Memory(2_000, 500, 1_000, 4_000).spillingPast(2_000);
+        Memory little = new Memory(2_000, 500, 1_000, 4_000).spillingPast(2_000);
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                 .parallel()
                 .filter(seed -> seed % 200 != 0)
-                .forEach(seed -> assertThatCode(
-                                new Scenario(seed, seed % 3 == 0 && seed % 50 != 0 ? little : Memory.USUAL, Workload.all()).storing()::play)
+                .forEach(seed -> assertThatCode(new Scenario(
+                                        seed, seed % 3 == 0 && seed % 50 != 0 ? little : Memory.USUAL, Workload.all())
+                                .storing()::play)
                         .as("seed %d", seed)
                         .doesNotThrowAnyException());
     }
@@ -53,9 +53,11 @@ Memory little = new Memory(2_000, 500, 1_000, 4_000).spillingPast(2_000);
     void losingAttemptsLeaveFilesThatAreNotInTheResult() {
         Table target = table(List.of(1), 3);
         trial.cluster.storage().misbehave(0.3, 20 * MILLISECOND);
-Client client = store("SELECT x, -x FROM t", target, new QueryOptions(false, true, 0.3, Duration.ofSeconds(30)));
+        Client client =
+                store("SELECT x, -x FROM t", target, new QueryOptions(false, true, 0.3, Duration.ofSeconds(30)));
         assertHoldsAll(client, target);
-        assertThat(trial.cluster.storage().fileCount()).isGreaterThan(client.written().size());
+        assertThat(trial.cluster.storage().fileCount())
+                .isGreaterThan(client.written().size());
     }
 
     @Test
@@ -63,8 +65,12 @@ Client client = store("SELECT x, -x FROM t", target, new QueryOptions(false, tru
         Client client = store("SELECT x, -x FROM t", table(List.of(0), 4), QueryOptions.DEFAULT);
         assertThat(client.tactics()).containsExactly(Tactic.WRITE);
         assertThat(client.written()).hasSizeLessThan(96 / 2);
-        assertThat(store("SELECT x, -x FROM t", table(List.of(), 7), QueryOptions.DEFAULT).tactics()).containsExactly(Tactic.WRITE);
-        assertThat(store("SELECT x, -x FROM t", table(List.of(0), 5), QueryOptions.DEFAULT).tactics()).contains(Tactic.SHUFFLE);
+        assertThat(store("SELECT x, -x FROM t", table(List.of(), 7), QueryOptions.DEFAULT)
+                        .tactics())
+                .containsExactly(Tactic.WRITE);
+        assertThat(store("SELECT x, -x FROM t", table(List.of(0), 5), QueryOptions.DEFAULT)
+                        .tactics())
+                .contains(Tactic.SHUFFLE);
     }
 
     @Test
@@ -74,8 +80,13 @@ Client client = store("SELECT x, -x FROM t", target, new QueryOptions(false, tru
         assertHoldsAll(client, target);
         assertThat(client.written()).hasSizeLessThan(ROWS / SEGMENT_ROWS * 3 / 2);
         for (int partition : List.of(0, 1, 2)) {
-            List<Segment> its = client.written().stream().filter(segment -> segment.partition() == partition).toList();
-            assertThat(trial.cluster.storage().rowsOf(target, its).stream().map(row -> (Long) row.getFirst()).toList()).isSorted();
+            List<Segment> its = client.written().stream()
+                    .filter(segment -> segment.partition() == partition)
+                    .toList();
+            assertThat(trial.cluster.storage().rowsOf(target, its).stream()
+                            .map(row -> (Long) row.getFirst())
+                            .toList())
+                    .isSorted();
         }
     }
 
@@ -109,14 +120,18 @@ Client client = store("SELECT x, -x FROM t", target, new QueryOptions(false, tru
     void othersWriteForANodeThatReachesNoReplica() {
         trial.cluster.node(2).cutOffFromReplicas();
         Table target = table(List.of(0), 4);
-        assertHoldsAll(store("SELECT x, -x FROM t", target, new QueryOptions(false, false, 0, Duration.ofSeconds(3))), target);
+        assertHoldsAll(
+                store("SELECT x, -x FROM t", target, new QueryOptions(false, false, 0, Duration.ofSeconds(3))), target);
     }
 
     @Test
     void theStatementFailsAtItsDeadlineIfNoNodeCanStore() {
         trial.cluster.nodes().forEach(SimulatedNode::cutOffFromReplicas);
         for (int key : List.of(0, 1)) {
-            Client client = store("SELECT x, -x FROM t", table(List.of(key), 4), new QueryOptions(false, true, 0, Duration.ofSeconds(2)));
+            Client client = store(
+                    "SELECT x, -x FROM t",
+                    table(List.of(key), 4),
+                    new QueryOptions(false, true, 0, Duration.ofSeconds(2)));
             assertThat(client.error().state()).isEqualTo(SqlState.UNREACHABLE);
             assertThat(client.error()).hasMessageContaining("Nothing was saved");
         }
@@ -126,7 +141,8 @@ Client client = store("SELECT x, -x FROM t", target, new QueryOptions(false, tru
     void writersThatWaitForReplicasHoldNoCoreAndAreNotGivenUp() {
         trial.cluster.storage().misbehave(0, 8 * SECOND);
         Table target = table(List.of(0), 4);
-        Client writer = trial.start("SELECT x, -x FROM t", Scenario.into(target, new QueryOptions(false, false, 0, Duration.ofSeconds(2))));
+        Client writer = trial.start(
+                "SELECT x, -x FROM t", Scenario.into(target, new QueryOptions(false, false, 0, Duration.ofSeconds(2))));
         trial.cluster.runUntil(() -> false, 500 * MILLISECOND);
         Client reader = trial.start("SELECT count(*) FROM t WHERE x % 2 = 0", QueryOptions.DEFAULT);
         assertThat(trial.cluster.runUntil(reader::isFinal, 200 * MILLISECOND)).isTrue();
@@ -149,6 +165,8 @@ Client client = store("SELECT x, -x FROM t", target, new QueryOptions(false, tru
         assertThat(client.error()).isNull();
         assertThat(client.rows()).isEmpty();
         assertThat(Scenario.bag(trial.cluster.storage().rowsOf(target, client.written())))
-                .isEqualTo(Scenario.bag(LongStream.range(0, ROWS).mapToObj(x -> List.<Object>of(x, -x)).toList()));
+                .isEqualTo(Scenario.bag(LongStream.range(0, ROWS)
+                        .mapToObj(x -> List.<Object>of(x, -x))
+                        .toList()));
     }
 }

@@ -31,7 +31,7 @@ public final class Operators {
                 seal.isPresent() ? sealedWindow(step, budget, out) : taking(new Windowing(step, budget, out));
             case Operation.Best(var step) -> taking(new BestSoFar(step.keys(), out));
             case Operation.Tile tiles -> taking(new Tiling(tiles, out));
-case Operation.Barrier _ -> taking(new Barrier(budget, out));
+            case Operation.Barrier _ -> taking(new Barrier(budget, out));
             case Operation.Join(var step, var _) -> {
                 HashJoin join = new HashJoin(step, budget, out);
                 yield taking(join.left(), join.right());

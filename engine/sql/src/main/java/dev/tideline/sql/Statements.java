@@ -168,14 +168,14 @@ public final class Statements {
             tokens.accept("verbose");
         }
         Statement subject = statement();
-boolean stores = subject instanceof Statement.Insert || subject instanceof Statement.CreateTableAs;
-if (!(subject instanceof Statement.Query) && !stores) {
- throw SqlException.notSupported("EXPLAIN of anything but a query, INSERT or CREATE TABLE AS");
-}
-if (stores && analyze) {
- throw SqlException.notSupported("EXPLAIN ANALYZE of a statement that writes");
-}
-return new Statement.Explain(subject, json, analyze);
+        boolean stores = subject instanceof Statement.Insert || subject instanceof Statement.CreateTableAs;
+        if (!(subject instanceof Statement.Query) && !stores) {
+            throw SqlException.notSupported("EXPLAIN of anything but a query, INSERT or CREATE TABLE AS");
+        }
+        if (stores && analyze) {
+            throw SqlException.notSupported("EXPLAIN ANALYZE of a statement that writes");
+        }
+        return new Statement.Explain(subject, json, analyze);
     }
 
     private Statement set() {

@@ -1,12 +1,11 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.columns.table.Segment;
-
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.protocol.Counts;
@@ -122,8 +121,8 @@ final class Execution {
             checkCancelled();
             Batch batch = running.next().orElse(null);
             if (batch == null) {
-rowCount += running.written().stream().mapToLong(Segment::rows).sum();
-end("final", null);
+                rowCount += running.written().stream().mapToLong(Segment::rows).sum();
+                end("final", null);
             } else {
                 firstRowMillis = rowCount == 0 ? elapsedMillis() : firstRowMillis;
                 rowCount += batch.size();

@@ -1,12 +1,11 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.columns.table.Table;
-
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Plan;
@@ -68,8 +67,11 @@ public final class Gateway implements Database {
         @Override
         public Signature describe(Request request, Caller caller) {
             if (request.statement() instanceof Statement.Explain explain) {
-                Statement subject = explain.subject() instanceof Statement.CreateTableAs create ? create.query() : explain.subject();
-return new Signature(describe(request.part(subject), caller).parameterTypes(), Optional.of(PLAN_COLUMNS));
+                Statement subject = explain.subject() instanceof Statement.CreateTableAs create
+                        ? create.query()
+                        : explain.subject();
+                return new Signature(
+                        describe(request.part(subject), caller).parameterTypes(), Optional.of(PLAN_COLUMNS));
             }
             try (StatementSnapshot view = snapshots.next(caller)) {
                 if (request.statement() instanceof Statement.Insert insert) {
@@ -140,12 +142,12 @@ return new Signature(describe(request.part(subject), caller).parameterTypes(), O
 
     private Rows explain(Statement.Explain explain, Request request, StatementSnapshot view, Caller caller) {
         Plan planned = switch (explain.subject()) {
- case Statement.Insert insert -> planner.plan(insert, view.context(request));
- case Statement.CreateTableAs create -> planner.plan(create.query(), view.context(request));
- default -> planner.plan((Statement.Query) explain.subject(), view.context(request));
-};
-Optional<Table> target = writes.targetOf(explain.subject(), planned, view);
-Plan plan = queries.filledIn(planned, view, caller);
+            case Statement.Insert insert -> planner.plan(insert, view.context(request));
+            case Statement.CreateTableAs create -> planner.plan(create.query(), view.context(request));
+            default -> planner.plan((Statement.Query) explain.subject(), view.context(request));
+        };
+        Optional<Table> target = writes.targetOf(explain.subject(), planned, view);
+        Plan plan = queries.filledIn(planned, view, caller);
         Function<Plan, Certificate> certifier = each -> {
             caller.interruption().check();
             return queries.certify(each, view, caller);
@@ -157,9 +159,17 @@ Plan plan = queries.filledIn(planned, view, caller);
         return Rows.of(PLAN_COLUMNS, lines.stream().map(List::of).toList());
     }
 
-    private Explain unrun(Certificate certificate, Optional<Table> target, List<String> hints, StatementSnapshot view, Caller caller) {
+    private Explain unrun(
+            Certificate certificate,
+            Optional<Table> target,
+            List<String> hints,
+            StatementSnapshot view,
+            Caller caller) {
         return new Explain(
-                certificate, Optional.of(queries.place(certificate, target, view, caller)), hints, _ -> Optional.empty());
+                certificate,
+                Optional.of(queries.place(certificate, target, view, caller)),
+                hints,
+                _ -> Optional.empty());
     }
 
     private static List<String> analyze(Execution execution, List<String> hints, boolean json) {

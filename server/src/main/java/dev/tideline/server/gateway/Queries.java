@@ -1,8 +1,6 @@
 package dev.tideline.server.gateway;
 
 import dev.tideline.columns.table.Table;
-import java.util.Optional;
-
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.plan.Plan;
@@ -18,6 +16,7 @@ import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Settings;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.SystemTables;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Takes plans through the rewriter and the certifier to the engine. */
@@ -46,17 +45,20 @@ final class Queries {
     }
 
     PhysicalPlan place(Certificate certificate, Optional<Table> target, StatementSnapshot view, Caller caller) {
-return engine.plan(certificate, view.taken(), options(caller.settings(), false, target.map(table -> new QueryOptions.Target(table, 0))));
+        return engine.plan(
+                certificate,
+                view.taken(),
+                options(caller.settings(), false, target.map(table -> new QueryOptions.Target(table, 0))));
     }
 
     /** The execution takes over the view, and closes it however the query ends. */
     Execution start(String text, Supplier<Plan> planning, StatementSnapshot view, Caller caller) {
         return start(text, planning, view, caller, false, Optional.empty());
-}
+    }
 
-/** Like {@link #start}, but workers may store the rows themselves, and then give none. */
-Execution startInto(Table table, String text, Plan plan, StatementSnapshot view, Caller caller) {
-return start(text, () -> plan, view, caller, false, Optional.of(table));
+    /** Like {@link #start}, but workers may store the rows themselves, and then give none. */
+    Execution startInto(Table table, String text, Plan plan, StatementSnapshot view, Caller caller) {
+        return start(text, () -> plan, view, caller, false, Optional.of(table));
     }
 
     /** Like {@link #start}, with figures for each step. */
@@ -65,10 +67,16 @@ return start(text, () -> plan, view, caller, false, Optional.of(table));
     }
 
     private static QueryOptions options(Settings settings, boolean measured, Optional<QueryOptions.Target> target) {
-return new QueryOptions(settings.allBarriers(), settings.hedging(), settings.taskFailureRate(), settings.partitionDeadline(), measured, target);
-}
+        return new QueryOptions(
+                settings.allBarriers(),
+                settings.hedging(),
+                settings.taskFailureRate(),
+                settings.partitionDeadline(),
+                measured,
+                target);
+    }
 
-private Certificate certify(Plan plan, StatementSnapshot view, Caller caller, boolean measured) {
+    private Certificate certify(Plan plan, StatementSnapshot view, Caller caller, boolean measured) {
         Plan rewritten = Rewriter.rewrite(filledIn(plan, view, caller), view.taken());
         PlanSize.check(rewritten);
         return Certifier.certify(
@@ -78,15 +86,24 @@ private Certificate certify(Plan plan, StatementSnapshot view, Caller caller, bo
     }
 
     private Execution start(
-            String text, Supplier<Plan> planning, StatementSnapshot view, Caller caller, boolean measured, Optional<Table> into) {
+            String text,
+            Supplier<Plan> planning,
+            StatementSnapshot view,
+            Caller caller,
+            boolean measured,
+            Optional<Table> into) {
         Execution execution = new Execution(text, caller, view, log, queue);
         try {
             Plan plan = planning.get();
             Certificate certificate = certify(plan, view, caller, measured);
-            
+
             execution.awaitTurn(QuerySize.of(certificate.plan(), view.taken()));
-            QueryOptions options = options(caller.settings(), measured, into.map(table -> new QueryOptions.Target(table, view.changes().openUpload())));
-execution.follow(
+            QueryOptions options = options(
+                    caller.settings(),
+                    measured,
+                    into.map(table ->
+                            new QueryOptions.Target(table, view.changes().openUpload())));
+            execution.follow(
                     plan.columns(),
                     certificate,
                     idle.watch(engine.start(execution.id(), certificate, view.taken(), options)));

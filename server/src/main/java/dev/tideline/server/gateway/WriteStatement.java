@@ -1,17 +1,16 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.columns.table.Segment;
-import java.util.List;
-
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Transaction;
 import dev.tideline.storage.Write;
 import dev.tideline.storage.WriteSet;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -24,7 +23,7 @@ import java.util.function.Consumer;
 record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier alone, Caller caller) {
     interface Source {
         /** Returns the segments of any rows that workers have stored instead. */
-List<Segment> writeTo(Consumer<Batch> out) throws IOException;
+        List<Segment> writeTo(Consumer<Batch> out) throws IOException;
     }
 
     /** Whether the transaction's load id has been committed already, so that the statement has nothing to do. */
@@ -47,10 +46,11 @@ List<Segment> writeTo(Consumer<Batch> out) throws IOException;
         Write write = changes.write(table);
         long before = write.rows();
         List<Segment> stored = rows.writeTo(write::add);
-if (!stored.isEmpty()) {
- changes.append(table.table(), stored);
-}
-long added = write.rows() - before + stored.stream().mapToLong(Segment::rows).sum();
+        if (!stored.isEmpty()) {
+            changes.append(table.table(), stored);
+        }
+        long added =
+                write.rows() - before + stored.stream().mapToLong(Segment::rows).sum();
         if (!alone.getAsBoolean()) {
             changes.spillIfMemoryIsFull();
             return added;

@@ -1,7 +1,5 @@
 package dev.tideline.server.gateway;
 
-import java.util.Optional;
-
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.catalog.Catalog;
@@ -41,6 +39,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /** The statements that change something. Each adds to its transaction. */
@@ -79,15 +78,17 @@ final class Writes {
     }
 
     /** For EXPLAIN: the table in which a statement would store this plan's rows. It changes nothing. */
-Optional<Table> targetOf(Statement statement, Plan plan, StatementSnapshot view) {
- if (statement instanceof Statement.CreateTableAs create) {
-   Command.CreateTable made = definition(create, plan);
-   return Optional.of(new Table(0, made.name(), made.columns(), made.partitionKey(), made.partitions()));
- }
- return statement instanceof Statement.Insert insert ? Optional.of(target(insert.table(), view.state()).table()) : Optional.empty();
-}
+    Optional<Table> targetOf(Statement statement, Plan plan, StatementSnapshot view) {
+        if (statement instanceof Statement.CreateTableAs create) {
+            Command.CreateTable made = definition(create, plan);
+            return Optional.of(new Table(0, made.name(), made.columns(), made.partitionKey(), made.partitions()));
+        }
+        return statement instanceof Statement.Insert insert
+                ? Optional.of(target(insert.table(), view.state()).table())
+                : Optional.empty();
+    }
 
-private String run(Request request, WriteStatement write) throws IOException {
+    private String run(Request request, WriteStatement write) throws IOException {
         return switch (request.statement()) {
             case Statement.CreateTable create -> createTable(create, write);
             case Statement.CreateTableAs create -> createTableAs(create, request, write);
@@ -214,11 +215,15 @@ private String run(Request request, WriteStatement write) throws IOException {
     }
 
     private Command.CreateTable definition(Statement.CreateTableAs create, Plan plan) {
-List<Column> columns = plan.columns().stream().map(Column::orNull).toList(); if (new HashSet<>(columns.stream().map(Column::name).toList()).size() < columns.size()) { throw new SqlException(SqlState.DUPLICATE_COLUMN, "the query has two columns of the same name"); } List<Integer> key = ColumnLists.positions(create.partitionKey(), columns, create.name());
-return definition(create.name(), columns, key, create.partitions());
-}
+        List<Column> columns = plan.columns().stream().map(Column::orNull).toList();
+        if (new HashSet<>(columns.stream().map(Column::name).toList()).size() < columns.size()) {
+            throw new SqlException(SqlState.DUPLICATE_COLUMN, "the query has two columns of the same name");
+        }
+        List<Integer> key = ColumnLists.positions(create.partitionKey(), columns, create.name());
+        return definition(create.name(), columns, key, create.partitions());
+    }
 
-private Command.CreateTable definition(String name, List<Column> columns, List<Integer> key, int partitions) {
+    private Command.CreateTable definition(String name, List<Column> columns, List<Integer> key, int partitions) {
         checkUnreserved(name);
         if (name.contains(".")) {
             throw SqlException.notSupported("A table outside the schema public, or with a dot in its name,");
@@ -246,7 +251,7 @@ private Command.CreateTable definition(String name, List<Column> columns, List<I
             InputStream data = data(mapping.given().size(), false, write);
             new RecordBatches(new RecordReader(data, copy.format()), mapping, "COPY " + table.name())
                     .readAll(copy.format().header(), out);
-return List.of();
+            return List.of();
         });
     }
 
@@ -258,9 +263,9 @@ return List.of();
         TableSnapshot target = target(name, write.view().state());
         List<Column> columns = target.table().columns();
         return write.addRows(target, out -> {
-BatchFrames.read(data(columns.size(), true, write), columns, out);
-return List.of();
-});
+            BatchFrames.read(data(columns.size(), true, write), columns, out);
+            return List.of();
+        });
     }
 
     /** The table may be gone, if the transaction that is being repeated went on to drop it. */
@@ -276,14 +281,15 @@ return List.of();
     }
 
     private long addResult(TableSnapshot target, Request request, Plan plan, WriteStatement write) throws IOException {
-return write.addRows(target, out -> {
-try (Rows rows = queries.startInto(target.table(), request.text(), plan, write.view(), write.caller()).rows()) {
+        return write.addRows(target, out -> {
+            try (Rows rows = queries.startInto(target.table(), request.text(), plan, write.view(), write.caller())
+                    .rows()) {
                 for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
                     out.accept(batch);
-}
-return rows.running().orElseThrow().query().written();
-}
-});
+                }
+                return rows.running().orElseThrow().query().written();
+            }
+        });
     }
 
     private static TableSnapshot target(String name, CatalogState state) {

@@ -1,8 +1,5 @@
 package dev.tideline.storage.cluster;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.LongStream;
-
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
@@ -11,6 +8,8 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 
 /**
  * The uploads that this node is using. Any other that the catalog lists under its name, from an

@@ -1,7 +1,6 @@
 package dev.tideline.storage.ingest;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.RowHash;
 import dev.tideline.columns.table.Table;
 
 /** Picks each row's partition. */

@@ -46,7 +46,8 @@ public final class WorkerUploads implements SegmentSink {
     private final Calls calls;
 
     /** @param threads that may wait for other nodes */
-    public WorkerUploads(Transport transport, Catalog catalog, Uploads uploads, Replicator replicator, Executor threads) {
+    public WorkerUploads(
+            Transport transport, Catalog catalog, Uploads uploads, Replicator replicator, Executor threads) {
         this.catalog = catalog;
         this.uploads = uploads;
         this.replicator = replicator;
@@ -91,7 +92,9 @@ public final class WorkerUploads implements SegmentSink {
         LongStream.Builder ids = LongStream.builder();
         for (int left = count; left > 0; left -= MOST_IDS_AT_ONCE) {
             byte[] request = REQUESTS.encode(new IdRequest(upload.id(), Math.min(left, MOST_IDS_AT_ONCE)));
-            LongStream.of(IDS.decode(calls.call(upload.owner(), request, TIMEOUT).join())).forEach(ids);
+            LongStream.of(IDS.decode(
+                            calls.call(upload.owner(), request, TIMEOUT).join()))
+                    .forEach(ids);
         }
         return ids.build().iterator();
     }

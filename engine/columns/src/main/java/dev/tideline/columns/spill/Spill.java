@@ -27,11 +27,11 @@ public final class Spill implements AutoCloseable {
 
     public Block write(Batch batch) throws IOException {
         return write(BATCHES.encode(batch));
-}
+    }
 
-/** Any bytes, which {@link #readAll} gives back. */
-public Block write(byte[] bytes) throws IOException {
-return new Block(append(bytes), bytes.length, checksum(bytes));
+    /** Any bytes, which {@link #readAll} gives back. */
+    public Block write(byte[] bytes) throws IOException {
+        return new Block(append(bytes), bytes.length, checksum(bytes));
     }
 
     /** A block for each batch, with one call to the disk. */

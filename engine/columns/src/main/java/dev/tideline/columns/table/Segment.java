@@ -18,7 +18,7 @@ public record Segment(
         List<Integer> replicas) {
     public static final int MOST_ROWS = 1 << 20;
 
-public Segment withReplicas(List<Integer> changed) {
+    public Segment withReplicas(List<Integer> changed) {
         return new Segment(id, checksum, partition, rows, bytes, statistics, changed);
     }
 }

@@ -1,9 +1,8 @@
 package dev.tideline.columns.table;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.RowHash;
-
 import dev.tideline.columns.Column;
+import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Type;
 import java.util.List;
 

@@ -1,6 +1,5 @@
 package dev.tideline.columns.table;
 
-
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.tideline.columns.Batch;

@@ -86,8 +86,10 @@ public final class GatewayOperators {
                 node.inputs().forEach(input -> connect(input, out.through(each)));
             }
             case Operation.Write _ -> workers.write(node);
-case Operation.Barrier held when !node.origin().thoughtSmall().isEmpty() -> connectStateful(node, out, (budget, sink) -> Operators.of(held, budget, sink));
-case Operation.Filter _, Operation.Project _, Operation.Barrier _ -> {
+            case Operation.Barrier held
+            when !node.origin().thoughtSmall().isEmpty() ->
+                connectStateful(node, out, (budget, sink) -> Operators.of(held, budget, sink));
+            case Operation.Filter _, Operation.Project _, Operation.Barrier _ -> {
                 Operator operator = Operators.of((Operation.Local) node.operation(), query.budget(), out.sink());
                 connect(node.input(), out.through(operator.input(0)));
             }

@@ -28,10 +28,10 @@ public final class Replanning {
     /** What the earlier runs of a query have learnt, and sent. */
     public record Past(LargeSteps large, SentRows sent, int lostSpills, int crowdings) {
         public boolean hasSentRows() {
-return sent.count() > 0;
-}
+            return sent.count() > 0;
+        }
 
-public static Past none() {
+        public static Past none() {
             return new Past(LargeSteps.NONE, new SentRows(), 0, 0);
         }
     }

@@ -24,9 +24,9 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
         PlanFragment source = fragment.source();
         Operation.Scan scan = (Operation.Scan) source.operation();
         if (scan.cut() instanceof Operation.Scan.Stretches(long mostRows)) {
-return joined(rowRanges(source.id(), scan), mostRows);
-}
-if (!(scan.cut() instanceof Operation.Scan.WholePartitions)) {
+            return joined(rowRanges(source.id(), scan), mostRows);
+        }
+        if (!(scan.cut() instanceof Operation.Scan.WholePartitions)) {
             return rowRanges(source.id(), scan);
         }
         List<PlanFragment> scans = fragment.subtree().stream()
@@ -42,10 +42,10 @@ if (!(scan.cut() instanceof Operation.Scan.WholePartitions)) {
 
     /** For a recursion's edges. Row ranges of one partition on the same nodes make one split, and share its found rows. */
     List<Split> sites(PlanFragment fragment, long mostRows) {
-return joined(of(fragment), mostRows);
-}
+        return joined(of(fragment), mostRows);
+    }
 
-private static List<Split> joined(List<Split> rowRanges, long mostRows) {
+    private static List<Split> joined(List<Split> rowRanges, long mostRows) {
         record Home(int partition, List<Integer> replicas) {}
         Map<Home, SplitData.Scan> open = new HashMap<>();
         List<Split> sites = new ArrayList<>();

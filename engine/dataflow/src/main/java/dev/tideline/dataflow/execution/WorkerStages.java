@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.execution;
 
-import dev.tideline.dataflow.gateway.WrittenSegments;
-
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.gateway.Delivery;
 import dev.tideline.dataflow.gateway.GatewayRows;
@@ -14,6 +12,7 @@ import dev.tideline.dataflow.gateway.Shuffle;
 import dev.tideline.dataflow.gateway.Side;
 import dev.tideline.dataflow.gateway.Stage;
 import dev.tideline.dataflow.gateway.Turns;
+import dev.tideline.dataflow.gateway.WrittenSegments;
 import dev.tideline.dataflow.measure.Analysis;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.seal.Seal;
@@ -78,15 +77,15 @@ final class WorkerStages {
     }
 
     /** The stages beneath a write, which ends the query once they all have. */
-void write(PhysicalNode node) {
- long upload = query.options().target().orElseThrow().upload();
- OutputSpec.Route route = new OutputSpec.Route.Store(upload, (Operation.Write) node.operation());
- List<Pipeline> pipelines = pipelines(node.input());
- WrittenSegments written = new WrittenSegments(query, pipelines.size());
- stages(pipelines, new OutputSpec(OutputForm.Rows.ALL, route), false, _ -> written);
-}
+    void write(PhysicalNode node) {
+        long upload = query.options().target().orElseThrow().upload();
+        OutputSpec.Route route = new OutputSpec.Route.Store(upload, (Operation.Write) node.operation());
+        List<Pipeline> pipelines = pipelines(node.input());
+        WrittenSegments written = new WrittenSegments(query, pipelines.size());
+        stages(pipelines, new OutputSpec(OutputForm.Rows.ALL, route), false, _ -> written);
+    }
 
-Seal seal(PhysicalNode node) {
+    Seal seal(PhysicalNode node) {
         return SealFactory.of(
                 (Operation.Sealable) node.operation(),
                 ScanProgress.scansOf(node).stream().map(tables::scanned).toList());

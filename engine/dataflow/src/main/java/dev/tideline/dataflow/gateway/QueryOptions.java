@@ -1,9 +1,8 @@
 package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.table.Table;
-import java.util.Optional;
-
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * A session's settings for one query.
@@ -13,18 +12,28 @@ import java.time.Duration;
  * @param target where workers may store the rows, if they are many
  */
 public record QueryOptions(
-        boolean allBarriers, boolean hedging, double taskFailureRate, Duration partitionDeadline, boolean measured, Optional<Target> target) {
+        boolean allBarriers,
+        boolean hedging,
+        double taskFailureRate,
+        Duration partitionDeadline,
+        boolean measured,
+        Optional<Target> target) {
 
-/** A table whose columns the rows have, and the open upload under which to store them. */
-public record Target(Table table, long upload) {}
+    /** A table whose columns the rows have, and the open upload under which to store them. */
+    public record Target(Table table, long upload) {}
 
     public static final QueryOptions DEFAULT = new QueryOptions(false, true, 0, Duration.ofSeconds(30));
 
-    public QueryOptions(boolean allBarriers, boolean hedging, double taskFailureRate, Duration partitionDeadline, boolean measured) {
-this(allBarriers, hedging, taskFailureRate, partitionDeadline, measured, Optional.empty());
-}
+    public QueryOptions(
+            boolean allBarriers,
+            boolean hedging,
+            double taskFailureRate,
+            Duration partitionDeadline,
+            boolean measured) {
+        this(allBarriers, hedging, taskFailureRate, partitionDeadline, measured, Optional.empty());
+    }
 
-public QueryOptions(boolean allBarriers, boolean hedging, double taskFailureRate, Duration partitionDeadline) {
+    public QueryOptions(boolean allBarriers, boolean hedging, double taskFailureRate, Duration partitionDeadline) {
         this(allBarriers, hedging, taskFailureRate, partitionDeadline, false);
     }
 }

@@ -1,11 +1,10 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.columns.table.Segment;
-
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.measure.Analysis;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.plan.physical.PhysicalPlan;
@@ -30,7 +29,7 @@ public final class RunningQuery implements AutoCloseable {
     private final List<PassProgress> passes = new CopyOnWriteArrayList<>();
     private final Set<Tactic> tactics = new ConcurrentSkipListSet<>();
     private volatile Analysis analysis = Analysis.OFF;
-private volatile List<Segment> written = List.of();
+    private volatile List<Segment> written = List.of();
     private PhysicalPlan plan;
     private Runnable stopWork;
 
@@ -118,15 +117,15 @@ private volatile List<Segment> written = List.of();
     }
 
     /** Once it is final: the segments in which workers have stored its rows, for the caller to commit. */
-public List<Segment> written() {
- return written;
-}
+    public List<Segment> written() {
+        return written;
+    }
 
-void wrote(List<Segment> segments) {
- written = segments;
-}
+    void wrote(List<Segment> segments) {
+        written = segments;
+    }
 
-public Counts counts() {
+    public Counts counts() {
         return counts;
     }
 

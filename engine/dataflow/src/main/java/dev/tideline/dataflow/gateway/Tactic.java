@@ -17,8 +17,8 @@ public enum Tactic {
     SEAL,
     /** A recursion went to its edges. */
     LOOKUP,
-/** Workers stored the result. */
-WRITE,
+    /** Workers stored the result. */
+    WRITE,
     /** A recursion kept its rows on the workers. */
     ROUNDS,
     /** The gateway wrote to its disk. */
@@ -36,7 +36,7 @@ WRITE,
                 when exchange.to() instanceof Distribution.Hashed -> tactics.add(SHUFFLE);
                 case Operation.Join join when join.method().isCoLocated() -> tactics.add(CO_PARTITIONED_JOIN);
                 case Operation.Sealable step when step.seal().isPresent() -> tactics.add(SEAL);
-case Operation.Write _ -> tactics.add(WRITE);
+                case Operation.Write _ -> tactics.add(WRITE);
                 case Operation.Lookup _ -> tactics.add(LOOKUP);
                 case Operation.Rounds _ -> tactics.add(ROUNDS);
                 default -> {}

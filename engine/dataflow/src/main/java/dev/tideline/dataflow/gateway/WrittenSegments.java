@@ -40,10 +40,11 @@ public final class WrittenSegments implements OutputConsumer {
     public void finish() {
         if (--openStages == 0) {
             query.later(() -> {
-                query.results().wrote(segments.stream()
-                        .sorted(Comparator.comparingInt(Placed::stretch).thenComparingInt(Placed::split))
-                        .map(Placed::segment)
-                        .toList());
+                query.results()
+                        .wrote(segments.stream()
+                                .sorted(Comparator.comparingInt(Placed::stretch).thenComparingInt(Placed::split))
+                                .map(Placed::segment)
+                                .toList());
                 query.client().finish();
             });
         }

@@ -1,7 +1,6 @@
 package dev.tideline.dataflow.protocol;
 
 import dev.tideline.plan.physical.Operation;
-
 import dev.tideline.plan.physical.OutputForm;
 import java.util.List;
 
@@ -14,8 +13,8 @@ public record OutputSpec(OutputForm form, Route route) {
         /** Kept by the worker, in buckets by these columns, for reducers to fetch. */
         record Hold(List<Integer> keys) implements Route {}
 
-/** Into segments under this upload. Each split is a piece by itself, which describes them. */
-record Store(long upload, Operation.Write write) implements Route {}
+        /** Into segments under this upload. Each split is a piece by itself, which describes them. */
+        record Store(long upload, Operation.Write write) implements Route {}
     }
 
     /** Whether a split that is part of two accepted pieces does no harm. */

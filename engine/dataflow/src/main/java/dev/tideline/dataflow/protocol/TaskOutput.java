@@ -1,9 +1,8 @@
 package dev.tideline.dataflow.protocol;
 
-import dev.tideline.columns.table.Segment;
-
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.table.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.dataflow.protocol.OutputSpec;
-
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -9,6 +7,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import java.util.HashMap;
@@ -93,10 +92,17 @@ final class Reachability {
                         .formatted(table.name(), named, partitions.size() > MOST_PARTITIONS_NAMED ? " and more" : "")
                 : "A shuffle";
         if (job.output().route() instanceof OutputSpec.Route.Store store) {
- return new SqlException(SqlState.UNREACHABLE, ("%s: within %d ms no replica could both read these rows and store them in %s on three nodes (tried nodes %s). " 
- + "Nodes are unreachable or out of disk space. Nothing was saved.").formatted(subject, deadline / MILLISECOND, store.write().table().name(), nodes));
-}
-return new SqlException(
+            return new SqlException(
+                    SqlState.UNREACHABLE,
+                    ("%s: within %d ms no replica could both read these rows and store them in %s on three nodes (tried nodes %s). "
+                                    + "Nodes are unreachable or out of disk space. Nothing was saved.")
+                            .formatted(
+                                    subject,
+                                    deadline / MILLISECOND,
+                                    store.write().table().name(),
+                                    nodes));
+        }
+        return new SqlException(
                 SqlState.UNREACHABLE,
                 ("%s: no replica delivered within %d ms (tried nodes %s). "
                                 + "Rows already delivered are correct, but the result is incomplete. "

@@ -1,8 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.dataflow.write.SegmentMaker;
-import dev.tideline.dataflow.write.UnsentSegments;
-
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -18,6 +15,8 @@ import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Message.Returned.Reason;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.dataflow.write.SegmentMaker;
+import dev.tideline.dataflow.write.UnsentSegments;
 import dev.tideline.operators.scan.Scanner;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.plan.physical.OutputForm;
@@ -69,48 +68,53 @@ final class Driver {
         InjectedFailure injectedFailure =
                 InjectedFailure.draw(host, job.policy().failureRate());
         try {
-    if (job.output().route() instanceof OutputSpec.Route.Store route) {
-        write(task, route, injectedFailure, scratch);
-    } else {
-        collect(task, job, injectedFailure, scratch);
+            if (job.output().route() instanceof OutputSpec.Route.Store route) {
+                write(task, route, injectedFailure, scratch);
+            } else {
+                collect(task, job, injectedFailure, scratch);
+            }
+        } catch (InjectedFailure.Failure _) {
+            taskQueue.giveBack(task.split(), Reason.FAILED);
+        } catch (SegmentUnavailableException missing) {
+            taskQueue.lacksCopy(task.split(), missing.getMessage());
+        }
     }
-} catch (InjectedFailure.Failure _) {
-    taskQueue.giveBack(task.split(), Reason.FAILED);
-} catch (SegmentUnavailableException missing) {
-    taskQueue.lacksCopy(task.split(), missing.getMessage());
-}
-}
 
-/** Nothing leaves this node until the attempt has made all its segments, so most failures leave no files. */
-private void write(Task task, OutputSpec.Route.Store route, InjectedFailure injectedFailure, MemoryBudget scratch) {
-    long mostBytes = host.sizes().memory().mostDraftBytes();
-    UnsentSegments segments = new UnsentSegments(taskQueue.budget(), mostBytes / 4);
-    try {
-        int turn = (int) (host.random() >>> 48);
-        Sink maker = new SegmentMaker(route.write(), turn, mostBytes, scratch, segments);
-        attempt(task, injectedFailure, scratch, Gauges.of(taskQueue.fragment().job(), host::nanos), maker);
-        maker.finish();
-    } catch (SpillLostException _) {
-        segments.close();
-        taskQueue.giveBack(task.split(), Reason.FAILED);
-        return;
-    } catch (RuntimeException failure) {
-        segments.close();
-        throw failure;
+    /** Nothing leaves this node until the attempt has made all its segments, so most failures leave no files. */
+    private void write(Task task, OutputSpec.Route.Store route, InjectedFailure injectedFailure, MemoryBudget scratch) {
+        long mostBytes = host.sizes().memory().mostDraftBytes();
+        UnsentSegments segments = new UnsentSegments(taskQueue.budget(), mostBytes / 4);
+        try {
+            int turn = (int) (host.random() >>> 48);
+            Sink maker = new SegmentMaker(route.write(), turn, mostBytes, scratch, segments);
+            attempt(
+                    task,
+                    injectedFailure,
+                    scratch,
+                    Gauges.of(taskQueue.fragment().job(), host::nanos),
+                    maker);
+            maker.finish();
+        } catch (SpillLostException _) {
+            segments.close();
+            taskQueue.giveBack(task.split(), Reason.FAILED);
+            return;
+        } catch (RuntimeException failure) {
+            segments.close();
+            throw failure;
+        }
+        if (injectedFailure == InjectedFailure.AFTER_DELIVERY) {
+            taskQueue.giveBack(task.split(), Reason.FAILED);
+        }
+        taskQueue.store(task.split(), route, segments);
     }
-    if (injectedFailure == InjectedFailure.AFTER_DELIVERY) {
-        taskQueue.giveBack(task.split(), Reason.FAILED);
-    }
-    taskQueue.store(task.split(), route, segments);
-}
 
-private void collect(Task task, Job job, InjectedFailure injectedFailure, MemoryBudget scratch) {
-try (AttemptOutput result =
+    private void collect(Task task, Job job, InjectedFailure injectedFailure, MemoryBudget scratch) {
+        try (AttemptOutput result =
                 new AttemptOutput(job, taskQueue.shuffleStore(), scratch, Gauges.of(job, host::nanos), host.sizes())) {
             try {
                 if (!attempt(task, injectedFailure, scratch, result.gauges(), Sink.of(result::add, () -> {}))) {
-result.close();
-}
+                    result.close();
+                }
             } catch (SpillLostException _) {
                 // A loss after this point would be a draft's, and so is the whole job's.
                 taskQueue.giveBack(task.split(), Reason.FAILED);
@@ -127,8 +131,8 @@ result.close();
             } else {
                 first = first == null ? newDraft() : first;
                 first.add(task.split(), result);
-}
-}
+            }
+        }
     }
 
     /** Delivers the drafts that are due, given the task that comes next, if any. */
@@ -166,25 +170,27 @@ result.close();
                                 || outputBuffer.rows() >= MOST_SENT_ROWS
                                 || early && outputBuffer.rows() > 0 && age >= earlyInterval;
                     case OutputSpec.Route.Store _ -> true;
-case OutputSpec.Route.Hold _ ->
+                    case OutputSpec.Route.Hold _ ->
                         age > Math.clamp(taskQueue.ageNanos() / 8, OLDEST_DRAFT, OLDEST_HELD_DRAFT)
                                 || outputBuffer.rows() >= MOST_HELD_ROWS;
                 };
     }
 
     /** Finishes the sink after each slice. Returns false if a roll call has cut the attempt short. */
-private boolean attempt(Task task, InjectedFailure injectedFailure, MemoryBudget scratch, Gauges gauges, Sink result) {
+    private boolean attempt(
+            Task task, InjectedFailure injectedFailure, MemoryBudget scratch, Gauges gauges, Sink result) {
         injectedFailure.failAt(InjectedFailure.BEFORE_READING);
         // Earlier splits' rows have been merged into groups, which keep none of the scanned arrays.
         if (scanner != null && taskQueue.fragment().job().output().form() instanceof OutputForm.Partials) {
             scanner.recycle();
         }
-        
+
         Sink out = Sink.of(
                 batch -> {
                     result.accept(batch);
-injectedFailure.failAt(InjectedFailure.MIDWAY);
-}, result::finish);
+                    injectedFailure.failAt(InjectedFailure.MIDWAY);
+                },
+                result::finish);
         Fragment fragment = taskQueue.fragment();
         if (task.work() instanceof SplitData.Scan scan && !scan.partners().isEmpty()) {
             fragment = fragment.with(scan.partners(), scratch);
@@ -199,11 +205,11 @@ injectedFailure.failAt(InjectedFailure.MIDWAY);
                         .run(gauges.leaving(out));
             }
             if (taskQueue.isRollCall()) {
-return false;
-}
+                return false;
+            }
         }
         injectedFailure.failAt(InjectedFailure.BEFORE_DELIVERY);
-return true;
+        return true;
     }
 
     /** Reads an attempt's morsels. */

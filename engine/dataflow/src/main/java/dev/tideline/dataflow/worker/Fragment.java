@@ -67,7 +67,8 @@ final class Fragment {
                     Operation.Partners _,
                     Operation.Union _,
                     Operation.Filter _,
-                    Operation.Project _, Operation.Tile _,
+                    Operation.Project _,
+                    Operation.Tile _,
                     Operation.Best _ -> false;
             default -> true;
         });

@@ -1,16 +1,12 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.columns.segment.SegmentSink;
-import dev.tideline.dataflow.protocol.Readings;
-import dev.tideline.dataflow.write.UnsentSegments;
-import dev.tideline.dataflow.write.WriteBehind;
-
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.host.Host;
@@ -20,10 +16,13 @@ import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Message.Returned.Reason;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.protocol.Readings;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.shuffle.FetchRequests;
 import dev.tideline.dataflow.shuffle.ShuffleStore;
+import dev.tideline.dataflow.write.UnsentSegments;
+import dev.tideline.dataflow.write.WriteBehind;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +42,7 @@ final class TaskQueue {
     private final MemoryBudget budget;
     private final ShuffleStore shuffleStore;
     private final Fetches fetches;
-private final WriteBehind writeBehind;
+    private final WriteBehind writeBehind;
     private final Runnable whenDropped;
     private final long startedAt;
 
@@ -69,7 +68,8 @@ private final WriteBehind writeBehind;
             FetchRequests requests,
             JobId id,
             byte[] definition,
-            SegmentSource segments, SegmentSink sink,
+            SegmentSource segments,
+            SegmentSink sink,
             MemoryBudget budget,
             ShuffleStore shuffleStore,
             Runnable whenDropped) {
@@ -82,7 +82,7 @@ private final WriteBehind writeBehind;
         this.budget = budget;
         this.shuffleStore = shuffleStore;
         this.writeBehind = new WriteBehind(host, sink, budget);
-this.fetches = new Fetches(requests, id, this);
+        this.fetches = new Fetches(requests, id, this);
         this.startedAt = host.nanos();
         this.idleSince = startedAt;
         this.nextPieceId = new AtomicLong(host.random() >>> 1);
@@ -214,18 +214,21 @@ this.fetches = new Fetches(requests, id, this);
     }
 
     /** A node that cannot store a split's rows may only be cut off from the others, so the scheduler tries another. */
-void store(int split, OutputSpec.Route.Store route, UnsentSegments segments) {
-    writeBehind.store(route, segments,
-        written -> post.reply(new Message.Delivered(id, new TaskOutput(new int[] {split}, written, Readings.NONE))),
-        failure -> {
-            if (!stopped) {
-                LOG.info("{} must be written by another node: {}", id.query(), failure.getMessage());
-                giveBack(split, Reason.NO_COPY);
-            }
-        });
-}
+    void store(int split, OutputSpec.Route.Store route, UnsentSegments segments) {
+        writeBehind.store(
+                route,
+                segments,
+                written -> post.reply(
+                        new Message.Delivered(id, new TaskOutput(new int[] {split}, written, Readings.NONE))),
+                failure -> {
+                    if (!stopped) {
+                        LOG.info("{} must be written by another node: {}", id.query(), failure.getMessage());
+                        giveBack(split, Reason.NO_COPY);
+                    }
+                });
+    }
 
-private synchronized void countSent(long bytes) {
+    private synchronized void countSent(long bytes) {
         bytesSinceAsked += bytes;
         if (bytesSinceAsked > host.sizes().mostBytesUnasked() && !queue.isEmpty()) {
             post.reply(new Message.Returned(
@@ -264,10 +267,10 @@ private synchronized void countSent(long bytes) {
                     return;
                 }
                 if (writeBehind.awaited() instanceof CompletableFuture<?> stored) {
- stored.thenRun(() -> host.compute(() -> step(driver)));
- return;
-}
-if (!driver.grant().isGranted(isLarge(peek()))) {
+                    stored.thenRun(() -> host.compute(() -> step(driver)));
+                    return;
+                }
+                if (!driver.grant().isGranted(isLarge(peek()))) {
                     // Finished splits should not wait with it, nor hold memory meanwhile.
                     driver.deliverDue(null);
                     driver.grant().whenGranted(() -> host.compute(() -> step(driver)));

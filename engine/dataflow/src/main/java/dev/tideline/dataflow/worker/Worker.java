@@ -1,10 +1,9 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.columns.segment.SegmentSink;
-
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
@@ -41,17 +40,21 @@ public final class Worker {
     private final Outbox post;
     private final JobRegistry jobRegistry;
     private final SegmentSource segments;
-private final SegmentSink sink;
+    private final SegmentSink sink;
     private final MemoryBudget nodeBudget;
     private final Consumer<QueryId> whenAbandoned;
     private final Map<QueryId, Visit> visits = new LinkedHashMap<>();
 
     public Worker(
-            JobRegistry jobRegistry, SegmentSource segments, SegmentSink sink, MemoryBudget nodeBudget, Consumer<QueryId> whenAbandoned) {
+            JobRegistry jobRegistry,
+            SegmentSource segments,
+            SegmentSink sink,
+            MemoryBudget nodeBudget,
+            Consumer<QueryId> whenAbandoned) {
         this.post = jobRegistry.post();
         this.jobRegistry = jobRegistry;
         this.segments = segments;
-this.sink = sink;
+        this.sink = sink;
         this.nodeBudget = nodeBudget;
         this.whenAbandoned = whenAbandoned;
     }
@@ -128,7 +131,9 @@ this.sink = sink;
             assignment = new TaskQueue(
                     jobRegistry.fetchRequests(),
                     job,
-                    definition, segments, sink,
+                    definition,
+                    segments,
+                    sink,
                     visit.budget.givingWay(),
                     visit.shuffleStore,
                     this::makeRoom);

@@ -86,12 +86,16 @@ public final class SegmentMaker implements Sink {
                 .toList();
         Plan.Sort sort = new Plan.Sort(new Plan.RemoteSource(0, tiles.columns()), keys, Plan.Sort.ALL);
         MemoryBudget own = budget.child();
-        return new Sorter(sort, own, Sink.of(
-                sorted -> {
-                    long[] numbers = ((LongVector) sorted.column(tile)).values();
-                    addRuns(new Batch(sorted.size(), sorted.columns().subList(0, tile)), row -> (int) (numbers[row] % tiles.stretches()));
-                },
-                own::close));
+        return new Sorter(
+                sort,
+                own,
+                Sink.of(
+                        sorted -> {
+                            long[] numbers = ((LongVector) sorted.column(tile)).values();
+                            addRuns(new Batch(sorted.size(), sorted.columns().subList(0, tile)), row ->
+                                    (int) (numbers[row] % tiles.stretches()));
+                        },
+                        own::close));
     }
 
     private void addRuns(Batch batch, IntUnaryOperator stretchOf) {

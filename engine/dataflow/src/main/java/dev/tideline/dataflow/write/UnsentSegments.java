@@ -3,13 +3,12 @@ package dev.tideline.dataflow.write;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.segment.EncodedSegment;
+import dev.tideline.columns.segment.SegmentSink.NewSegment;
 import dev.tideline.columns.spill.Spill;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-
-import dev.tideline.columns.segment.SegmentSink.NewSegment;
 
 /**
  * One attempt's encoded segments, until other nodes have them. A task never waits for a replica, so those for which
@@ -60,7 +59,12 @@ public final class UnsentSegments implements AutoCloseable {
         List<NewSegment> parcel = new ArrayList<>();
         for (long bytes = 0; bytes < Math.min(PARCEL_BYTES, mostBytes) && !unsent.isEmpty(); ) {
             Unsent next = unsent.remove();
-            parcel.add(next.block() == null ? next.segment() : withBytes(next.segment(), spill.readAll(List.of(next.block())).getFirst()));
+            parcel.add(
+                    next.block() == null
+                            ? next.segment()
+                            : withBytes(
+                                    next.segment(),
+                                    spill.readAll(List.of(next.block())).getFirst()));
             bytes += parcel.getLast().file().bytes().length;
         }
         return parcel;
@@ -73,6 +77,9 @@ public final class UnsentSegments implements AutoCloseable {
 
     private static NewSegment withBytes(NewSegment segment, byte[] bytes) {
         EncodedSegment file = segment.file();
-        return new NewSegment(segment.partition(), segment.stretch(), new EncodedSegment(bytes, file.checksum(), file.rows(), file.statistics()));
+        return new NewSegment(
+                segment.partition(),
+                segment.stretch(),
+                new EncodedSegment(bytes, file.checksum(), file.rows(), file.statistics()));
     }
 }

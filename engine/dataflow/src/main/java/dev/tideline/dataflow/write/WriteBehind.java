@@ -10,10 +10,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-
-import java.util.concurrent.CancellationException;
 
 /**
  * Stores the segments of one job's finished attempts while the cores go on to the next splits. It holds no thread
@@ -38,7 +37,10 @@ public final class WriteBehind {
 
     /** Takes the segments over. Exactly one of the two is called, on any thread, before this counts as idle. */
     public void store(
-            OutputSpec.Route.Store route, UnsentSegments segments, Consumer<TaskOutput.Written> whenStored, Consumer<Throwable> whenFailed) {
+            OutputSpec.Route.Store route,
+            UnsentSegments segments,
+            Consumer<TaskOutput.Written> whenStored,
+            Consumer<Throwable> whenFailed) {
         CompletableFuture<Void> over = new CompletableFuture<>();
         synchronized (this) {
             pending.add(over);
@@ -80,7 +82,8 @@ public final class WriteBehind {
         return CompletableFuture.supplyAsync(() -> nextParcel(segments), host::read)
                 .thenCompose(parcel -> sink.store(destination, parcel).thenAccept(shipped -> {
                     for (int index = 0; index < parcel.size(); index++) {
-                        int stretch = write.tiles().isPresent() ? parcel.get(index).stretch() : 0;
+                        int stretch =
+                                write.tiles().isPresent() ? parcel.get(index).stretch() : 0;
                         stored.add(new TaskOutput.Written.Stored(stretch, shipped.get(index)));
                     }
                 }))

@@ -1,10 +1,8 @@
 package dev.tideline.dataflow.simulation;
 
-import dev.tideline.columns.table.Segment;
-import dev.tideline.dataflow.gateway.Tactic;
-
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.RunningQuery;
@@ -50,12 +48,10 @@ public final class Client {
     }
 
     public List<Segment> written() {
-return query.written();
-}
+        return query.written();
+    }
 
-
-
-public Counts counts() {
+    public Counts counts() {
         return query.counts();
     }
 

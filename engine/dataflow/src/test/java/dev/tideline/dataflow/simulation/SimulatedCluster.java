@@ -29,7 +29,7 @@ public final class SimulatedCluster {
     final Dataset dataset;
     final Snapshot snapshot;
     private final Network network;
-private final SimulatedStorage storage = new SimulatedStorage(this);
+    private final SimulatedStorage storage = new SimulatedStorage(this);
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::time).thenComparingLong(Event::order));
@@ -70,10 +70,10 @@ private final SimulatedStorage storage = new SimulatedStorage(this);
     }
 
     public SimulatedStorage storage() {
-return storage;
-}
+        return storage;
+    }
 
-public List<SimulatedNode> nodes() {
+    public List<SimulatedNode> nodes() {
         return nodes;
     }
 

@@ -29,7 +29,7 @@ public final class SimulatedNode {
     private long deafUntil;
     private int slowness = 1;
     private boolean diskLost;
-private boolean cannotStore;
+    private boolean cannotStore;
     private long busyNanos;
     private Traffic traffic = new Traffic();
 
@@ -100,11 +100,11 @@ private boolean cannotStore;
     }
 
     /** It still reads and computes, but reaches no replica. */
-public void cutOffFromReplicas() {
-cannotStore = true;
-}
+    public void cutOffFromReplicas() {
+        cannotStore = true;
+    }
 
-boolean isMute() {
+    boolean isMute() {
         return cluster.now() < muteUntil;
     }
 
@@ -135,7 +135,11 @@ boolean isMute() {
 
     private final class Process implements Host {
         final MemoryBudget budget = new MemoryBudget(cluster.memoryBytes);
-        final Engine engine = new Engine(this, this::open, (_, made) -> cluster.storage().store(this, cannotStore || isMute() || isDeaf(), made), budget);
+        final Engine engine = new Engine(
+                this,
+                this::open,
+                (_, made) -> cluster.storage().store(this, cannotStore || isMute() || isDeaf(), made),
+                budget);
         private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
         private final ArrayDeque<Runnable> due = new ArrayDeque<>();
         private int busyCores;

@@ -1,7 +1,7 @@
 package dev.tideline.dataflow.simulation;
 
-import dev.tideline.columns.table.Table;
-import java.util.stream.IntStream;
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
@@ -10,13 +10,12 @@ import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.host.Host;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import java.util.stream.IntStream;
 
 /** Stands in for the replicas of written segments. Files stay for good, so a test can tell winners from losers. */
 public final class SimulatedStorage {
@@ -41,25 +40,32 @@ public final class SimulatedStorage {
     }
 
     /** Also checks that every row is in the partition of its key. */
-public List<List<Object>> rowsOf(Table table, List<Segment> segments) {
-    List<List<Object>> rows = new ArrayList<>();
-    for (Segment segment : segments) {
-        assertThat(segment.partition()).isBetween(0, table.partitions() - 1);
-        for (Batch batch : files.get((int) segment.id()).readAll()) {
-            if (!table.partitionKey().isEmpty()) {
-                assertThat(table.partitionsOf(batch)).containsOnly(segment.partition());
+    public List<List<Object>> rowsOf(Table table, List<Segment> segments) {
+        List<List<Object>> rows = new ArrayList<>();
+        for (Segment segment : segments) {
+            assertThat(segment.partition()).isBetween(0, table.partitions() - 1);
+            for (Batch batch : files.get((int) segment.id()).readAll()) {
+                if (!table.partitionKey().isEmpty()) {
+                    assertThat(table.partitionsOf(batch)).containsOnly(segment.partition());
+                }
+                IntStream.range(0, batch.size()).forEach(row -> rows.add(batch.row(row)));
             }
-            IntStream.range(0, batch.size()).forEach(row -> rows.add(batch.row(row)));
         }
+        return rows;
     }
-    return rows;
-}
 
     CompletableFuture<List<Segment>> store(Host node, boolean isCutOff, List<SegmentSink.NewSegment> made) {
         List<Segment> segments = new ArrayList<>();
         for (SegmentSink.NewSegment each : made) {
             EncodedSegment file = each.file();
-            segments.add(new Segment(files.size(), file.checksum(), each.partition(), file.rows(), file.bytes().length, file.statistics(), List.of(0, 1, 2)));
+            segments.add(new Segment(
+                    files.size(),
+                    file.checksum(),
+                    each.partition(),
+                    file.rows(),
+                    file.bytes().length,
+                    file.statistics(),
+                    List.of(0, 1, 2)));
             files.add(SegmentReader.of(file.bytes(), file.checksum()));
         }
         boolean fails = isCutOff || cluster.random.nextDouble() < failureRate;

@@ -34,10 +34,17 @@ final class OperationText {
             case Operation.RunAhead _ -> "While rounds are narrow, follow many hops here";
             case Operation.FoundRows found -> found.all() ? "All rows found so far" : "Rows found in the last round";
             case Operation.OfStep other -> StepText.of(other.step());
-            case Operation.Tile tiles -> "Cut each partition of %s into %d tiles%s".formatted(tiles.table().name(), tiles.stretches(),
- tiles.orderedBy().map(column -> " by " + tiles.table().column(column).name()).orElse(""));
-case Operation.Write write -> "Add to " + write.table().name() + " the segments";
-case Operation.Union _ -> "Union all";
+            case Operation.Tile tiles ->
+                "Cut each partition of %s into %d tiles%s"
+                        .formatted(
+                                tiles.table().name(),
+                                tiles.stretches(),
+                                tiles.orderedBy()
+                                        .map(column -> " by "
+                                                + tiles.table().column(column).name())
+                                        .orElse(""));
+            case Operation.Write write -> "Add to " + write.table().name() + " the segments";
+            case Operation.Union _ -> "Union all";
             case Operation.Barrier _ -> "Hold all rows until the last";
             case Operation.Lookup _ -> "Send the found rows to the edges";
             case Operation.Partners(var columns) -> "Found rows sent here (" + StepText.names(columns) + ")";

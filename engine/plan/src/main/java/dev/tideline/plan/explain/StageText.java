@@ -45,7 +45,10 @@ final class StageText {
     /** The stage that gives the result comes first. */
     static List<Stage> of(PhysicalPlan plan) {
         StageText text = new StageText(plan);
-        text.add(plan.root(), plan.root().operation() instanceof Operation.Write ? "commits" : "returns its rows to the client", 0);
+        text.add(
+                plan.root(),
+                plan.root().operation() instanceof Operation.Write ? "commits" : "returns its rows to the client",
+                0);
         return text.stages;
     }
 
@@ -73,11 +76,15 @@ final class StageText {
             return;
         }
         if (node.operation() instanceof Operation.Write) {
- int from = add(node.input(), "writes its rows as segments, each to three nodes", stage.number());
- stage.steps().add(new Line(depth, OperationText.of(node.operation()) + " of stage " + from, node.origin().rows()));
- return;
-}
-if (node.operation() instanceof Operation.Exchange exchange) {
+            int from = add(node.input(), "writes its rows as segments, each to three nodes", stage.number());
+            stage.steps()
+                    .add(new Line(
+                            depth,
+                            OperationText.of(node.operation()) + " of stage " + from,
+                            node.origin().rows()));
+            return;
+        }
+        if (node.operation() instanceof Operation.Exchange exchange) {
             int from = addSender(node, stage.number());
             String what = exchange.form() instanceof OutputForm.Partials
                     ? "Read the summarised rows of stage "

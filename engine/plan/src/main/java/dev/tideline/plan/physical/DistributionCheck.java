@@ -26,8 +26,9 @@ public final class DistributionCheck {
 
     private static boolean hasWhatItNeeds(PhysicalNode node) {
         List<Distribution> needs = node.requires();
-        boolean betweenPlaces =
-                node.operation() instanceof Operation.Exchange || node.operation() instanceof Operation.Lookup || node.operation() instanceof Operation.Write;
+        boolean betweenPlaces = node.operation() instanceof Operation.Exchange
+                || node.operation() instanceof Operation.Lookup
+                || node.operation() instanceof Operation.Write;
         for (int index = 0; index < needs.size(); index++) {
             PhysicalNode input = node.inputs().get(index);
             boolean onGateway = betweenPlaces ? needs.get(index).equals(Distribution.SINGLE) : node.isOnGateway();

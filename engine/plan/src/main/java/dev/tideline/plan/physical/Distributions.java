@@ -64,8 +64,9 @@ final class Distributions {
                     Operation.Sort _,
                     Operation.Limit _,
                     Operation.Best _,
-                    Operation.Barrier _, Operation.Write _ -> SINGLE;
-case Operation.Tile _ -> inputs.getFirst().gives();
+                    Operation.Barrier _,
+                    Operation.Write _ -> SINGLE;
+            case Operation.Tile _ -> inputs.getFirst().gives();
             case Operation.Filter(var step) -> through(step, inputs.getFirst().gives());
             case Operation.Project(var step) -> through(step, inputs.getFirst().gives());
             // A group, or a window, leaves in one pass, however its rows came.

@@ -1,14 +1,13 @@
 package dev.tideline.plan.physical;
 
+import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
-import java.util.ArrayList;
-
-import dev.tideline.columns.Column;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Release;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 

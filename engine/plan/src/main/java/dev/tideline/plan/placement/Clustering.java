@@ -65,7 +65,11 @@ record Clustering(int column, boolean isTime, List<ColumnStatistics> sample) {
     /** The share of all values that the average row's segment spans. */
     private double spread() {
         double whole = width(sample.stream().reduce(ColumnStatistics::merge).orElseThrow());
-        return sample.stream().mapToDouble(segment -> segment.rows() * width(segment)).sum() / rows() / whole;
+        return sample.stream()
+                        .mapToDouble(segment -> segment.rows() * width(segment))
+                        .sum()
+                / rows()
+                / whole;
     }
 
     private double rows() {
@@ -80,12 +84,16 @@ record Clustering(int column, boolean isTime, List<ColumnStatistics> sample) {
     private static List<ColumnStatistics> sample(PhysicalNode node, int column, ScanPlacement scans) {
         return switch (node.operation()) {
             case Operation.Scan read ->
-                sample(scans.segmentsOf(node), read.scan().ordinals().get(read.kept().get(column)));
-            case Operation.Project(var step) when step.expressions().get(column) instanceof Expression.Reference copied ->
+                sample(
+                        scans.segmentsOf(node),
+                        read.scan().ordinals().get(read.kept().get(column)));
+            case Operation.Project(var step)
+            when step.expressions().get(column) instanceof Expression.Reference copied ->
                 sample(node.input(), copied.column(), scans);
-            case Operation.Exchange exchange when exchange.form() instanceof OutputForm.Rows -> sample(node.input(), column, scans);
+            case Operation.Exchange exchange
+            when exchange.form() instanceof OutputForm.Rows -> sample(node.input(), column, scans);
             case Operation.Filter _, Operation.Union _, Operation.Join _, Operation.Window _
-                    when column < node.input().columns().size() -> sample(node.input(), column, scans);
+            when column < node.input().columns().size() -> sample(node.input(), column, scans);
             default -> List.of();
         };
     }

@@ -1,8 +1,7 @@
 package dev.tideline.plan.placement;
 
-import dev.tideline.columns.table.Table;
-
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
@@ -49,12 +48,18 @@ public final class PhysicalPlanner {
     }
 
     /**
- * For rows that have the table's columns. Unless its root is a write, the plan gives them to the gateway to store.
- *
- * @param gatewayHasRows an earlier run has given it some. Only the gateway can leave those out, so it must get the rest.
- */
+     * For rows that have the table's columns. Unless its root is a write, the plan gives them to the gateway to store.
+     *
+     * @param gatewayHasRows an earlier run has given it some. Only the gateway can leave those out, so it must get the rest.
+     */
     public static PhysicalPlan planInto(
-            Table target, boolean gatewayHasRows, Certificate root, Snapshot snapshot, Capacity capacity, boolean allBarriers, LargeSteps large) {
+            Table target,
+            boolean gatewayHasRows,
+            Certificate root,
+            Snapshot snapshot,
+            Capacity capacity,
+            boolean allBarriers,
+            LargeSteps large) {
         PhysicalPlanner planner = new PhysicalPlanner(snapshot, capacity, allBarriers, large);
         return planner.checked(new WritePlacement(planner, target).place(new Step(root, false), gatewayHasRows));
     }

@@ -10,9 +10,8 @@ import dev.tideline.plan.physical.PhysicalNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
-
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Who stores a statement's rows: the gateway if they are few, and else the workers, after a shuffle only if one is needed. */
 final class WritePlacement {
@@ -37,13 +36,13 @@ final class WritePlacement {
     }
 
     PhysicalNode place(Step step, boolean gatewayHasRows) {
-PhysicalNode input = planner.place(step);
-if (gatewayHasRows) {
- return planner.nodes.gather(input, OutputForm.Rows.ALL, false);
-}
-if (input.isOnGateway()) {
- return mayStreamAndThenProveLarge(input) ? planner.nodes.barrier(input) : input;
-}
+        PhysicalNode input = planner.place(step);
+        if (gatewayHasRows) {
+            return planner.nodes.gather(input, OutputForm.Rows.ALL, false);
+        }
+        if (input.isOnGateway()) {
+            return mayStreamAndThenProveLarge(input) ? planner.nodes.barrier(input) : input;
+        }
         double rows = planner.estimates.rows(step.plan());
         boolean provedLarge = planner.large.contains(step.plan());
         if (!provedLarge && rows <= planner.capacity.mostRowsWrittenByGateway()) {
@@ -56,15 +55,17 @@ if (input.isOnGateway()) {
     }
 
     /** Its first row would commit the gateway to storing them all. */
-private static boolean mayStreamAndThenProveLarge(PhysicalNode node) {
- return switch (node.operation()) {
-  case Operation.Filter _, Operation.Project _ -> mayStreamAndThenProveLarge(node.input());
-  case Operation.Join _, Operation.SetOperation _, Operation.Union _ -> node.subtree().stream().anyMatch(below -> !below.origin().thoughtSmall().isEmpty());
-  default -> false;
- };
-}
+    private static boolean mayStreamAndThenProveLarge(PhysicalNode node) {
+        return switch (node.operation()) {
+            case Operation.Filter _, Operation.Project _ -> mayStreamAndThenProveLarge(node.input());
+            case Operation.Join _, Operation.SetOperation _, Operation.Union _ ->
+                node.subtree().stream()
+                        .anyMatch(below -> !below.origin().thoughtSmall().isEmpty());
+            default -> false;
+        };
+    }
 
-private PhysicalNode byWorkers(PhysicalNode input, double rows) {
+    private PhysicalNode byWorkers(PhysicalNode input, double rows) {
         if (target.partitionKey().isEmpty() || liesByPartition(input)) {
             return write(withScansCut(input, scan -> stretchesOf(scan, rows)), rows, Optional.empty());
         }
@@ -87,7 +88,8 @@ private PhysicalNode byWorkers(PhysicalNode input, double rows) {
         return ofWholePartitions.gives() instanceof Distribution.Hashed(Partitioning has, boolean _)
                 && has.partitions() == target.partitions()
                 && has.key().size() == key.size()
-                && IntStream.range(0, key.size()).allMatch(part -> has.key().get(part).get(key.get(part)))
+                && IntStream.range(0, key.size())
+                        .allMatch(part -> has.key().get(part).get(key.get(part)))
                 // Cutting spaces off a key changes its hash.
                 && key.stream().allMatch(column -> target.column(column).longest() == 0);
     }
@@ -129,7 +131,7 @@ private PhysicalNode byWorkers(PhysicalNode input, double rows) {
         if (node.operation() instanceof Operation.Scan read && read.cut() instanceof Operation.Scan.RowRanges) {
             return ScanPlacement.recut(node, cut.apply(node));
         }
-        if (node.inputs().isEmpty() || node.operation() instanceof Operation.Exchange) {
+        if (!(node.operation() instanceof Operation.Local || node.operation() instanceof Operation.Union)) {
             return node;
         }
         List<PhysicalNode> inputs = new ArrayList<>(node.inputs());

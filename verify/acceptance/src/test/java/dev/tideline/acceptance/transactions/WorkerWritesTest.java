@@ -1,7 +1,13 @@
 package dev.tideline.acceptance.transactions;
 
+import static dev.tideline.acceptance.TestCluster.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tideline.acceptance.TestCluster;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -11,33 +17,30 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-import static dev.tideline.acceptance.TestCluster.assertFails;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.sql.Statement;
-import java.nio.file.Path;
-
 /** INSERT ... SELECT and CREATE TABLE AS, with thresholds so low that the workers write. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class WorkerWritesTest {
 
-    private static final String SMALL_SIZES = "-Dtideline.sizes=2000,8000,8000,0,0,500000,2000,1048576,1048576,1048576,262144,1048576";
+    private static final String SMALL_SIZES =
+            "-Dtideline.sizes=2000,8000,8000,0,0,500000,2000,1048576,1048576,1048576,262144,1048576";
 
     /** As a gateway it has the usual thresholds, and so stores these few rows itself. */
     private static final int USUAL = 4;
 
     private static final String ROWS = "SELECT x, x % 1000 AS y, note FROM source";
-    private static final String CENSUS = "SELECT count(*), count(DISTINCT x), sum(x), sum(y), count(DISTINCT note) FROM ";
+    private static final String CENSUS =
+            "SELECT count(*), count(DISTINCT x), sum(x), sum(y), count(DISTINCT note) FROM ";
     private static final String ALL = "100000|100000|5000050000|49950000|77";
     private static TestCluster cluster;
 
     @BeforeAll
     static void start() throws SQLException {
         cluster = TestCluster.create(5, "768m");
-        cluster.local().withJavaOptions(node -> node == USUAL ? List.of() : List.of(SMALL_SIZES)).start();
-        cluster.execute(USUAL,
+        cluster.local()
+                .withJavaOptions(node -> node == USUAL ? List.of() : List.of(SMALL_SIZES))
+                .start();
+        cluster.execute(
+                USUAL,
                 "CREATE TABLE source (x INTEGER, note TEXT) PARTITION BY HASH (x) PARTITIONS 20",
                 "INSERT INTO source SELECT x, 'n' || x % 77 FROM generate_series(1, 100000) s(x)");
     }
@@ -50,27 +53,37 @@ class WorkerWritesTest {
     @BeforeEach
     void startEmpty() throws Exception {
         cluster.restart();
-        cluster.execute(0, "DROP TABLE IF EXISTS target, other",
+        cluster.execute(
+                0,
+                "DROP TABLE IF EXISTS target, other",
                 "CREATE TABLE target (x INTEGER NOT NULL, y INTEGER, note VARCHAR(3)) PARTITION BY HASH (y) PARTITIONS 8");
     }
 
     @Test
     void everyRowIsStoredOnceThoughTasksFailAndOnlyTheWinnersFilesStay() throws Exception {
-        for (String layout : List.of("PARTITION BY HASH (x) PARTITIONS 20", "PARTITION BY HASH (note) PARTITIONS 5", "")) {
-            cluster.execute(0, "DROP TABLE IF EXISTS other", "SET tideline.task_failure_rate = 0.4",
+        for (String layout :
+                List.of("PARTITION BY HASH (x) PARTITIONS 20", "PARTITION BY HASH (note) PARTITIONS 5", "")) {
+            cluster.execute(
+                    0,
+                    "DROP TABLE IF EXISTS other",
+                    "SET tideline.task_failure_rate = 0.4",
                     "CREATE TABLE other " + layout + " AS " + ROWS);
             assertThat(cluster.query(1, CENSUS + "other")).as(layout).containsExactly(ALL);
             // This reads only the partition in which the key belongs.
-            assertThat(cluster.query(1, "SELECT x FROM other WHERE x = 78 AND note = 'n1'")).containsExactly("78");
+            assertThat(cluster.query(1, "SELECT x FROM other WHERE x = 78 AND note = 'n1'"))
+                    .containsExactly("78");
         }
-        assertThat(cluster.query(0, "SELECT tactics, row_count FROM system.queries WHERE text LIKE 'CREATE TABLE other%'"))
+        assertThat(cluster.query(
+                        0, "SELECT tactics, row_count FROM system.queries WHERE text LIKE 'CREATE TABLE other%'"))
                 .containsExactlyInAnyOrder("write|100000", "shuffle, write|100000", "write|100000");
         awaitOnlyListedFiles();
     }
 
     @Test
     void badRowsGetTheGatewaysErrorsAndLeaveNoFiles() throws Exception {
-        cluster.execute(0, "CREATE TABLE other (x INTEGER, y INTEGER NOT NULL, note VARCHAR(3)) PARTITION BY HASH (x) PARTITIONS 20");
+        cluster.execute(
+                0,
+                "CREATE TABLE other (x INTEGER, y INTEGER NOT NULL, note VARCHAR(3)) PARTITION BY HASH (x) PARTITIONS 20");
         Map<String, String> errors = Map.of(
                 "INSERT INTO target SELECT nullif(x, 99999), x, note FROM source", "23502",
                 "INSERT INTO other SELECT x, nullif(x, 99999), note FROM source", "23502",
@@ -78,20 +91,25 @@ class WorkerWritesTest {
                 "INSERT INTO other SELECT x, x, CASE x WHEN 99999 THEN 'long' END FROM source", "22001");
         errors.forEach((sql, state) -> assertThat(assertFails(state, () -> cluster.execute(0, sql)))
                 .isEqualTo(assertFails(state, () -> cluster.execute(USUAL, sql))));
-        assertThat(cluster.query(1, "SELECT x FROM target UNION ALL SELECT x FROM other")).isEmpty();
+        assertThat(cluster.query(1, "SELECT x FROM target UNION ALL SELECT x FROM other"))
+                .isEmpty();
         awaitOnlyListedFiles();
     }
 
     @Test
     void aKeyIsHashedAfterItsSpacesAreCut() throws Exception {
-        cluster.execute(0, "CREATE TABLE other (note VARCHAR(3)) PARTITION BY HASH (note) PARTITIONS 16",
+        cluster.execute(
+                0,
+                "CREATE TABLE other (note VARCHAR(3)) PARTITION BY HASH (note) PARTITIONS 16",
                 "INSERT INTO other SELECT note || '   ' FROM source");
-        assertThat(cluster.query(1, "SELECT count(*) FROM other WHERE note IN ('n10', 'n11', 'n12')")).containsExactly("3897");
+        assertThat(cluster.query(1, "SELECT count(*) FROM other WHERE note IN ('n10', 'n11', 'n12')"))
+                .containsExactly("3897");
     }
 
     @Test
     void aBlocksFilesOutliveTheirWritersAndWhatWasRolledBackGoes() throws Exception {
-        try (Connection block = cluster.connect(0); Statement statement = block.createStatement()) {
+        try (Connection block = cluster.connect(0);
+                Statement statement = block.createStatement()) {
             block.setAutoCommit(false);
             assertThat(statement.executeUpdate("INSERT INTO target " + ROWS)).isEqualTo(100_000);
             statement.execute("SAVEPOINT s; INSERT INTO target SELECT * FROM target; ROLLBACK TO s");
@@ -132,7 +150,9 @@ class WorkerWritesTest {
     void theFilesOfADeadGatewaysStatementGo() throws Exception {
         awaitOnlyListedFiles();
         long before = files();
-        CompletableFuture<String> insert = inBackground(3, "BEGIN; INSERT INTO target " + ROWS + "; SELECT count(*) FROM source a, source b WHERE a.x + b.x = 0");
+        CompletableFuture<String> insert = inBackground(
+                3,
+                "BEGIN; INSERT INTO target " + ROWS + "; SELECT count(*) FROM source a, source b WHERE a.x + b.x = 0");
         awaitMoreFiles(before, insert);
         cluster.kill(3);
         cluster.restart();
@@ -144,22 +164,28 @@ class WorkerWritesTest {
     void explainShowsWhoWritesAndChangesNothing() throws Exception {
         assertThat(String.join("\n", cluster.query(0, "EXPLAIN INSERT INTO target " + ROWS)))
                 .contains("writes its rows as segments", "shuffles its rows by tile");
-        assertThat(String.join("\n", cluster.query(0, "EXPLAIN CREATE TABLE other PARTITION BY HASH (x) PARTITIONS 20 AS " + ROWS)))
-                .contains("writes its rows as segments").doesNotContain("shuffles");
-        assertThat(String.join("\n", cluster.query(USUAL, "EXPLAIN INSERT INTO target " + ROWS))).doesNotContain("writes its rows");
+        assertThat(String.join(
+                        "\n",
+                        cluster.query(0, "EXPLAIN CREATE TABLE other PARTITION BY HASH (x) PARTITIONS 20 AS " + ROWS)))
+                .contains("writes its rows as segments")
+                .doesNotContain("shuffles");
+        assertThat(String.join("\n", cluster.query(USUAL, "EXPLAIN INSERT INTO target " + ROWS)))
+                .doesNotContain("writes its rows");
         assertFails("0A000", () -> cluster.execute(0, "EXPLAIN ANALYZE INSERT INTO target " + ROWS));
         assertFails("42P01", () -> cluster.query(0, "SELECT * FROM other"));
         assertThat(cluster.query(0, "SELECT count(*) FROM target")).containsExactly("0");
     }
 
     private static CompletableFuture<String> inBackground(int node, String sql) {
-        return CompletableFuture.supplyAsync(() -> {
-            try (WireSession session = new WireSession(cluster.url(node))) {
-                return session.query(sql);
-            } catch (IOException failure) {
-                return failure.toString();
-            }
-        }, Thread::startVirtualThread);
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try (WireSession session = new WireSession(cluster.url(node))) {
+                        return session.query(sql);
+                    } catch (IOException failure) {
+                        return failure.toString();
+                    }
+                },
+                Thread::startVirtualThread);
     }
 
     private static void awaitMoreFiles(long before, CompletableFuture<String> statement) throws InterruptedException {
@@ -170,7 +196,8 @@ class WorkerWritesTest {
     }
 
     private static void awaitOnlyListedFiles() throws Exception {
-        String settled = "SELECT count(*) FROM system.replicas WHERE NOT EXISTS (SELECT 1 FROM system.storage WHERE to_compact + to_move + under_replicated > 0)";
+        String settled =
+                "SELECT count(*) FROM system.replicas WHERE NOT EXISTS (SELECT 1 FROM system.storage WHERE to_compact + to_move + under_replicated > 0)";
         while (!cluster.query(0, settled).equals(List.of(String.valueOf(files())))) {
             Thread.sleep(100);
         }
@@ -178,7 +205,11 @@ class WorkerWritesTest {
 
     private static long files() {
         return cluster.local().nodes().stream()
-                .map(node -> cluster.local().dataDirectory(node).resolve("storage/segments").toFile().list())
+                .map(node -> cluster.local()
+                        .dataDirectory(node)
+                        .resolve("storage/segments")
+                        .toFile()
+                        .list())
                 .mapToLong(names -> names == null ? 0 : names.length)
                 .sum();
     }
