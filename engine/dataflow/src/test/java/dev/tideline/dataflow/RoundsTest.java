@@ -82,6 +82,12 @@ class RoundsTest {
                             pairs("SELECT origin, n + 1 FROM r WHERE n < 330"),
                             PAIRS + "SELECT origin, count(*), max(n) FROM r GROUP BY origin",
                             PAIRS + "SELECT n, count(*) FROM r GROUP BY n",
+                            """
+                            WITH RECURSIVE r(n) AS (
+                              SELECT dst FROM edges WHERE src < 90 OR src > 1300
+                              UNION SELECT dst + coalesce(shift, 0) FROM r LEFT JOIN (VALUES (1, 2), (9, 3)) v(spot, shift) ON spot = n
+                              JOIN edges ON src = n)
+                            SELECT n FROM r""",
                             PAIRS + "SELECT origin, cost FROM r JOIN edges ON dst = n WHERE src < 50",
                             PAIRS + "SELECT origin, n, rank() OVER (PARTITION BY n ORDER BY origin) FROM r",
                             """
@@ -108,6 +114,17 @@ class RoundsTest {
         String sql = SHORTEST.formatted("USING KEY (origin, n, min(total))") + "SELECT origin, n, total FROM r";
         String everyPath = SHORTEST.formatted("") + "SELECT origin, n, min(total) FROM r GROUP BY origin, n";
         LongStream.range(FIRST_SEED, FIRST_SEED + 2 * SEEDS).parallel().forEach(seed -> play(seed, sql, everyPath));
+    }
+
+    /** Most pairs end at one vertex. A join may share a hot key among reducers, but the grouping above this one needs it whole. */
+    @Test
+    void aHotKeyIsGroupedWhereItLies() {
+        String sql = """
+                WITH RECURSIVE r(origin, n) AS (
+                  SELECT src * 1000 + dst, src FROM edges WHERE src < 999
+                  UNION SELECT origin, CASE WHEN cost < 2 THEN dst ELSE 9999 END FROM r JOIN edges ON src = n)
+                SELECT n, count(*), max(y) FROM r JOIN (VALUES (1), (2)) v(y) ON y < origin GROUP BY n ORDER BY 2""";
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> play(seed, sql, sql));
     }
 
     /** The client has rows of several rounds when the node goes, so its part of each of them must be made again. */
@@ -180,7 +197,7 @@ class RoundsTest {
         int nodes = random.nextInt(6) == 0 ? 40 : 8;
         Snapshot snapshot = GRAPH.place(seed, nodes);
         Network network = random.nextBoolean() ? Network.RELIABLE : new Network(0.01, 0.1, 0.02);
-        Sizes sizes = sizes(random.nextInt(4) == 0 ? 20_000 : 0, random.nextBoolean() ? 20 : 200);
+        Sizes sizes = sizes(List.of(0, 10, 10, 20_000).get(random.nextInt(4)), random.nextBoolean() ? 20 : 200);
         if (random.nextBoolean()) {
             sizes = sizes.with(new Memory(4096, 0, 8192, sizes.memory().mostGatewayBytes(), 8192));
         }

@@ -37,7 +37,7 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--teams", description = "Of a writer and two readers. By default there is one for each node.")
     private int teams = Integer.MAX_VALUE;
 
-    @Option(names = "--heavy", description = "Also asks queries that spill, and spreads a recursion.")
+    @Option(names = "--heavy", description = "Also asks queries that spill, and large recursions.")
     private boolean heavy;
 
     @Option(names = "--seconds", description = "How long to go on; 300 by default. Each fault is dealt at least once.")

@@ -93,7 +93,9 @@ public record Pipeline(PlanFragment fragment, List<Split> scanSplits, List<Input
 
     /** The inputs of a shuffled join that can be cut anywhere, each part meeting the whole of the other input. */
     Set<Integer> divisibleInputs() {
-        if (!(readerOf(inputs.getFirst()) instanceof Operation.Join(var join, var _)) || join.kind() == JoinKind.FULL) {
+        if (!(readerOf(inputs.getFirst()) instanceof Operation.Join(var join, var method))
+                || method != Operation.Join.Method.SHUFFLED
+                || join.kind() == JoinKind.FULL) {
             return Set.of();
         }
         return join.kind() == JoinKind.INNER

@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The freight tables as the planner sees them at 100 million events, without any rows. */
 final class FreightStatistics {
@@ -65,8 +66,23 @@ final class FreightStatistics {
 
     /** On sixteen nodes. */
     List<String> stages(Certificate certificate) {
-        return Explain.stages(
-                PhysicalPlanner.plan(certificate, snapshot, Sizes.USUAL.capacity(16), false, LargeSteps.NONE));
+        return stages(certificate, LargeSteps.NONE);
+    }
+
+    /** As a query runs that has started over, since its recursions outgrew the gateway. */
+    List<String> stagesInRounds(Certificate certificate) {
+        return stages(
+                certificate, LargeSteps.NONE.plus(recursions(certificate.plan()).toList()));
+    }
+
+    private static Stream<Plan> recursions(Plan plan) {
+        return plan instanceof Plan.Recursion
+                ? Stream.of(plan)
+                : plan.inputs().stream().flatMap(FreightStatistics::recursions);
+    }
+
+    private List<String> stages(Certificate certificate, LargeSteps large) {
+        return Explain.stages(PhysicalPlanner.plan(certificate, snapshot, Sizes.USUAL.capacity(16), false, large));
     }
 
     private static Snapshot snapshot() throws IOException {

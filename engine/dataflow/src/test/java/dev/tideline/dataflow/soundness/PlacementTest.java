@@ -19,7 +19,7 @@ class PlacementTest {
     private static final String DASHES = "\n----";
 
     @ParameterizedTest
-    @ValueSource(strings = {"groupings", "joins", "join-order", "windows", "sorts"})
+    @ValueSource(strings = {"groupings", "joins", "join-order", "windows", "sorts", "rounds"})
     void thePlannerChoosesAsRecorded(String name) throws IOException {
         FreightStatistics freight = new FreightStatistics();
         Path file = Path.of("src/test/resources/stages", name + ".stages");
@@ -27,7 +27,10 @@ class PlacementTest {
         for (String paragraph : Files.readString(file).strip().split("\n\n")) {
             String question = paragraph.split(DASHES)[0];
             String sql = question.lines().filter(line -> !line.startsWith("#")).collect(Collectors.joining("\n"));
-            paragraphs.add(question + DASHES + "\n" + String.join("\n", freight.stages(freight.certify(sql))) + "\n");
+            List<String> stages = name.equals("rounds")
+                    ? freight.stagesInRounds(freight.certify(sql))
+                    : freight.stages(freight.certify(sql));
+            paragraphs.add(question + DASHES + "\n" + String.join("\n", stages) + "\n");
         }
         if (Boolean.getBoolean("tideline.record")) {
             Files.writeString(file, String.join("\n", paragraphs));

@@ -88,7 +88,9 @@ final class RoundsPlacement {
         }
         List<Integer> foundKey = key(join, foundSide);
         List<Integer> edgeKey = key(join, 1 - foundSide);
-        if (!(found.gives() instanceof Distribution.Hashed hashed
+        // Passes take a join's right input to be one exchange, so a join beneath this one gets a stage of its own.
+        if (!(found.subtree().stream().noneMatch(node -> node.operation() instanceof Operation.Join)
+                && found.gives() instanceof Distribution.Hashed hashed
                 && hashed.partitioning().columns().equals(foundKey))) {
             found = nodes.shuffle(found, OutputForm.Rows.ALL, foundKey, true);
         }

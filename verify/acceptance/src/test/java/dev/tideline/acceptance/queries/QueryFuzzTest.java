@@ -46,6 +46,7 @@ class QueryFuzzTest {
             assertThat(List.of("a failed task", "shuffle", "broadcast", "co_partitioned_join", "seal", "spill"))
                     .allSatisfy(path ->
                             assertThat(tally.of("runs with: " + path)).as(path).isGreaterThan(COUNT / 100));
+            assertThat(tally.of("runs with: rounds")).isGreaterThan(COUNT / 400);
         }
     }
 }

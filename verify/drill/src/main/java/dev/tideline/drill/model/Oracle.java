@@ -73,6 +73,7 @@ public final class Oracle {
             case SPILLED_SHUFFLE -> Roads.shuffled();
             case SHUFFLED_JOIN -> Stream.of(Roads.onward());
             case SPREAD_REACH -> Roads.below(query.parameter());
+            case REACH_IN_ROUNDS -> Roads.pairs(query.parameter());
         };
         return lines.toList();
     }

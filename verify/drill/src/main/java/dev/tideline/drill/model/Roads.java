@@ -23,13 +23,26 @@ public final class Roads {
     private Roads() {}
 
     static Stream<String> below(long start) {
+        return subtree(start).mapToObj(Long::toString);
+    }
+
+    /** Each child of the root, with those of the places in its subtree that leave this remainder. */
+    static Stream<String> pairs(long remainder) {
+        return LongStream.rangeClosed(1, FAN_OUT)
+                .boxed()
+                .flatMap(origin -> subtree(origin)
+                        .filter(place -> place % 401 == remainder)
+                        .mapToObj(place -> Oracle.line(origin, place)));
+    }
+
+    private static LongStream subtree(long start) {
         LongStream found = LongStream.empty();
         for (long first = start, last = start;
                 first <= EDGES;
                 first = first * FAN_OUT + 1, last = (last + 1) * FAN_OUT) {
             found = LongStream.concat(found, LongStream.rangeClosed(first, Math.min(last, EDGES)));
         }
-        return found.mapToObj(Long::toString);
+        return found;
     }
 
     /** Each key has one road or two. */

@@ -51,10 +51,15 @@ public enum Shape {
     SPILLED_SHUFFLE(Roads.SHUFFLE),
     SHUFFLED_JOIN("SELECT COUNT(*), SUM(y.b) FROM roads x JOIN roads y ON y.a = x.b"),
     SPREAD_REACH("WITH RECURSIVE reach(place) AS (SELECT CAST($p AS BIGINT)"
-            + " UNION SELECT l.b FROM reach r JOIN roads l ON l.a = r.place) SELECT place FROM reach");
+            + " UNION SELECT l.b FROM reach r JOIN roads l ON l.a = r.place) SELECT place FROM reach"),
+    /** Its four million pairs outgrow the gateway, which starts over with rounds once some have left. */
+    REACH_IN_ROUNDS("WITH RECURSIVE reach(origin, place) AS (SELECT b, b FROM roads WHERE a = 0"
+            + " UNION SELECT origin, l.b FROM reach r JOIN roads l ON l.a = r.place)"
+            + " SELECT origin, place FROM reach WHERE place % 401 = $p");
 
     /** Each takes much of a node's memory, so one client asks them in turn, and only if it is told to. */
-    public static final List<Shape> HEAVY = List.of(SPILLED_SORT, SPILLED_SHUFFLE, SHUFFLED_JOIN, SPREAD_REACH);
+    public static final List<Shape> HEAVY =
+            List.of(SPILLED_SORT, SPILLED_SHUFFLE, SHUFFLED_JOIN, SPREAD_REACH, REACH_IN_ROUNDS);
 
     public static final List<Shape> ORDINARY = Stream.of(values())
             .filter(shape -> shape != CENSUS && !HEAVY.contains(shape))
