@@ -11,6 +11,7 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
@@ -27,6 +28,7 @@ import dev.tideline.sql.Statements;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
@@ -46,6 +48,11 @@ class LargeStateTest {
     private static final int LATE = 7;
     private static final Sizes SIZES =
             new Sizes(4000, 8000, 1000, 100, 100, 1000, 1000, 16 << 10, Memory.of(BUDGET, 2));
+
+    /** No estimate or size takes a sort off the gateway. Some never leave it, such as that of a recursion's rows. */
+    private static final Sizes SORTS_STAY =
+            new Sizes(4000, 8000, 1000, 100, Long.MAX_VALUE, ROWS, 1000, 16 << 10, Memory.of(BUDGET, 2));
+
     private static final Dataset DATA = new Dataset();
 
     static {
@@ -64,6 +71,7 @@ class LargeStateTest {
         }
     }
 
+    private Sizes sizes = SIZES;
     private SimulatedCluster cluster;
 
     @Test
@@ -145,6 +153,7 @@ class LargeStateTest {
 
     @Test
     void aSortSpills() {
+        sizes = SORTS_STAY;
         List<List<Object>> rows = answer("SELECT x, hot FROM t ORDER BY hot DESC, x OFFSET 10");
         long[] expected = LongStream.concat(
                         LongStream.iterate(ROWS - 1, x -> x > 0, x -> x - 2),
@@ -177,6 +186,7 @@ class LargeStateTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void aSortResumesWhereItsSpillWasDamaged(int damages) {
+        sizes = SORTS_STAY;
         Client client = start("SELECT x, hot FROM t ORDER BY hot", segment -> replicas(segment, NODES));
         for (int damage = 1; damage <= damages; damage++) {
             long rows = damage * ROWS / 7;
@@ -188,6 +198,84 @@ class LargeStateTest {
         assertThat(column(rows).sorted().toArray())
                 .isEqualTo(LongStream.range(0, ROWS).toArray());
         assertThat(cluster.node(0).spills().damagedReads()).isEqualTo(damages);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aSortByRangesGoesOnWhenEveryDiskIsDamaged(int damages) {
+        Client client = start("SELECT x, hot FROM t ORDER BY hot", segment -> replicas(segment, NODES));
+        for (int damage = 1; damage <= damages; damage++) {
+            long rows = damage * ROWS / 7;
+            cluster.runUntil(() -> client.rows().size() > rows, 60 * SECOND);
+            cluster.nodes().forEach(node -> node.spills().damage());
+        }
+        assertThat(column(finish(client)).toArray()).isEqualTo(evensThenOdds());
+        assertThat(cluster.nodes().stream()
+                        .mapToLong(node -> node.spills().damagedReads())
+                        .sum())
+                .isGreaterThanOrEqualTo(damages);
+    }
+
+    @Test
+    void aSortByRangesWaitsForASlowClientAndOutlivesAWorker() {
+        Client client =
+                start("SELECT x, hot FROM t ORDER BY hot", segment -> replicas(segment, NODES), 100 * MILLISECOND);
+        cluster.runUntil(() -> !client.rows().isEmpty(), 60 * SECOND);
+        cluster.runUntil(() -> false, 2 * SECOND);
+        assertThat(client.rows().size()).isLessThan((int) ROWS / 10);
+        // The rest waits on the workers. The gateway has only its share of them, as one more worker.
+        assertThat(cluster.node(0).spills().writtenBytes()).isLessThan(2 * spilledBytes() / NODES);
+        cluster.node(3).crash();
+        assertThat(column(finish(client)).toArray()).isEqualTo(evensThenOdds());
+    }
+
+    /** Its first rows leave early. Then a late partition holds the others up, until they are too many for the gateway. */
+    @Test
+    void aSealedSortThatOutgrowsTheGatewayGoesOnInRanges() {
+        Client client = start(
+                "SELECT x FROM t ORDER BY x OFFSET 5",
+                segment -> segment.partition() == LATE ? List.of(NODES - 1) : replicas(segment, NODES - 1));
+        cluster.node(NODES - 1).pause(5 * SECOND);
+        cluster.runUntil(client::isOver, 4 * SECOND);
+        assertThat(client.rows()).isNotEmpty();
+        assertThat(column(finish(client)).toArray())
+                .isEqualTo(LongStream.range(5, ROWS).toArray());
+        assertThat(client.tactics()).contains(Tactic.SEAL, Tactic.START_OVER, Tactic.SHUFFLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM (SELECT y FROM t ORDER BY y OFFSET 500000) s WHERE y >= 500000",
+                "SELECT count(*) FROM (SELECT DISTINCT y FROM (SELECT y FROM t LIMIT 500000) s) d",
+                "SELECT count(*) FROM (SELECT y, rank() OVER (ORDER BY y) AS n FROM t) w WHERE n = y + 1 AND n % 2 = 0",
+                "SELECT count(*) FROM (SELECT x, row_number() OVER (PARTITION BY hot ORDER BY x) AS n FROM t) w WHERE x = 2 * n - 2",
+                "SELECT max(n) FROM (SELECT count(*) OVER (PARTITION BY hot) AS n FROM t) w",
+                "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY y + 1) FROM t"
+            })
+    void noNodeHandlesTwiceItsShareOfAnOrderedStep(String sql) {
+        assertThat(answer(sql)).containsExactly(List.of(ROWS / 2));
+        long[] bytes = cluster.nodes().stream()
+                .mapToLong(node -> node.takeTraffic().bytes())
+                .toArray();
+        assertThat(LongStream.of(bytes).max().orElseThrow())
+                .as(Arrays.toString(bytes))
+                .isLessThan(2 * LongStream.of(bytes).sum() / NODES);
+    }
+
+    @Test
+    void theFirstRowsOfEachKeyAreFoundBeforeTheyTravel() {
+        String numbered =
+                "SELECT sum(y) FROM (SELECT y, row_number() OVER (PARTITION BY x % 10 ORDER BY y DESC) AS n FROM t) w WHERE ";
+        List<List<Object>> expected = answer(numbered + "n + 0 <= 3");
+        long allRows = cluster.nodes().stream()
+                .mapToLong(node -> node.takeTraffic().bytes())
+                .sum();
+        assertThat(answer(numbered + "n <= 3")).isEqualTo(expected);
+        assertThat(cluster.nodes().stream()
+                        .mapToLong(node -> node.takeTraffic().bytes())
+                        .sum())
+                .isLessThan(allRows / 10);
     }
 
     @Test
@@ -229,9 +317,20 @@ class LargeStateTest {
         return finish(start(sql, segment -> replicas(segment, NODES)));
     }
 
+    private static long[] evensThenOdds() {
+        return LongStream.concat(
+                        LongStream.iterate(0, x -> x < ROWS, x -> x + 2),
+                        LongStream.iterate(1, x -> x < ROWS, x -> x + 2))
+                .toArray();
+    }
+
     private Client start(String sql, Function<Segment, List<Integer>> replicas) {
+        return start(sql, replicas, MILLISECOND);
+    }
+
+    private Client start(String sql, Function<Segment, List<Integer>> replicas, long readEveryNanos) {
         Snapshot snapshot = DATA.place(replicas);
-        cluster = new SimulatedCluster(1, NODES, DATA, snapshot, SIZES, SimulatedCluster.Network.RELIABLE, BUDGET);
+        cluster = new SimulatedCluster(1, NODES, DATA, snapshot, sizes, SimulatedCluster.Network.RELIABLE, BUDGET);
         Plan plan = new Planner(Evaluator::fold)
                 .plan(
                         (Statement.Query) Statements.parse(sql),
@@ -241,7 +340,7 @@ class LargeStateTest {
                 0,
                 Certifier.certify(Rewriter.rewrite(plan, snapshot), snapshot, false),
                 new QueryOptions(false, true, 0.01, Duration.ofSeconds(30)),
-                MILLISECOND);
+                readEveryNanos);
     }
 
     private List<List<Object>> finish(Client client) {

@@ -149,6 +149,11 @@ final class Workload implements Subject {
     }
 
     @Override
+    public boolean isOrdered(String sql) {
+        return RangedStepsTest.SORTED.contains(sql);
+    }
+
+    @Override
     public Dataset dataset() {
         return dataset;
     }
@@ -180,7 +185,8 @@ final class Workload implements Subject {
     }
 
     private static Stream<String> listed() {
-        return Stream.of(withAwkward(), CHATTY, WITHIN_PARTITIONS).flatMap(List::stream);
+        return Stream.of(withAwkward(), CHATTY, WITHIN_PARTITIONS, RangedStepsTest.QUERIES)
+                .flatMap(List::stream);
     }
 
     private synchronized Plan plan(String sql) {

@@ -126,6 +126,18 @@ public sealed interface Plan {
             return columns;
         }
 
+        /** The order in which it takes its rows. */
+        public List<SortKey> sortKeys() {
+            List<SortKey> keys = new ArrayList<>();
+            partition.forEach(column -> keys.add(new SortKey(column, false, false)));
+            keys.addAll(order);
+            tieBreakers.stream()
+                    .filter(column -> keys.stream().noneMatch(key -> key.column() == column))
+                    .toList()
+                    .forEach(column -> keys.add(new SortKey(column, false, false)));
+            return keys;
+        }
+
         /** Whether its rows are the same in whatever order its input arrives. */
         public boolean isRepeatable() {
             return tieBreakers.size() == input.columns().size()

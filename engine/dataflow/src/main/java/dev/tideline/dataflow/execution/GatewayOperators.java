@@ -3,6 +3,7 @@ package dev.tideline.dataflow.execution;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.gateway.Countdown;
 import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.dataflow.gateway.Stage;
 import dev.tideline.dataflow.gateway.Tactic;
@@ -47,7 +48,7 @@ public final class GatewayOperators {
         TableSplits tables = new TableSplits(plan, query.nodeCount());
         this.query = query;
         this.replanning = replanning;
-        this.workers = new WorkerStages(query, tables, this);
+        this.workers = new WorkerStages(query, tables, this, replanning);
         this.recursions = new RecursionLoops(query, tables, this, replanning);
     }
 
@@ -111,6 +112,7 @@ public final class GatewayOperators {
             case Operation.Scan _,
                     Operation.KeysSoFar _,
                     Operation.Partners _,
+                    Operation.OfRanges _,
                     Operation.Rounds _,
                     Operation.FoundRows _ -> throw new IllegalArgumentException("Only workers run " + node.operation());
         }

@@ -141,6 +141,15 @@ public final class Replanning {
         return new Plan.Limit(limit.input(), limit.offset() - skipped, Math.max(0, limit.count() - (seen - skipped)));
     }
 
+    /** A window that is shuffled by hash has a key too large for one reducer. If it can, this starts over with ranges. */
+    void foundHotKey(PhysicalNode window) {
+        Plan step = window.origin().step().orElseThrow();
+        if (!past.large().isSkewed(step) && canStartOver()) {
+            query.startOver(() -> runAgain.accept(
+                    new Past(past.large().plusSkewed(step), past.sent(), past.lostSpills(), past.crowdings())));
+        }
+    }
+
     boolean trustsDisk() {
         return past.lostSpills() < MOST_LOST_SPILLS;
     }

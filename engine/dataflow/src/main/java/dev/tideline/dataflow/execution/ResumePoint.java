@@ -1,12 +1,14 @@
 package dev.tideline.dataflow.execution;
 
+import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
 
 /**
  * The node of a plan at which a query that starts over drops the rows that it has sent already: its root, or the input
- * of its last LIMIT, which may choose other rows each time.
+ * of its last LIMIT, if that has no order and so may choose other rows each time.
  *
  * @param isOrdered its rows come in one total order, so those that were sent are the first so many
  * @param isRepeatable every run gives it the same rows
@@ -17,22 +19,15 @@ record ResumePoint(PhysicalNode node, boolean isOrdered, boolean isRepeatable) {
         while (top.operation() instanceof Operation.Project) {
             top = top.input();
         }
-        PhysicalNode node = top.operation() instanceof Operation.Limit ? top.input() : plan.root();
-        return new ResumePoint(node, isOrdered(node), node.subtree().stream().allMatch(ResumePoint::isRepeatable));
-    }
-
-    private static boolean isOrdered(PhysicalNode node) {
-        return switch (node.operation()) {
-            case Operation.Sort _ -> true;
-            case Operation.Project _, Operation.Filter _, Operation.Limit _, Operation.Barrier _ ->
-                isOrdered(node.input());
-            default -> false;
-        };
+        PhysicalNode node = top.operation() instanceof Operation.Limit && !top.isSorted() ? top.input() : plan.root();
+        return new ResumePoint(node, node.isSorted(), node.subtree().stream().allMatch(ResumePoint::isRepeatable));
     }
 
     private static boolean isRepeatable(PhysicalNode node) {
         return switch (node.operation()) {
-            case Operation.Limit _ -> isOrdered(node.input());
+            case Operation.Limit _ -> node.isSorted();
+            case Operation.Exchange exchange
+            when exchange.to() instanceof Distribution.Ranged -> exchange.form().equals(OutputForm.Rows.ALL);
             case Operation.Window window -> window.step().isRepeatable();
             default -> true;
         };

@@ -1,11 +1,14 @@
 package dev.tideline.dataflow.execution;
 
 import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.gateway.Countdown;
 import dev.tideline.dataflow.gateway.Delivery;
 import dev.tideline.dataflow.gateway.GatewayRows;
+import dev.tideline.dataflow.gateway.HotKeyWatch;
 import dev.tideline.dataflow.gateway.OutputConsumer;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.dataflow.gateway.RangedExchange;
 import dev.tideline.dataflow.gateway.Rounds;
 import dev.tideline.dataflow.gateway.RunAhead;
 import dev.tideline.dataflow.gateway.Shuffle;
@@ -37,6 +40,7 @@ final class WorkerStages {
     private final Query query;
     private final TableSplits tables;
     private final GatewayOperators gateway;
+    private final Replanning replanning;
 
     /** Every stage so far, each after those that feed it. */
     private final List<Stage> made = new ArrayList<>();
@@ -44,8 +48,9 @@ final class WorkerStages {
     /** By the id of the recursion. */
     private final Map<Integer, Rounds> recursions = new HashMap<>();
 
-    WorkerStages(Query query, TableSplits tables, GatewayOperators gateway) {
+    WorkerStages(Query query, TableSplits tables, GatewayOperators gateway, Replanning replanning) {
         this.query = query;
+        this.replanning = replanning;
         this.tables = tables;
         this.gateway = gateway;
     }
@@ -53,7 +58,9 @@ final class WorkerStages {
     /** The stages whose rows come to the gateway through this exchange. Their sink finishes when they all have. */
     List<Stage> gather(PhysicalNode exchange, Sink sink, Optional<Consumer<int[]>> whenMerged) {
         Operation.Exchange how = (Operation.Exchange) exchange.operation();
-        OutputSpec output = new OutputSpec(how.form(), new OutputSpec.Route.Send(how.eager()));
+        OutputSpec output = new OutputSpec(
+                how.form(),
+                exchange.isSorted() ? new OutputSpec.Route.InTurn() : new OutputSpec.Route.Send(how.eager()));
         List<Pipeline> pipelines = pipelines(exchange.input());
         Sink each = Sink.of(sink::accept, new Countdown(pipelines.size(), sink::finish));
         Analysis analysis = query.analysis();
@@ -119,18 +126,22 @@ final class WorkerStages {
     }
 
     private List<Pipeline> pipelines(PhysicalNode top) {
-        return branches(top, null).stream()
+        return branches(top, List.of()).stream()
                 .map(branch -> branch.fragment().table().isPresent()
                         ? new Pipeline(branch.fragment(), tables.of(branch.fragment()), branch.inputs())
                         : branch)
                 .toList();
     }
 
-    /** A split has one source, so the steps above a union run apart for each of its inputs. */
-    private List<Pipeline> branches(PhysicalNode node, PhysicalNode reader) {
+    /**
+     * A split has one source, so the steps above a union run apart for each of its inputs.
+     *
+     * @param readers the nodes above it in its fragment, nearest first
+     */
+    private List<Pipeline> branches(PhysicalNode node, List<PhysicalNode> readers) {
         List<Pipeline.Input> inputs = switch (node.operation()) {
             case Operation.Exchange exchange ->
-                List.of(new Pipeline.Input(node.id(), side(node, reader), exchange.eager()));
+                List.of(new Pipeline.Input(node.id(), side(node, readers), exchange.eager()));
             case Operation.Rounds rounds -> List.of(new Pipeline.Input(node.id(), found(node, rounds), rounds.eager()));
             case Operation.FoundRows rows ->
                 List.of(new Pipeline.Input(
@@ -140,15 +151,17 @@ final class WorkerStages {
         if (node.inputs().isEmpty() || !inputs.isEmpty()) {
             return List.of(new Pipeline(new PlanFragment(node.id(), node.operation(), List.of()), List.of(), inputs));
         }
+        List<PhysicalNode> above =
+                Stream.concat(Stream.of(node), readers.stream()).toList();
         if (node.operation() instanceof Operation.Union) {
             return node.inputs().stream()
-                    .flatMap(input -> branches(input, node).stream())
+                    .flatMap(input -> branches(input, above).stream())
                     .map(branch -> above(node, List.of(branch)))
                     .toList();
         }
-        List<Pipeline> lefts = branches(node.input(), node);
+        List<Pipeline> lefts = branches(node.input(), above);
         List<Pipeline> rights =
-                node.inputs().size() == 1 ? List.of() : branches(node.inputs().getLast(), node);
+                node.inputs().size() == 1 ? List.of() : branches(node.inputs().getLast(), above);
         return lefts.stream()
                 .map(left -> above(
                         node, Stream.concat(Stream.of(left), rights.stream()).toList()))
@@ -175,8 +188,21 @@ final class WorkerStages {
         return rounds.found();
     }
 
-    private Side side(PhysicalNode exchange, PhysicalNode reader) {
+    private Side ranges(PhysicalNode exchange, List<PhysicalNode> readers) {
+        RangedExchange ranged = new RangedExchange(query, exchange, pipelines(exchange.input()));
+        if (readers.getFirst().operation() instanceof Operation.Window window) {
+            return ranged.forWindow(window.step());
+        }
+        return readers.size() > 1 && readers.get(1).operation() instanceof Operation.Limit(var limit)
+                ? ranged.forLimit(limit)
+                : ranged.forSort();
+    }
+
+    private Side side(PhysicalNode exchange, List<PhysicalNode> readers) {
         Operation.Exchange how = (Operation.Exchange) exchange.operation();
+        if (how.to() instanceof Distribution.Ranged) {
+            return ranges(exchange, readers);
+        }
         if (exchange.input().operation() instanceof Operation.RunAhead(var recursion)) {
             GatewayBursts bursts = gateway.bursts(exchange.input());
             Stage latestRows = gather(exchange.input().input(), bursts.latestRows(), Optional.empty())
@@ -192,6 +218,7 @@ final class WorkerStages {
         }
         OutputSpec output = new OutputSpec(
                 how.form(), new OutputSpec.Route.Hold(hashed.partitioning().columns()));
+        PhysicalNode reader = readers.isEmpty() ? null : readers.getFirst();
         Optional<Seal> seal = reader != null
                         && reader.operation() instanceof Operation.Sealable step
                         && step.seal().isPresent()
@@ -204,6 +231,9 @@ final class WorkerStages {
             shuffle.keptInPlace();
         }
         stages(pipelines, output, seal.isPresent(), _ -> shuffle);
+        if (reader != null && reader.operation() instanceof Operation.Window && !how.eager()) {
+            shuffle.watch(new HotKeyWatch(query, () -> replanning.foundHotKey(reader)));
+        }
         return shuffle;
     }
 }

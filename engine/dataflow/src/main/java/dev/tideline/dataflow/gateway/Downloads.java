@@ -15,6 +15,7 @@ import dev.tideline.dataflow.schedule.Stalls;
 import dev.tideline.dataflow.shuffle.Fetcher;
 import dev.tideline.dataflow.shuffle.TaskInput;
 import dev.tideline.operators.state.Room;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -141,6 +142,14 @@ final class Downloads {
                 return;
             }
             stop();
+            if (givenRows > 0 && pass.isInTurn()) {
+                // Sorted rows come out the same again, so the query can start over and skip those that have left.
+                query.later(() -> {
+                    throw new SpillLostException(
+                            new IOException("a part of the result is damaged, and its other copy lost"));
+                });
+                return;
+            }
             if (givenRows > 0) {
                 query.fail(new SqlException(
                         SqlState.UNREACHABLE,

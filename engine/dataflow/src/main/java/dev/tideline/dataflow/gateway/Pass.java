@@ -12,6 +12,7 @@ import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.schedule.StageScheduler;
+import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -61,7 +62,7 @@ public final class Pass {
         int source = fragment.source().id();
         for (int i = 0; i < from.length; i++) {
             Pipeline.Input input = pipeline.inputs().get(i);
-            if (input.id() != source || input.side() instanceof Shuffle) {
+            if (input.id() != source || !(input.side() instanceof GatewayRows)) {
                 take(
                         input.id(),
                         input.side(),
@@ -86,9 +87,12 @@ public final class Pass {
         this.lotOf = index -> index;
         this.chooseSplits = () -> pipeline.scansTable()
                 ? pipeline.scanSplits()
-                : pipeline.inputs().getFirst().side() instanceof GatewayRows rows
-                        ? rows.scattered(from[0], to[0])
-                        : new Reducers(query, shuffled, pipeline.divisibleInputs()).splits(output, stripes, atHomes);
+                : switch (pipeline.inputs().getFirst().side()) {
+                    case GatewayRows rows -> rows.scattered(from[0], to[0]);
+                    case CutShuffle ranges -> ranges.splits();
+                    case Shuffle _ ->
+                        new Reducers(query, shuffled, pipeline.divisibleInputs()).splits(output, stripes, atHomes);
+                };
     }
 
     /** A pass that only combines another's input. */
@@ -125,6 +129,10 @@ public final class Pass {
 
     boolean isRollCall() {
         return rollCall;
+    }
+
+    boolean isInTurn() {
+        return job.output().route() instanceof OutputSpec.Route.InTurn;
     }
 
     Query query() {
@@ -164,14 +172,20 @@ public final class Pass {
     }
 
     private void run(Pieces pieces, Runnable whenDone) {
-        splits = chooseSplits.get();
+        splits = job.output().form() instanceof OutputForm.Sample
+                ? RangedExchange.toSample(chooseSplits.get(), query)
+                : chooseSplits.get();
         shuffledBytes = holdings().mapToLong(holding -> holding.held().bytes()).sum();
-        downloads = new Downloads(query, this, (piece, counted) -> pieces.accept(this, piece, counted));
+        BiConsumer<TaskOutput, int[]> given = (piece, counted) -> pieces.accept(this, piece, counted);
+        OrderedGather inTurn = isInTurn() ? new OrderedGather(query, this, given) : null;
+        downloads = inTurn == null ? new Downloads(query, this, given) : inTurn.downloads();
         BiConsumer<TaskOutput, int[]> onPiece = (piece, counted) -> {
             meter.accepted(piece.readings());
             if (job.output().route() instanceof OutputSpec.Route.Send) {
                 gatheredBytes += piece.content().bytes();
                 downloads.accept(piece, counted);
+            } else if (inTurn != null) {
+                inTurn.accept(piece);
             } else {
                 pieces.accept(this, piece, counted);
             }
@@ -211,6 +225,7 @@ public final class Pass {
     private void take(int input, Side side, int from, int to, Map<Integer, List<Batch>> broadcasts) {
         switch (side) {
             case GatewayRows rows -> broadcasts.put(input, rows.batches(from, to));
+            case CutShuffle ranges -> take(input, ranges.shuffle(), from, to, broadcasts);
             case Shuffle shuffle -> {
                 shuffled.put(input, shuffle.holdings(from, to));
                 madeAs.put(input, shuffle.output());

@@ -2,6 +2,7 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import dev.tideline.dataflow.schedule.RelayTree;
 import java.util.ArrayList;
@@ -65,6 +66,19 @@ final class ReducerPlacement {
 
     int size() {
         return Math.max(1, nodes.size());
+    }
+
+    List<Split> place(List<? extends SplitData> work) {
+        List<Split> splits = new ArrayList<>();
+        for (SplitData each : work) {
+            List<Integer> replicas = new ArrayList<>(replicas(splits.size(), work.size()));
+            // A lone reducer's rows are best left on the gateway.
+            if (work.size() == 1) {
+                replicas.set(0, self);
+            }
+            splits.add(new Split(each, replicas.stream().distinct().toList()));
+        }
+        return splits;
     }
 
     /** Where one of so many splits may run, best first. If each seat has several, all its peers may share in redoing them. */

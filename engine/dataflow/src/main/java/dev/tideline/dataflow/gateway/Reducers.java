@@ -68,15 +68,7 @@ final class Reducers {
             return seats.atHomes(work);
         }
         int count = work.size();
-        List<Split> splits = new ArrayList<>();
-        for (int reducer = 0; reducer < count; reducer++) {
-            // A lone reducer's rows are best left on the gateway.
-            List<Integer> replicas = new ArrayList<>(seats.replicas(reducer, count));
-            if (count == 1) {
-                replicas.set(0, query.host().self());
-            }
-            splits.add(new Split(work.get(reducer), replicas.stream().distinct().toList()));
-        }
+        List<Split> splits = seats.place(work);
         // One key, or none, leaves most ranges without a row.
         splits.removeIf(split -> count > 1 && !mayHaveRows((Buckets) split.work()));
         return splits;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** The accepted pieces that workers hold, in buckets, for the next stage's reducers to fetch. */
@@ -23,6 +24,7 @@ public final class Shuffle extends Side implements OutputConsumer {
     /** By where each range begins and ends. Passes share these, so that a lost piece is not made again for each. */
     private final Map<Integer, TreeMap<Integer, List<MapOutput>>> joined = new HashMap<>();
 
+    private final List<Consumer<TaskOutput.Held>> watchers = new ArrayList<>();
     private final OutputSpec output;
     private final Optional<Seal> seal;
     private IntStream.Builder mergedSinceMark = IntStream.builder();
@@ -30,6 +32,7 @@ public final class Shuffle extends Side implements OutputConsumer {
     private long bytes;
     private long rows;
     private boolean inPlace;
+    private long enough = Long.MAX_VALUE;
 
     /**
      * @param seal without one, each piece that has rows is an entry. With one, an entry
@@ -49,10 +52,14 @@ public final class Shuffle extends Side implements OutputConsumer {
 
     @Override
     public void accept(Pass pass, TaskOutput piece, int[] counted) {
+        if (rows >= enough) {
+            return;
+        }
         MapOutput.of(pass, piece).ifPresent(holding -> {
             holdings.add(holding);
             bytes += holding.held().bytes();
             rows += holding.held().rows();
+            watchers.forEach(watcher -> watcher.accept(holding.held()));
         });
         if (!isSealed() && holdings.size() > entries()) {
             mark(Expression.FALSE);
@@ -90,6 +97,21 @@ public final class Shuffle extends Side implements OutputConsumer {
 
     boolean isInPlace() {
         return inPlace;
+    }
+
+    /** Call while wiring. */
+    public void watch(Consumer<TaskOutput.Held> watcher) {
+        watchers.add(watcher);
+    }
+
+    /** Once it has so many rows it says so, and takes no more pieces: a roll call may cut those short, and could not be redone. */
+    void stopAt(long mostRows, Runnable whenEnough) {
+        enough = mostRows;
+        watch(_ -> {
+            if (rows >= enough) {
+                whenEnough.run();
+            }
+        });
     }
 
     boolean isSealed() {

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** An input to later stages that only ever grows, so a range of its entries is a fixed thing to compute with. */
-public abstract sealed class Side permits GatewayRows, Shuffle {
+public abstract sealed class Side permits GatewayRows, Shuffle, CutShuffle {
     private final List<Runnable> watchers = new ArrayList<>();
     private final List<Runnable> growthWatchers = new ArrayList<>();
     private Runnable whenUnwanted = () -> {};

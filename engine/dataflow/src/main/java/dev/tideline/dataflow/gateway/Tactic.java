@@ -33,7 +33,8 @@ public enum Tactic {
                 case Operation.Exchange exchange
                 when exchange.to() instanceof Distribution.Replicated -> tactics.add(BROADCAST);
                 case Operation.Exchange exchange
-                when exchange.to() instanceof Distribution.Hashed -> tactics.add(SHUFFLE);
+                when exchange.to() instanceof Distribution.Hashed || exchange.to() instanceof Distribution.Ranged ->
+                    tactics.add(SHUFFLE);
                 case Operation.Join join when join.method().isCoLocated() -> tactics.add(CO_PARTITIONED_JOIN);
                 case Operation.Sealable step when step.seal().isPresent() -> tactics.add(SEAL);
                 case Operation.Write _ -> tactics.add(WRITE);

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.host;
 
+import dev.tideline.columns.Batch;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.table.Snapshot;
 import java.io.IOException;
@@ -57,4 +58,9 @@ public interface Host {
 
     /** Call on a compute thread. */
     SpillFile newSpillFile() throws IOException;
+
+    /** A task's fetched rows, as it is to see them. No task may count on their order, so a simulation jumbles it. */
+    default Iterable<Batch> asArrived(Iterable<Batch> rows) {
+        return rows;
+    }
 }

@@ -90,8 +90,9 @@ public final class Analysis {
         return each -> onGateway.charge(consumer, () -> news.accept(each));
     }
 
+    /** A sample's rows are made again, and counted then. */
     public JobMeter meter(PlanFragment fragment, OutputForm form) {
-        if (this == OFF) {
+        if (this == OFF || form instanceof OutputForm.Sample) {
             return JobMeter.OFF;
         }
         StepAccount consumer = form instanceof OutputForm.Rows ? null : consumerOf(fragment);

@@ -10,6 +10,9 @@ public record OutputSpec(OutputForm form, Route route) {
         /** To the coordinator, and often if rows can leave early. */
         record Send(boolean early) implements Route {}
 
+        /** Each split's rows are a piece, which the worker keeps until the gateway has had those of all earlier splits. */
+        record InTurn() implements Route {}
+
         /** Kept by the worker, in buckets by these columns, for reducers to fetch. */
         record Hold(List<Integer> keys) implements Route {}
 

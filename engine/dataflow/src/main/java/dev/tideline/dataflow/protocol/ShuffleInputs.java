@@ -33,7 +33,7 @@ public record ShuffleInputs(Map<Integer, List<TaskOutput.Location>> inputs, Map<
     private static List<SplitData.Buckets> joined(Stream<SplitData> splits) {
         List<SplitData.Buckets> ranges = new ArrayList<>();
         for (SplitData split : splits.toList()) {
-            if (split instanceof SplitData.Buckets next) {
+            if (split.shuffled().orElse(null) instanceof SplitData.Buckets next) {
                 boolean follows = !ranges.isEmpty()
                         && ranges.getLast().to() == next.from()
                         && ranges.getLast().share().equals(next.share());

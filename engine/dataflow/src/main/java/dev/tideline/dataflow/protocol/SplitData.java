@@ -1,14 +1,27 @@
 package dev.tideline.dataflow.protocol;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.RowHash;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A split, named by its data and never by an attempt. It counts once or not at all. */
 public sealed interface SplitData {
     /** Its rough cost, in scanned rows. */
     long weight();
+
+    /** What it must fetch, if it reads a shuffle. */
+    default Optional<Buckets> shuffled() {
+        return switch (this) {
+            case Buckets buckets -> Optional.of(buckets);
+            case Ranges ranges -> Optional.of(ranges.buckets());
+            case Scan _, Inline _ -> Optional.empty();
+        };
+    }
 
     /** A row range of an immutable segment. */
     record Morsel(long segment, long checksum, int fromRow, int toRow) {}
@@ -79,9 +92,30 @@ public sealed interface SplitData {
 
         public static final int WIDTH = (1 << POSITION_BITS) / COUNT;
 
+        /** In place of keys, in a shuffle by ranges. Each row's last column is a mark, which says where its range begins. */
+        public static final List<Integer> MARKED = List.of(-1);
+
+        public static final int MARKS = 1 << 16;
+        public static final int MARK_WIDTH = (1 << POSITION_BITS) / MARKS;
+
         /** Where a hash falls, from zero up to {@code COUNT * WIDTH}. */
         public static int position(long hash) {
             return (int) (hash >>> Long.SIZE - POSITION_BITS);
+        }
+
+        /** The position of each row, which its keys' hash decides unless the keys are {@link #MARKED}. */
+        public static int[] positions(Batch rows, List<Integer> keys) {
+            int[] positions = new int[rows.size()];
+            if (keys.equals(MARKED)) {
+                long[] marks = ((LongVector) rows.columns().getLast()).values();
+                Arrays.setAll(positions, row -> (int) marks[row] * MARK_WIDTH);
+            } else {
+                long[] hashes = RowHash.of(rows.columns(keys), rows.size());
+                for (int row = 0; row < positions.length; row++) {
+                    positions[row] = position(hashes[row]);
+                }
+            }
+            return positions;
         }
 
         public Selection.Hashes selection() {
@@ -90,6 +124,20 @@ public sealed interface SplitData {
 
         public boolean needs(int input, TaskOutput.Location piece) {
             return share.includes(input, piece) && from < piece.toBucket() * WIDTH && to > piece.fromBucket() * WIDTH;
+        }
+    }
+
+    /**
+     * Some of a shuffle by ranges, for a step that must know what lies outside them. Once its rows are sorted, so many are
+     * {@code skipped}, and so many more {@code kept}.
+     *
+     * @param before for a window, the outline of all earlier ranges, if they have rows; likewise {@code after}
+     */
+    record Ranges(Buckets buckets, long rows, long skipped, long kept, List<Batch> before, List<Batch> after)
+            implements SplitData {
+        @Override
+        public long weight() {
+            return buckets.weight();
         }
     }
 

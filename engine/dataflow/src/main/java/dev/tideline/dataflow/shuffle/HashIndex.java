@@ -2,7 +2,6 @@ package dev.tideline.dataflow.shuffle;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RadixPartitioner;
-import dev.tideline.columns.RowHash;
 import dev.tideline.dataflow.protocol.Selection;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import java.util.List;
@@ -28,8 +27,7 @@ record HashIndex(List<Integer> keys, int shift, int first, int[] starts, int pag
         int greatest = 0;
         int rows = 0;
         for (Batch batch : batches) {
-            for (long hash : RowHash.of(batch.columns(keys), batch.size())) {
-                int position = Buckets.position(hash);
+            for (int position : Buckets.positions(batch, keys)) {
                 positions[rows++] = position;
                 least = Math.min(least, position);
                 greatest = Math.max(greatest, position);
@@ -107,11 +105,11 @@ record HashIndex(List<Integer> keys, int shift, int first, int[] starts, int pag
     }
 
     private Batch within(Batch rows, Selection.Hashes range) {
-        long[] hashes = RowHash.of(rows.columns(keys), rows.size());
+        int[] positions = Buckets.positions(rows, keys);
         int[] chosen = new int[rows.size()];
         int count = 0;
         for (int row = 0; row < rows.size(); row++) {
-            int position = Buckets.position(hashes[row]);
+            int position = positions[row];
             chosen[count] = row;
             count += position >= range.from() && position < range.to() ? 1 : 0;
         }

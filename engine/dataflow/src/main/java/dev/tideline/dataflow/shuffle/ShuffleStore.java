@@ -55,7 +55,7 @@ public final class ShuffleStore {
         return runs.add(
                 switch (route) {
                     case OutputSpec.Route.Store _ -> throw new IllegalArgumentException("Segments are not held");
-                    case OutputSpec.Route.Send _ -> RowIndex.InOrder.of(batches);
+                    case OutputSpec.Route.Send _, OutputSpec.Route.InTurn _ -> RowIndex.InOrder.of(batches);
                     case OutputSpec.Route.Hold(var keys) ->
                         HashIndex.of(batches, keys, bucketsFor(batches), LEAST_PAGE_ROWS);
                 });

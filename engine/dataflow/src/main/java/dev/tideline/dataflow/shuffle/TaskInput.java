@@ -100,6 +100,14 @@ public final class TaskInput implements AutoCloseable {
         return slices;
     }
 
+    /** Likewise, for a step that must see all the rows at one go. */
+    public Map<Integer, Iterable<Batch>> whole() {
+        if (!runs.isEmpty()) {
+            takeBuffer().run();
+        }
+        return select(selection);
+    }
+
     @Override
     public void close() {
         budget.close();

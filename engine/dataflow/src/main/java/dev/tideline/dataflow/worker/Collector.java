@@ -6,7 +6,9 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.operators.group.PartialGrouping;
+import dev.tideline.operators.sort.RowSample;
 import dev.tideline.operators.sort.Sorter;
+import dev.tideline.operators.window.TopPerKey;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.OutputForm;
 import java.util.ArrayList;
@@ -42,6 +44,8 @@ sealed interface Collector {
             case OutputForm.Partials(var grouping) -> new Partials(new PartialGrouping(grouping, budget), false);
             case OutputForm.States(var grouping) -> new Partials(new PartialGrouping(grouping, budget), true);
             case OutputForm.Top(var sort) -> new Top(sort, budget);
+            case OutputForm.TopPerKey(var window, long limit) -> new TopOfKeys(new TopPerKey(window, limit, budget));
+            case OutputForm.Sample(int rows) -> new Sample(new RowSample(rows, budget));
         };
     }
 
@@ -147,6 +151,45 @@ sealed interface Collector {
         public List<Batch> drain() {
             sorter.finish();
             return best.drain();
+        }
+    }
+
+    record TopOfKeys(TopPerKey best) implements Collector {
+        @Override
+        public void add(Batch rows) {
+            best.add(rows);
+        }
+
+        @Override
+        public long rows() {
+            return best.rows();
+        }
+
+        @Override
+        public List<Batch> drain() {
+            return best.drain();
+        }
+    }
+
+    record Sample(RowSample sample) implements Collector {
+        @Override
+        public void add(Batch rows) {
+            sample.add(rows);
+        }
+
+        @Override
+        public void merge(Batch drained) {
+            sample.merge(drained);
+        }
+
+        @Override
+        public long rows() {
+            return sample.rows();
+        }
+
+        @Override
+        public List<Batch> drain() {
+            return sample.drain();
         }
     }
 }

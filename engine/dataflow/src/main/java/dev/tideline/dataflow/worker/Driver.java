@@ -21,6 +21,7 @@ import dev.tideline.operators.scan.Scanner;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.plan.physical.OutputForm;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -169,7 +170,7 @@ final class Driver {
                         age > OLDEST_DRAFT
                                 || outputBuffer.rows() >= MOST_SENT_ROWS
                                 || early && outputBuffer.rows() > 0 && age >= earlyInterval;
-                    case OutputSpec.Route.Store _ -> true;
+                    case OutputSpec.Route.Store _, OutputSpec.Route.InTurn _ -> true;
                     case OutputSpec.Route.Hold _ ->
                         age > Math.clamp(taskQueue.ageNanos() / 8, OLDEST_DRAFT, OLDEST_HELD_DRAFT)
                                 || outputBuffer.rows() >= MOST_HELD_ROWS;
@@ -200,8 +201,10 @@ final class Driver {
             scan.allMorsels().forEach(taskQueue.readAhead()::open);
         }
         for (Map<Integer, Iterable<Batch>> slice : task.slices()) {
+            Map<Integer, Iterable<Batch>> inputs = new TreeMap<>(slice);
+            inputs.replaceAll((_, rows) -> host.asArrived(rows));
             try (MemoryBudget operators = scratch.child()) {
-                new FragmentRun(fragment, task.work(), slice, operators, gauges, new Reading(injectedFailure))
+                new FragmentRun(fragment, task.work(), inputs, operators, gauges, new Reading(injectedFailure))
                         .run(gauges.leaving(out));
             }
             if (taskQueue.isRollCall()) {

@@ -47,8 +47,8 @@ final class Fetches {
         List.copyOf(fetching).forEach(Fetch::locate);
     }
 
-    void add(int split, SplitData.Buckets buckets, boolean apart) {
-        waiting.add(new Fetch(split, buckets, apart));
+    void add(int split, SplitData work, boolean apart) {
+        waiting.add(new Fetch(split, work, apart));
         startMore();
     }
 
@@ -84,14 +84,16 @@ final class Fetches {
 
     private final class Fetch implements Fetcher.Client {
         private final int split;
+        private final SplitData work;
         private final SplitData.Buckets buckets;
         private final boolean apart;
         private TaskInput input;
         private Fetcher fetcher;
 
-        Fetch(int split, SplitData.Buckets buckets, boolean apart) {
+        Fetch(int split, SplitData work, boolean apart) {
             this.split = split;
-            this.buckets = buckets;
+            this.work = work;
+            this.buckets = work.shuffled().orElseThrow();
             this.apart = apart;
         }
 
@@ -110,7 +112,7 @@ final class Fetches {
         public void fetched() {
             fetching.remove(this);
             ready++;
-            tasks.enqueue(new Task(split, buckets, apart, input));
+            tasks.enqueue(new Task(split, work, apart, input));
         }
 
         @Override

@@ -69,6 +69,7 @@ final class Fragment {
                     Operation.Filter _,
                     Operation.Project _,
                     Operation.Tile _,
+                    Operation.MarkRanges _,
                     Operation.Best _ -> false;
             default -> true;
         });

@@ -13,6 +13,7 @@ import dev.tideline.operators.join.JoinTable;
 import dev.tideline.operators.scan.RuntimeFilter;
 import dev.tideline.operators.scan.Scanner;
 import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
@@ -72,6 +73,11 @@ final class FragmentRun {
         Sink out = gauges.giving(node, sink);
         switch (node.operation()) {
             case Operation.Scan _ -> scan(node, keepsRows, out);
+            case Operation.Exchange exchange
+            when exchange.to() instanceof Distribution.Ranged -> {
+                shuffled.rows(node).forEach(marked -> out.accept(RangeSteps.unmarked(marked)));
+                finish(out);
+            }
             case Operation.Exchange _, Operation.Rounds _, Operation.FoundRows _ -> {
                 (work instanceof SplitData.Inline inline ? inline.rows() : shuffled.rows(node)).forEach(out::accept);
                 finish(out);
@@ -79,6 +85,12 @@ final class FragmentRun {
             case Operation.Union _ -> run(node.input(), keepsRows, out);
             case Operation.Join join -> join(node, join, keepsRows, out);
             case Operation _ when shuffled.comeInPasses(node) -> shuffled.runPass(node, out);
+            case Operation operation
+            when RangeSteps.runs(node) ->
+                run(
+                        node.input(),
+                        true,
+                        gauges.taking(node, new RangeSteps(fragment.job(), work, budget).input(operation, out)));
             case Operation.Local local -> {
                 Operator operator = Operators.of(local, budget, out);
                 boolean keeps =

@@ -14,6 +14,8 @@ import java.util.Map;
 record Task(int split, SplitData work, boolean apart, TaskInput fetched) {
     /** The operators are run once for each of these. */
     List<Map<Integer, Iterable<Batch>>> slices() {
-        return fetched == null ? List.of(Map.of()) : fetched.slices();
+        return fetched == null
+                ? List.of(Map.of())
+                : work instanceof SplitData.Ranges ? List.of(fetched.whole()) : fetched.slices();
     }
 }

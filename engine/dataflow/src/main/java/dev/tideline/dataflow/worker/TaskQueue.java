@@ -103,7 +103,8 @@ final class TaskQueue {
             switch (assign.work().get(i)) {
                 case SplitData.Scan _, SplitData.Inline _ ->
                     enqueue(new Task(split, assign.work().get(i), assign.apart(), null));
-                case SplitData.Buckets buckets -> fetches.add(split, buckets, assign.apart());
+                case SplitData.Buckets _, SplitData.Ranges _ ->
+                    fetches.add(split, assign.work().get(i), assign.apart());
             }
         }
         // Asking early keeps the queue from running dry while the answer travels.
@@ -114,7 +115,7 @@ final class TaskQueue {
     /** A large reduce split may be a whole portion. The next must be known while it runs, or no fetch would overlap it. */
     private long weightToFetchAhead(List<SplitData> work) {
         return !work.isEmpty()
-                        && work.getLast() instanceof SplitData.Buckets split
+                        && work.getLast().shuffled().orElse(null) instanceof SplitData.Buckets split
                         && split.weight() >= host.sizes().leastPortionRows()
                 ? split.weight() * host.cores()
                 : 0;

@@ -24,6 +24,10 @@ public final class SimulatedCluster {
     private record Event(long time, long order, Runnable action) {}
 
     final SplittableRandom random;
+
+    /** For the order of tasks' input. It is apart, so that it has no say in which faults a seed brings. */
+    final SplittableRandom arrivals;
+
     final Sizes sizes;
     final long memoryBytes;
     final Dataset dataset;
@@ -56,6 +60,7 @@ public final class SimulatedCluster {
             long memoryBytes) {
         this.memoryBytes = memoryBytes;
         this.random = new SplittableRandom(seed);
+        this.arrivals = new SplittableRandom(~seed);
         this.dataset = dataset;
         this.snapshot = snapshot;
         this.sizes = sizes;

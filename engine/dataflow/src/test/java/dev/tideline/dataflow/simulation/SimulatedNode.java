@@ -2,6 +2,7 @@ package dev.tideline.dataflow.simulation;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
+import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.segment.SegmentReader;
@@ -10,9 +11,13 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.plan.Plans;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** One machine, and the faults that it can suffer. */
@@ -241,6 +246,22 @@ public final class SimulatedNode {
         @Override
         public SpillFile newSpillFile() {
             return spills.newFile();
+        }
+
+        /** Another order each time, so that a task whose rows depend on it gives other rows when it is done again. */
+        @Override
+        public Iterable<Batch> asArrived(Iterable<Batch> rows) {
+            return () -> {
+                List<Batch> batches = new ArrayList<>();
+                for (Batch batch : rows) {
+                    List<Integer> order = new ArrayList<>(Plans.positions(0, batch.size()));
+                    Collections.shuffle(order, cluster.arrivals);
+                    batches.add(batch.gather(
+                            order.stream().mapToInt(Integer::intValue).toArray(), batch.size()));
+                }
+                Collections.shuffle(batches, cluster.arrivals);
+                return batches.iterator();
+            };
         }
 
         private void runDue() {

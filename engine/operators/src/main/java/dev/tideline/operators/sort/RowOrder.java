@@ -1,10 +1,12 @@
 package dev.tideline.operators.sort;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.SortKey;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
@@ -32,6 +34,9 @@ public final class RowOrder {
     private final long[] spareWords;
     private final Deque<Ties> unsorted = new ArrayDeque<>();
 
+    /** For each key that has a negative zero, last key first, the rows that do. */
+    private final List<boolean[]> negativeZeros = new ArrayList<>();
+
     private RowOrder(Batch batch, List<SortKey> keys, int wanted) {
         this.batch = batch;
         this.keys = keys;
@@ -40,9 +45,17 @@ public final class RowOrder {
         words = new long[batch.size()];
         spareRows = new int[batch.size()];
         spareWords = new long[batch.size()];
+        for (SortKey key : keys.reversed()) {
+            if (batch.column(key.column()) instanceof DoubleVector doubles) {
+                noteNegativeZeros(doubles);
+            }
+        }
     }
 
-    /** Row numbers, of which the first {@code wanted} are in order. Equal rows keep their order. */
+    /**
+     * Row numbers, of which the first {@code wanted} are in order. Rows with equal keys keep their order, except that -0
+     * comes before 0. So a sort by every column leaves no choice that anyone could see.
+     */
     public static int[] of(Batch batch, List<SortKey> keys, int wanted) {
         RowOrder order = new RowOrder(batch, keys, wanted);
         order.sortLater(0, batch.size(), 0, 0);
@@ -52,9 +65,47 @@ public final class RowOrder {
         return order.rows;
     }
 
+    /** For each row, a number that never falls as rows come later in the order. */
+    public static long[] leadingWords(Batch batch, List<SortKey> keys) {
+        long[] words = new long[batch.size()];
+        if (keys.isEmpty()) {
+            return words;
+        }
+        SortKey key = keys.getFirst();
+        Vector column = batch.column(key.column());
+        SortWords.spell(column, key.descending(), 0, Room.sequence(0, batch.size()), 0, batch.size(), words);
+        boolean[] nulls = column.nulls();
+        for (int row = 0; nulls != null && row < batch.size(); row++) {
+            if (nulls[row]) {
+                words[row] = key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
+            }
+        }
+        return words;
+    }
+
+    private void noteNegativeZeros(DoubleVector doubles) {
+        boolean[] flags = null;
+        for (int row = 0; row < batch.size(); row++) {
+            if (ValueOrder.isNegativeZero(doubles, row)) {
+                flags = flags == null ? new boolean[batch.size()] : flags;
+                flags[row] = true;
+            }
+        }
+        if (flags != null) {
+            negativeZeros.add(flags);
+        }
+    }
+
     private void sortLater(int from, int to, int key, int depth) {
-        if (to - from > 1 && from < wanted && key < keys.size()) {
+        if (to - from < 2 || from >= wanted) {
+            return;
+        }
+        if (key < keys.size()) {
             unsorted.push(new Ties(from, to, key, depth));
+        } else {
+            for (boolean[] flags : negativeZeros) {
+                moveForward(flags, true, from, to);
+            }
         }
     }
 

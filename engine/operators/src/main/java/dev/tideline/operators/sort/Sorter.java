@@ -5,7 +5,6 @@ import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.Sink;
-import dev.tideline.columns.Vector;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.SortKey;
@@ -36,9 +35,6 @@ public final class Sorter implements Sink {
     /** No row whose leading word is greater can be in the result. */
     private long cutoff = Long.MAX_VALUE;
 
-    private int[] inOrder = Room.NO_INTS;
-    private long[] words = Room.NO_LONGS;
-
     public Sorter(Plan.Sort sort, MemoryBudget budget, Sink out) {
         this(sort, budget, null, out);
     }
@@ -64,7 +60,7 @@ public final class Sorter implements Sink {
             Batch best = all.gather(RowOrder.of(all, keys, (int) limit), (int) limit);
             hold(best);
             if (!keys.isEmpty()) {
-                cutoff = leadingWords(best)[best.size() - 1];
+                cutoff = RowOrder.leadingWords(best, keys)[best.size() - 1];
             }
         }
         // Sorting takes as much again, and cannot stop halfway to ask for it.
@@ -132,7 +128,7 @@ public final class Sorter implements Sink {
     }
 
     private Batch contenders(Batch batch) {
-        long[] leading = leadingWords(batch);
+        long[] leading = RowOrder.leadingWords(batch, keys);
         int[] rows = Room.NO_INTS;
         int count = 0;
         for (int row = 0; row < batch.size(); row++) {
@@ -142,23 +138,5 @@ public final class Sorter implements Sink {
             }
         }
         return count == batch.size() ? batch : batch.gather(rows, count);
-    }
-
-    /** For each row, a number that never falls as rows come later in the order. */
-    private long[] leadingWords(Batch batch) {
-        SortKey key = keys.getFirst();
-        Vector column = batch.column(key.column());
-        if (inOrder.length < batch.size()) {
-            inOrder = Room.sequence(0, batch.size());
-            words = new long[batch.size()];
-        }
-        SortWords.spell(column, key.descending(), 0, inOrder, 0, batch.size(), words);
-        boolean[] nulls = column.nulls();
-        for (int row = 0; nulls != null && row < batch.size(); row++) {
-            if (nulls[row]) {
-                words[row] = key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
-            }
-        }
-        return words;
     }
 }

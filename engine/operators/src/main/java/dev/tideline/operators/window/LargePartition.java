@@ -34,6 +34,7 @@ final class LargePartition {
     }
 
     private final Plan.Window window;
+    private final WantedRows wanted;
     private final List<Integer> orderColumns;
     private final int rankColumn;
     private final BlockStore store;
@@ -44,8 +45,9 @@ final class LargePartition {
     private long denseRank;
 
     /** @param sample shows how wide the rows are */
-    LargePartition(Plan.Window window, Batch sample, MemoryBudget budget) {
+    LargePartition(Plan.Window window, WantedRows wanted, Batch sample, MemoryBudget budget) {
         this.window = window;
+        this.wanted = wanted;
         orderColumns = window.order().stream().map(SortKey::column).toList();
         rankColumn = window.input().columns().size();
         store = new BlockStore(budget);
@@ -77,13 +79,19 @@ final class LargePartition {
         rows.add(new Batch(count, columns));
     }
 
+    long size() {
+        return rows.size();
+    }
+
     void finish(Consumer<Batch> out) {
         rows.seal();
         List<Calculation> calculations =
                 window.calls().stream().map(this::calculation).toList();
         PagedRows.Reader reader = rows.reader();
-        for (long first = 0; first < rows.size(); first += rows.pageRows()) {
-            Batch page = reader.page(first);
+        long end = Math.min(wanted.to(), rows.size());
+        for (long first = Math.max(0, wanted.from()), count; first < end; first += count) {
+            count = Math.min(end - first, rows.pageRows() - reader.offset(first));
+            Batch page = Batches.slice(reader.page(first), reader.offset(first), (int) count);
             List<Vector> columns = new ArrayList<>(page.columns().subList(0, rankColumn));
             for (Calculation calculation : calculations) {
                 columns.add(calculation.next(page, first));
@@ -114,7 +122,8 @@ final class LargePartition {
             case WindowCall.Total total ->
                 framed(
                         total.frame(),
-                        new SegmentTree(total.call(), window.input().types(), rows, _ -> {})::totals);
+                        new SegmentTree(total.call(), window.input().types(), rows, wanted.gapsOf(total), _ -> {})
+                                ::totals);
         };
     }
 

@@ -1,12 +1,8 @@
 package dev.tideline.operators.window;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.DoubleVector;
-import dev.tideline.columns.LongVector;
-import dev.tideline.columns.TextVector;
-import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
-import dev.tideline.columns.WideVector;
+import dev.tideline.operators.sort.ValueOrder;
 import dev.tideline.plan.Frame;
 import dev.tideline.plan.SortKey;
 import dev.tideline.plan.WindowCall;
@@ -50,10 +46,20 @@ final class Partitions {
 
     private static boolean differ(Vector left, int leftRow, Vector right, int rightRow) {
         boolean isNull = left.isNull(leftRow);
-        return isNull != right.isNull(rightRow) || !isNull && compare(left, leftRow, right, rightRow) != 0;
+        return isNull != right.isNull(rightRow) || !isNull && ValueOrder.compare(left, leftRow, right, rightRow) != 0;
     }
 
-    Vector number(WindowCall.Position.Kind kind) {
+    /** Includes the number of rows, as if another began there. */
+    BitSet partitionStarts() {
+        return partitionStarts;
+    }
+
+    /** Likewise. */
+    BitSet peerStarts() {
+        return peerStarts;
+    }
+
+    long[] number(WindowCall.Position.Kind kind) {
         long[] numbers = new long[rows.size()];
         int start = 0;
         for (int row = 0; row < numbers.length; row++) {
@@ -66,7 +72,7 @@ final class Partitions {
                         : row - start + 1;
             }
         }
-        return new LongVector(numbers, null, numbers.length);
+        return numbers;
     }
 
     /** The first row of each row's frame. */
@@ -129,18 +135,7 @@ final class Partitions {
         if (keys.isNull(row)) {
             return key.nullsFirst() ? -1 : 1;
         }
-        int ascending = Integer.signum(compare(keys, row, bounds, boundRow));
+        int ascending = Integer.signum(ValueOrder.compare(keys, row, bounds, boundRow));
         return key.descending() ? -ascending : ascending;
-    }
-
-    private static int compare(Vector left, int leftRow, Vector right, int rightRow) {
-        return switch (left) {
-            case LongVector longs -> Long.compare(longs.values()[leftRow], ((LongVector) right).values()[rightRow]);
-            case TextVector text -> {
-                TextVector other = (TextVector) right;
-                yield text.dictionary().compare(text.codes()[leftRow], other.dictionary(), other.codes()[rightRow]);
-            }
-            case DoubleVector _, WideVector _ -> Values.compare(left.get(leftRow), right.get(rightRow));
-        };
     }
 }

@@ -31,6 +31,7 @@ final class SegmentTree {
 
     private final Aggregate aggregate;
     private final List<Integer> arguments;
+    private final List<WantedRows.Gap> gaps;
     private final LongConsumer onGrowth;
 
     /** The rows, then ever coarser states, kept wherever the rows are. Built only as high as the stretches need. */
@@ -39,7 +40,9 @@ final class SegmentTree {
     private long heldBytes;
 
     /** @param onGrowth told the bytes that the tree holds in memory */
-    SegmentTree(AggregateCall call, List<Type> types, PagedRows rows, LongConsumer onGrowth) {
+    SegmentTree(
+            AggregateCall call, List<Type> types, PagedRows rows, List<WantedRows.Gap> gaps, LongConsumer onGrowth) {
+        this.gaps = gaps;
         this.aggregate = call.bind(types);
         this.arguments = call.arguments();
         this.onGrowth = onGrowth;
@@ -72,6 +75,7 @@ final class SegmentTree {
         Accumulator totals = accumulator(count);
         long[] entries = new long[FAN_OUT * count];
         int[] groups = new int[entries.length];
+        gaps.forEach(gap -> addGap(totals, gap, starts, ends, groups));
         boolean open = true;
         for (int level = 0; open; level++) {
             int taken = 0;
@@ -97,6 +101,16 @@ final class SegmentTree {
             add(totals, groups, entries, taken, level, level(level).ends);
         }
         return totals.finish(Room.sequence(0, count), count);
+    }
+
+    /** A gap is in every stretch that has the rows on both its sides. */
+    private static void addGap(Accumulator totals, WantedRows.Gap gap, long[] starts, long[] ends, int[] groups) {
+        int count = 0;
+        for (int stretch = 0; stretch < starts.length; stretch++) {
+            groups[count] = stretch;
+            count += starts[stretch] < gap.nextRow() && gap.nextRow() < ends[stretch] ? 1 : 0;
+        }
+        totals.merge(groups, count, gap.state().gather(new int[count], count).columns());
     }
 
     /** Adds each entry to its group, a page's worth at a time. */

@@ -3,6 +3,7 @@ package dev.tideline.operators.window;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.Sink;
@@ -10,10 +11,11 @@ import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.operators.sort.Sorter;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.SortKey;
 import dev.tideline.plan.WindowCall;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Window functions. It sorts its input, and works out each call for a few whole partitions at a time. A partition that
@@ -27,6 +29,7 @@ public final class Windowing implements Sink {
     private static final int BYTES_PER_CALL = 32;
 
     private final Plan.Window window;
+    private final WantedRows wanted;
     private final MemoryBudget budget;
     private final RevocableMemory memory;
     private final Sink out;
@@ -41,16 +44,21 @@ public final class Windowing implements Sink {
     /** The sorted batch before the one at hand. */
     private Batch previous;
 
+    /** How many sorted rows came before those that are held, or before the large partition. */
+    private long done;
+
     public Windowing(Plan.Window window, MemoryBudget budget, Sink out) {
+        this(window, WantedRows.WHOLE, budget, out);
+    }
+
+    Windowing(Plan.Window window, WantedRows wanted, MemoryBudget budget, Sink out) {
         this.window = window;
+        this.wanted = wanted;
         this.budget = budget;
         this.memory = budget.revocable();
         this.out = out;
-        List<SortKey> keys = new ArrayList<>();
-        window.partition().forEach(column -> keys.add(new SortKey(column, false, false)));
-        keys.addAll(window.order());
-        window.tieBreakers().forEach(column -> keys.add(new SortKey(column, false, false)));
-        sorter = new Sorter(new Plan.Sort(window.input(), keys, Plan.Sort.ALL), budget, Sink.of(this::take, () -> {}));
+        sorter = new Sorter(
+                new Plan.Sort(window.input(), window.sortKeys(), Plan.Sort.ALL), budget, Sink.of(this::take, () -> {}));
     }
 
     @Override
@@ -113,7 +121,7 @@ public final class Windowing implements Sink {
         }
         hold(rows);
         if (!memory.tryResize(neededBytes)) {
-            large = new LargePartition(window, held.getFirst(), budget);
+            large = new LargePartition(window, wanted.after(done), held.getFirst(), budget);
             held.forEach(large::add);
             forgetHeld();
         }
@@ -131,12 +139,14 @@ public final class Windowing implements Sink {
 
     private void emit() {
         if (large != null) {
+            done += large.size();
             large.finish(out::accept);
             large = null;
         } else if (!held.isEmpty()) {
             Batch rows = Batches.concatenate(held);
             held.clear();
-            Batch all = compute(rows);
+            Batch all = compute(rows, wanted.after(done));
+            done += rows.size();
             for (int from = 0; from < all.size(); from += Batch.USUAL_ROWS) {
                 out.accept(Batches.slice(all, from, Math.min(Batch.USUAL_ROWS, all.size() - from)));
             }
@@ -150,26 +160,41 @@ public final class Windowing implements Sink {
         memory.resize(0);
     }
 
-    private Batch compute(Batch rows) {
+    private Batch compute(Batch rows, WantedRows here) {
+        int from = Math.clamp(here.from(), 0, rows.size());
+        int to = Math.clamp(here.to(), from, rows.size());
+        if (from == to) {
+            return Batches.slice(rows, 0, 0);
+        }
+        UnaryOperator<long[]> cut = edges -> to - from == edges.length ? edges : Arrays.copyOfRange(edges, from, to);
         Partitions partitions = new Partitions(rows, window.partition(), window.order());
-        List<Vector> columns = new ArrayList<>(rows.columns());
+        List<Vector> columns =
+                new ArrayList<>(Batches.slice(rows, from, to - from).columns());
         for (WindowCall call : window.calls()) {
             Cancellation.check();
             columns.add(
                     switch (call) {
-                        case WindowCall.Position position -> partitions.number(position.kind());
+                        case WindowCall.Position position ->
+                            new LongVector(cut.apply(partitions.number(position.kind())), null, to - from);
                         case WindowCall.Pick pick ->
                             pick(
                                     pick,
                                     PagedRows.of(rows).reader(),
-                                    partitions.starts(pick.frame()),
-                                    partitions.ends(pick.frame()));
+                                    cut.apply(partitions.starts(pick.frame())),
+                                    cut.apply(partitions.ends(pick.frame())));
                         case WindowCall.Total total ->
-                            new SegmentTree(total.call(), window.input().types(), PagedRows.of(rows), this::grown)
-                                    .totals(partitions.starts(total.frame()), partitions.ends(total.frame()));
+                            new SegmentTree(
+                                            total.call(),
+                                            window.input().types(),
+                                            PagedRows.of(rows),
+                                            here.gapsOf(total),
+                                            this::grown)
+                                    .totals(
+                                            cut.apply(partitions.starts(total.frame())),
+                                            cut.apply(partitions.ends(total.frame())));
                     });
         }
-        return new Batch(rows.size(), columns);
+        return new Batch(to - from, columns);
     }
 
     private void grown(long treeBytes) {

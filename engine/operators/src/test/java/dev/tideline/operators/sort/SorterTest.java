@@ -53,12 +53,8 @@ class SorterTest {
         random.batches(types, rows).forEach(spilling::accept);
         spilling.finish();
 
-        assertThat(merged.rows().stream().map(RandomRows::canonical).toList())
-                .isEqualTo(rows.stream()
-                        .sorted(order(total))
-                        .limit(limit)
-                        .map(RandomRows::canonical)
-                        .toList());
+        assertThat(merged.rows())
+                .isEqualTo(rows.stream().sorted(order(total)).limit(limit).toList());
         assertThat(small.usedBytes()).isZero();
         assertThat(disk.openFiles).isZero();
     }
@@ -84,6 +80,9 @@ class SorterTest {
             order = order.thenComparing(
                     row -> row.get(key.column()),
                     key.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values));
+        }
+        for (SortKey key : keys) {
+            order = order.thenComparing(row -> !Double.valueOf(-0.0).equals(row.get(key.column())));
         }
         return order;
     }

@@ -3,12 +3,16 @@ package dev.tideline.operators.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
 import dev.tideline.columns.Type;
 import dev.tideline.operators.samples.FakeDisk;
 import dev.tideline.operators.samples.RandomRows;
 import dev.tideline.operators.samples.Recording;
+import dev.tideline.operators.sort.RowOrder;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Frame;
 import dev.tideline.plan.Plan;
@@ -21,7 +25,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -58,6 +64,100 @@ class WindowingTest {
             assertThat(budget.usedBytes()).isZero();
         }
         assertThat(disk.openFiles).isZero();
+    }
+
+    @Property(tries = 600)
+    void andTheSameInRanges(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        SortKey key = new SortKey(KEY, random.coin(), random.coin());
+        List<WindowCall> calls = List.of(
+                new WindowCall.Position(random.oneOf(List.of(WindowCall.Position.Kind.values())), RESULT),
+                random.coin()
+                        ? new WindowCall.Pick(
+                                ID,
+                                random.oneOf(List.of(0L, 1L, 9L, 40L, WindowCall.Pick.LAST)),
+                                anyFrame(random),
+                                RESULT)
+                        : new WindowCall.Total(new AggregateCall(BuiltIn.SUM, List.of(ID), RESULT), anyFrame(random)));
+        Plan.Window window =
+                new Plan.Window(RandomRows.input(TYPES), List.of(PARTITION), List.of(key), List.of(ID), calls);
+        List<List<Object>> rows = anyRows(random);
+        Batch all = Batch.ofRows(TYPES, rows);
+        Batch sorted = all.gather(RowOrder.of(all, window.sortKeys(), all.size()), all.size());
+        int[] starts = IntStream.concat(
+                        IntStream.of(0, all.size()),
+                        IntStream.range(0, random.below(40)).map(_ -> random.below(all.size() + 1)))
+                .sorted()
+                .distinct()
+                .toArray();
+        Outlines outlines = new Outlines(window);
+        Reach reach = new Reach(window);
+        List<Batch> each = IntStream.range(1, starts.length)
+                .mapToObj(end -> outlines.of(Batches.slice(sorted, starts[end - 1], starts[end] - starts[end - 1])))
+                .toList();
+        // One at a time, as outlines of outlines.
+        UnaryOperator<List<Batch>> joined =
+                some -> some.stream().reduce((left, right) -> outlines.join(List.of(left, right))).stream()
+                        .toList();
+
+        MemoryBudget budget = random.coin() ? new MemoryBudget(1L << 30) : new FakeDisk().anyBudget(random);
+        Recording out = new Recording();
+        for (int own = 0; own < each.size(); own++) {
+            int first = own;
+            while (first > 0 && reach.needs(each.get(own), each.get(first - 1), -1, starts[own] - starts[first])) {
+                first--;
+            }
+            int end = own + 1;
+            while (end < each.size() && reach.needs(each.get(own), each.get(end), 1, starts[end] - starts[own + 1])) {
+                end++;
+            }
+            int count = starts[end] - starts[first];
+            Sink range = new RangeWindowing(
+                    window,
+                    joined.apply(each.subList(0, first)),
+                    joined.apply(each.subList(end, each.size())),
+                    count,
+                    starts[own] - starts[first],
+                    starts[own + 1] - starts[own],
+                    budget,
+                    Sink.of(out::accept, () -> {}));
+            range.accept(Batches.slice(sorted, starts[first], count));
+            range.finish();
+        }
+        assertThat(out.bag()).isEqualTo(RandomRows.bag(byDefinition(rows, key, calls)));
+        assertThat(budget.usedBytes()).isZero();
+    }
+
+    @Property(tries = 100)
+    void droppingLaterRowsEarlyChangesNoFirstRow(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        SortKey key = new SortKey(KEY, random.coin(), random.coin());
+        List<WindowCall> calls =
+                List.of(new WindowCall.Position(random.oneOf(List.of(WindowCall.Position.Kind.values())), RESULT));
+        Plan.Window window =
+                new Plan.Window(RandomRows.input(TYPES), List.of(PARTITION), List.of(key), List.of(ID), calls);
+        long limit = random.oneOf(List.of(1L, 2L, 20L));
+        List<Batch> batches = Stream.generate(() -> anyRows(random))
+                .limit(30)
+                .map(rows -> Batch.ofRows(TYPES, rows))
+                .toList();
+        TopPerKey top = new TopPerKey(window, limit, new MemoryBudget(1L << 30));
+        batches.forEach(top::add);
+
+        // Rows that differ only in their bounds are not told apart.
+        List<Map<List<Object>, Integer>> firstRows = Stream.of(batches, top.drain())
+                .map(input -> {
+                    Recording out = new Recording();
+                    Windowing windowing = new Windowing(window, new MemoryBudget(1L << 30), out);
+                    input.forEach(windowing::accept);
+                    windowing.finish();
+                    return RandomRows.bag(out.rows().stream()
+                            .filter(row -> (long) row.getLast() <= limit)
+                            .map(row -> Arrays.asList(row.get(PARTITION), row.get(KEY), row.get(ID), row.getLast()))
+                            .toList());
+                })
+                .toList();
+        assertThat(firstRows.getLast()).isEqualTo(firstRows.getFirst());
     }
 
     /** One partition has half the rows. Bounds waver, as they do when months are added to times. */

@@ -12,6 +12,7 @@ import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.RankLimit;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -58,7 +59,10 @@ public final class Estimates {
                 Bounds.table(snapshot, scan).map(table -> (double) table.rows()).orElse(UNKNOWN_ROWS);
             case Plan.Rows listed -> listed.rows().size();
             case Plan.WorkTable _, Plan.RemoteSource _ -> UNKNOWN_ROWS;
-            case Plan.Filter filter -> rows(filter.input()) * share(filter.input(), filter.condition());
+            case Plan.Filter filter ->
+                RankLimit.of(filter)
+                        .map(limit -> firstRows(filter, limit))
+                        .orElseGet(() -> rows(filter.input()) * share(filter.input(), filter.condition()));
             case Plan.Project project -> rows(project.input());
             case Plan.Aggregate grouped -> distinct(grouped.input(), grouped.keys());
             case Plan.Having grouped -> distinct(grouped.input(), grouped.keys()) * UNKNOWN_SHARE;
@@ -74,6 +78,16 @@ public final class Estimates {
                         + (provedLarge.test(recursion) ? LARGE_RECURSION_ROWS : 10 * rows(recursion.step()));
         };
         return Math.max(1, rows);
+    }
+
+    /** Every partition has a first row, so a test of a row's number keeps no fixed share. */
+    private double firstRows(Plan.Filter filter, RankLimit limit) {
+        Plan.Window window = limit.window();
+        double rows = Math.min(rows(window), distinct(window.input(), window.partition()) * limit.most());
+        for (Expression conjunct : Expressions.conjuncts(filter.condition())) {
+            rows *= RankLimit.of(filter.input(), conjunct).isPresent() ? 1 : share(filter.input(), conjunct);
+        }
+        return rows;
     }
 
     /** How many groups these columns form. Errs high. */

@@ -48,7 +48,8 @@ final class OperationText {
             case Operation.Barrier _ -> "Hold all rows until the last";
             case Operation.Lookup _ -> "Send the found rows to the edges";
             case Operation.Partners(var columns) -> "Found rows sent here (" + StepText.names(columns) + ")";
-            case Operation.Exchange _ -> throw new IllegalArgumentException("An exchange lies between stages");
+            case Operation.Exchange _, Operation.OfRanges _ ->
+                throw new IllegalArgumentException("An exchange lies between stages");
         };
     }
 

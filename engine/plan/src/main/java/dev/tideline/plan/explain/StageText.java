@@ -123,9 +123,15 @@ final class StageText {
             case OutputForm.Rows(long limit) -> limit == Long.MAX_VALUE ? "its rows" : "its first " + limit + " rows";
             case OutputForm.Partials _, OutputForm.States _ -> "its groups' partial states";
             case OutputForm.Top(var sort) -> "its top " + sort.limit();
+            case OutputForm.TopPerKey(var window, long limit) ->
+                "its top " + limit + (window.partition().isEmpty() ? "" : " of each key");
+            case OutputForm.Sample _ -> "a sample";
         };
         String sends = switch (exchange.to()) {
-            case Distribution.Single _ -> "sends " + what + " to the gateway";
+            case Distribution.Single _ -> "sends " + what + " to the gateway" + (node.isSorted() ? " in order" : "");
+            case Distribution.Ranged(var keys) ->
+                "is sampled and then shuffles " + what + " by ranges"
+                        + (keys.isEmpty() ? "" : " of " + StepText.order(keys, exchange.columns()));
             case Distribution.Replicated _ -> "broadcasts " + what;
             case Distribution.Arbitrary _ -> "scatters " + what + " over the workers";
             case Distribution.Hashed hashed
@@ -134,7 +140,7 @@ final class StageText {
         };
         return add(
                 passesThrough ? node.input().input() : node.input(),
-                sends + (exchange.eager() ? " as they come" : ""),
+                sends + (exchange.eager() && !node.isSorted() ? " as they come" : ""),
                 readBy);
     }
 

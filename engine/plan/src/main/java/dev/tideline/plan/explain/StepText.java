@@ -86,7 +86,7 @@ final class StepText {
                 + (window.order().isEmpty() ? "" : " by " + order(window.order(), input));
     }
 
-    private static String order(List<SortKey> keys, List<Column> columns) {
+    static String order(List<SortKey> keys, List<Column> columns) {
         return keys.stream()
                 .map(key -> columns.get(key.column()).name()
                         + (key.descending() ? " DESC" : "")

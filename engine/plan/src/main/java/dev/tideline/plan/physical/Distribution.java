@@ -1,5 +1,6 @@
 package dev.tideline.plan.physical;
 
+import dev.tideline.plan.SortKey;
 import dev.tideline.plan.estimate.Partitioning;
 import java.util.List;
 
@@ -25,6 +26,12 @@ public sealed interface Distribution {
      */
     record Hashed(Partitioning partitioning, boolean inPasses) implements Distribution {}
 
+    /**
+     * Each split has one range of an order, and the splits follow that order. The bounds come from a sample, and are then
+     * fixed for the query. The keys are all the columns, and only identical rows can be on both sides of a bound.
+     */
+    record Ranged(List<SortKey> keys) implements Distribution {}
+
     /** What a shuffle on these columns gives. */
     static Hashed shuffledBy(List<Integer> columns, boolean inPasses) {
         return new Hashed(Partitioning.ofShuffle(columns), inPasses);
@@ -40,6 +47,7 @@ public sealed interface Distribution {
         return switch (need) {
             case Single _, Replicated _ -> equals(need);
             case Arbitrary _ -> !(this instanceof Replicated);
+            case Ranged _ -> this instanceof Single || equals(need);
             case Hashed wanted ->
                 this instanceof Single
                         || this instanceof Hashed has

@@ -29,8 +29,19 @@ final class Distributions {
                                 || grouping.seal().isPresent()));
             case Operation.KeysSoFar(var step) ->
                 List.of(keyed(Plans.positions(0, step.keys().size()), true));
-            case Operation.Window(var step, var seal) -> List.of(keyed(step.partition(), seal.isPresent()));
-            case Operation.Sort _, Operation.Limit _, Operation.Best _, Operation.Barrier _ -> List.of(SINGLE);
+            case Operation.Window(var step, var seal) ->
+                List.of(
+                        isRanged(inputs.getFirst())
+                                ? new Distribution.Ranged(step.sortKeys())
+                                : keyed(step.partition(), seal.isPresent()));
+            case Operation.Sort(var step, var _) -> List.of(new Distribution.Ranged(step.keys()));
+            case Operation.Limit _ ->
+                List.of(
+                        inputs.getFirst().operation() instanceof Operation.Sort
+                                ? inputs.getFirst().gives()
+                                : SINGLE);
+            case Operation.OfRanges _ -> List.of(ARBITRARY);
+            case Operation.Best _, Operation.Barrier _ -> List.of(SINGLE);
             case Operation.Join join -> ofJoin(join);
             case Operation.SetOperation(var step) -> {
                 List<Integer> row = Plans.positions(0, step.columns().size());
@@ -61,12 +72,11 @@ final class Distributions {
                     Operation.Recursion _,
                     Operation.RunAhead _,
                     Operation.Lookup _,
-                    Operation.Sort _,
-                    Operation.Limit _,
                     Operation.Best _,
                     Operation.Barrier _,
                     Operation.Write _ -> SINGLE;
-            case Operation.Tile _ -> inputs.getFirst().gives();
+            case Operation.Tile _, Operation.Sort _, Operation.Limit _, Operation.OfRanges _ ->
+                inputs.getFirst().gives();
             case Operation.Filter(var step) -> through(step, inputs.getFirst().gives());
             case Operation.Project(var step) -> through(step, inputs.getFirst().gives());
             // A group, or a window, leaves in one pass, however its rows came.
@@ -84,6 +94,11 @@ final class Distributions {
 
     static boolean leavesGateway(Operation.Exchange exchange) {
         return exchange.to().equals(REPLICATED) || exchange.to().equals(ARBITRARY);
+    }
+
+    /** Whether its rows come straight from an exchange by ranges, which tells each split what lies in the others. */
+    private static boolean isRanged(PhysicalNode input) {
+        return input.operation() instanceof Operation.Exchange && input.gives() instanceof Distribution.Ranged;
     }
 
     private static Distribution keyed(List<Integer> keys, boolean takesPasses) {
@@ -132,7 +147,7 @@ final class Distributions {
                         .through(step)
                         .<Distribution>map(after -> new Hashed(after, inPasses))
                         .orElse(ARBITRARY)
-                : input;
+                : input instanceof Distribution.Ranged ? ARBITRARY : input;
     }
 
     private static Distribution inOnePass(Distribution rows) {

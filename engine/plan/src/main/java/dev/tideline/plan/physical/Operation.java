@@ -6,6 +6,7 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.SortKey;
 import dev.tideline.plan.certificate.Release;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +99,22 @@ public sealed interface Operation {
     /** Its order is total, so that doing it again gives the same rows in the same places. */
     record Sort(Plan.Sort step, Optional<Release> seal) implements Sealable {}
 
+    /** On workers it lies just above a sort by ranges, and each split is told which of its rows are wanted. */
     record Limit(Plan.Limit step) implements OfStep {}
+
+    /** A part of an exchange by ranges. It is added to a fragment when stages are made, and is in no plan. */
+    sealed interface OfRanges extends Operation {}
+
+    /** Adds a last column, which says in which range each row falls. */
+    record MarkRanges(List<SortKey> keys, List<Column> columns) implements OfRanges {}
+
+    /** Gives an outline of each range of its marked input, as this window sees it, with the mark as a last column. */
+    record OutlineRanges(Plan.Window window) implements OfRanges {
+        @Override
+        public List<Column> columns() {
+            return window.input().columns();
+        }
+    }
 
     /** Passes a row on only if it precedes all that came before it. */
     record Best(Plan.Sort step) implements OfStep, Local {}

@@ -17,4 +17,14 @@ public sealed interface OutputForm {
 
     /** Only the rows that could be within the sort's limit. */
     record Top(Plan.Sort sort) implements OutputForm {}
+
+    /**
+     * Only the rows whose number or rank in their partition could be within the limit.
+     *
+     * @param window has one call, which is that number or rank
+     */
+    record TopPerKey(Plan.Window window, long limit) implements OutputForm {}
+
+    /** So many rows at random, from only some of the splits, to find the bounds of ranges. */
+    record Sample(int rows) implements OutputForm {}
 }

@@ -43,6 +43,17 @@ public record PhysicalNode(int id, Operation operation, List<PhysicalNode> input
         return gives instanceof Distribution.Single;
     }
 
+    /** Whether its rows come in one total order. On workers, that is split after split. */
+    public boolean isSorted() {
+        return switch (operation) {
+            case Operation.Sort _ -> true;
+            case Operation.Project _, Operation.Filter _, Operation.Limit _, Operation.Barrier _ -> input().isSorted();
+            case Operation.Exchange exchange ->
+                isOnGateway() && exchange.form() instanceof OutputForm.Rows && input().isSorted();
+            default -> false;
+        };
+    }
+
     public PhysicalNode withInputs(List<PhysicalNode> others) {
         return of(id, operation, others, origin);
     }

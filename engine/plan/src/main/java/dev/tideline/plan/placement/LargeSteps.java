@@ -16,6 +16,9 @@ public final class LargeSteps {
 
     private final Set<Plan> steps = Collections.newSetFromMap(new IdentityHashMap<>());
 
+    /** Windows with one key that has too many of their rows for a shuffle by hash. */
+    private final Set<Plan> skewed = Collections.newSetFromMap(new IdentityHashMap<>());
+
     private final boolean overflowedGateway;
 
     private LargeSteps(boolean overflowedGateway) {
@@ -33,14 +36,26 @@ public final class LargeSteps {
     public LargeSteps overflowingGateway() {
         LargeSteps all = new LargeSteps(true);
         all.steps.addAll(steps);
+        all.skewed.addAll(skewed);
         return all;
     }
 
     public LargeSteps plus(List<Plan> more) {
         LargeSteps all = new LargeSteps(overflowedGateway);
         all.steps.addAll(steps);
+        all.skewed.addAll(skewed);
         more.forEach(step -> all.steps.add(beneathRowByRow(step)));
         return all;
+    }
+
+    public LargeSteps plusSkewed(Plan window) {
+        LargeSteps all = plus(List.of(window));
+        all.skewed.add(window);
+        return all;
+    }
+
+    public boolean isSkewed(Plan window) {
+        return skewed.contains(window);
     }
 
     /** Whether this step, or one whose rows it only filters and projects, has proved large. */

@@ -2,6 +2,7 @@ package dev.tideline.plan.placement;
 
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.SortKey;
 import dev.tideline.plan.estimate.Estimates;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
@@ -77,6 +78,11 @@ final class NodeFactory {
 
     PhysicalNode shuffle(PhysicalNode input, OutputForm form, List<Integer> keys, boolean eager) {
         return exchange(spread(input, eager), Distribution.shuffledBy(keys, eager), form, eager);
+    }
+
+    /** @param enough once so many rows have been shuffled, whichever they are, no more are needed */
+    PhysicalNode ranges(PhysicalNode input, List<SortKey> keys, long enough) {
+        return exchange(input, new Distribution.Ranged(keys), new OutputForm.Rows(enough), false);
     }
 
     PhysicalNode broadcast(PhysicalNode input, boolean eager) {

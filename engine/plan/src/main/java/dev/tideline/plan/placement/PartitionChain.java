@@ -60,6 +60,14 @@ final class PartitionChain {
         return !scattered.isEmpty();
     }
 
+    /** Whether one partition is too large for a split, and has over twice a node's share of the rows. */
+    boolean isLopsided() {
+        long rows = new SegmentList(whole).rows() + new SegmentList(scattered).rows();
+        return PartitionSize.of(List.of(new SegmentList(scattered))).stream()
+                .anyMatch(partition -> partition.rows()
+                        > Math.max(planner.capacity.mostSplitRows(), 2 * rows / planner.capacity.nodes()));
+    }
+
     PhysicalNode place() {
         PhysicalNode local = withSteps(
                 ScanPlacement.recut(planner.scans.chain(lowest.input(), whole), new Operation.Scan.WholePartitions()));

@@ -4,6 +4,7 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.RankLimit;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.estimate.Estimates;
@@ -12,7 +13,9 @@ import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,6 +31,10 @@ public final class PhysicalPlanner {
     final Estimates estimates;
     final NodeFactory nodes;
     final ScanPlacement scans;
+
+    /** What the filters placed so far ask of the windows beneath them. */
+    final Map<Plan, RankLimit> rankLimits = new IdentityHashMap<>();
+
     final RecursionPlacement recursions = new RecursionPlacement(this);
 
     private PhysicalPlanner(Snapshot snapshot, Capacity capacity, boolean allBarriers, LargeSteps large) {
@@ -96,16 +103,25 @@ public final class PhysicalPlanner {
         return large.overflowedGateway() && rows.isOnGateway();
     }
 
+    /** Whether a step with so many rows repays a sample, and the round trips that cutting it into ranges takes. */
+    boolean isWorthRanges(double rows) {
+        return rows > capacity.mostBroadcastRows();
+    }
+
     private PhysicalNode byKind(Step step) {
         return switch (step.plan()) {
             case Plan.Rows rows -> nodes.of(rows, new Operation.Values(rows));
-            case Plan.Filter _, Plan.Project _ -> nodes.rowByRow(step.plan(), place(step.input()));
+            case Plan.Filter filter -> {
+                RankLimit.of(filter).ifPresent(limit -> rankLimits.put(limit.window(), limit));
+                yield nodes.rowByRow(filter, place(step.input()));
+            }
+            case Plan.Project project -> nodes.rowByRow(project, place(step.input()));
             case Plan.Union union -> union(union, step);
             case Plan.Grouped _ -> new GroupingPlacement(this, step).place();
             case Plan.Join _ -> new JoinPlacement(this, step).place();
             case Plan.Window _ -> new WindowPlacement(this, step).place();
             case Plan.Sort _ -> new SortPlacement(this, step).place();
-            case Plan.Limit limit -> limit(limit, step);
+            case Plan.Limit _ -> new LimitPlacement(this, step).place();
             case Plan.SetOperation operation -> setOperation(operation, step);
             case Plan.Recursion recursion -> recursions.place(recursion, step);
             case Plan.WorkTable found -> recursions.placeWorkTable(found);
@@ -135,14 +151,6 @@ public final class PhysicalPlanner {
                     .toList();
         }
         return nodes.union(Optional.of(union), inputs, step.early());
-    }
-
-    private PhysicalNode limit(Plan.Limit limit, Step step) {
-        long needed = limit.count() > Long.MAX_VALUE - limit.offset() ? Long.MAX_VALUE : limit.offset() + limit.count();
-        // The limit may be all that ends a recursion, so it must not wait for the last round.
-        Step input = large.isRecursion(limit.input()) ? step.input().wanted(true) : step.input();
-        PhysicalNode rows = nodes.gather(place(input), new OutputForm.Rows(needed), true);
-        return nodes.of(limit, new Operation.Limit(Plans.detached(limit)), rows);
     }
 
     private PhysicalNode setOperation(Plan.SetOperation operation, Step step) {

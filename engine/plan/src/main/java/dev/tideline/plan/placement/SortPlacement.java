@@ -14,7 +14,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
-/** A sort runs on the gateway. Its first rows leave early if segments' bounds show that nothing can precede them. */
+/**
+ * A large sort is cut into ranges, which reducers sort. Any other runs on the gateway, and so at first does one whose rows
+ * can leave early, because segments' bounds show that nothing can precede them.
+ */
 final class SortPlacement {
     private final PhysicalPlanner planner;
     private final Step step;
@@ -29,7 +32,8 @@ final class SortPlacement {
     }
 
     PhysicalNode place() {
-        if (step.release() instanceof Release.ByBounds bounds) {
+        boolean large = mayMove() && planner.large.contains(step.plan());
+        if (!large && step.release() instanceof Release.ByBounds bounds) {
             SortKey first = sort.keys().getFirst();
             Optional<OverGroups> groups = OverGroups.of(step.input().certificate(), first.column());
             if (groups.isEmpty()) {
@@ -40,7 +44,23 @@ final class SortPlacement {
                 return ofGroups(groups.get(), first);
             }
         }
-        return node(planner.nodes.gather(planner.place(step.input()), form, false), Optional.empty());
+        PhysicalNode input = planner.place(step.input());
+        if (input.isOnGateway()) {
+            return node(input, Optional.empty());
+        }
+        if (!large && !planner.isWorthRanges(planner.estimates.rows(step.plan()))) {
+            return hopefully(input, Optional.empty());
+        }
+        PhysicalNode sorted = planner.nodes.of(
+                step.plan(),
+                new Operation.Sort(sort, Optional.empty()),
+                planner.nodes.ranges(input, sort.keys(), Plan.Sort.ALL));
+        return sort.limit() == Plan.Sort.ALL
+                ? sorted
+                : planner.nodes.helper(
+                        new Operation.Limit(new Plan.Limit(sort.input(), 0, sort.limit())),
+                        sorted.origin().rows(),
+                        List.of(sorted));
     }
 
     private PhysicalNode ofRows(Release.ByBounds bounds, SortKey first) {
@@ -49,7 +69,7 @@ final class SortPlacement {
                 ? rows
                 : ScanPlacement.recut(
                         rows, new Operation.Scan.LowestFirst(bounds.ordinals().getFirst()));
-        return node(planner.nodes.gather(inOrder, form, true), Optional.of(bounds));
+        return hopefully(inOrder, Optional.of(bounds));
     }
 
     private PhysicalNode ofGroups(OverGroups groups, SortKey first) {
@@ -66,8 +86,19 @@ final class SortPlacement {
         return planner.nodes.of(step.plan(), new Operation.Sort(sort, seal), input);
     }
 
+    /** On the gateway, until it proves too large for that. */
+    private PhysicalNode hopefully(PhysicalNode rows, Optional<Release> seal) {
+        return node(planner.nodes.gather(rows, form, seal.isPresent()), seal)
+                .thinkingSmall(mayMove() ? List.of(step.plan()) : List.of());
+    }
+
+    /** If a few top rows are too large for the gateway, shuffling all the others would not help. */
+    private boolean mayMove() {
+        return sort.limit() > planner.capacity.mostGatewayRows();
+    }
+
     /** The same sort, with its ties settled by all the other columns. */
-    private static Plan.Sort total(Plan.Sort sort) {
+    static Plan.Sort total(Plan.Sort sort) {
         List<SortKey> keys = new ArrayList<>(sort.keys());
         BitSet sorted = new BitSet();
         keys.forEach(key -> sorted.set(key.column()));

@@ -1,7 +1,13 @@
 package dev.tideline.plan.placement;
 
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.RankLimit;
+import dev.tideline.plan.WindowCall;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
@@ -10,8 +16,14 @@ import dev.tideline.plan.physical.PhysicalNode;
 import java.util.List;
 import java.util.Optional;
 
-/** Where a window runs: where its partitions lie, on the gateway if its input is small, and else on reducers. */
+/**
+ * Where a window runs: where its partitions lie, on the gateway if its input is small, and else on reducers. Those get
+ * their rows by hash, unless its partitions are too few or too uneven for that, and are cut into ranges.
+ */
 final class WindowPlacement {
+    /** A hash cannot spread fewer partitions evenly. */
+    private static final int LEAST_PARTITIONS_PER_NODE = 4;
+
     private final PhysicalPlanner planner;
     private final Step step;
     private final Plan.Window window;
@@ -27,36 +39,99 @@ final class WindowPlacement {
      * rows arriving in another order, and later stages may read a part of each result.
      */
     static Plan.Window repeatable(Plan.Window window) {
-        Plan.Window detached = Plans.detached(window);
-        return window.isRepeatable()
-                ? detached
-                : new Plan.Window(
-                        detached.input(),
-                        window.partition(),
-                        window.order(),
-                        Plans.positions(0, Plans.width(window.input())),
-                        window.calls());
+        return window.isRepeatable() ? Plans.detached(window) : withoutTies(window, window.calls());
+    }
+
+    private static Plan.Window withoutTies(Plan.Window window, List<WindowCall> calls) {
+        return new Plan.Window(
+                Plans.detached(window).input(),
+                window.partition(),
+                window.order(),
+                Plans.positions(0, Plans.width(window.input())),
+                calls);
     }
 
     PhysicalNode place() {
         if (step.certificate().release() instanceof Release.ByPartition) {
-            return new PartitionChain(planner, step).place();
+            PartitionChain chain = new PartitionChain(planner, step);
+            if (step.early() || !chain.isLopsided()) {
+                return chain.place();
+            }
         }
         if (step.release() instanceof Release.ByRange range) {
             return sealed(range);
         }
         PhysicalNode input = planner.place(step.input());
-        boolean small = planner.mustStay(input)
-                || !planner.large.contains(window) && (input.isOnGateway() || planner.isSmall(window.input()));
-        if (window.partition().isEmpty()) {
+        boolean keyed = !window.partition().isEmpty();
+        // A sorted subquery is the usual way to order OVER ().
+        if (!keyed && (input.isOnGateway() || input.isSorted() && window.order().isEmpty() && !window.isRepeatable())) {
             return node(Plans.detached(window), gather(input, false), Optional.empty());
         }
-        if (!input.isOnGateway()
+        if (keyed
+                && !input.isOnGateway()
                 && input.gives().satisfies(Distribution.together(window.partition()))
                 && !step.early()) {
             return node(repeatable(window), input, Optional.empty());
         }
-        return node(repeatable(window), small ? gather(input, false) : shuffle(input, false), Optional.empty());
+        if (planner.large.isSkewed(window) && !input.isOnGateway()) {
+            return inRanges(input);
+        }
+        return Optional.ofNullable(planner.rankLimits.get(window))
+                .filter(_ -> !input.isOnGateway() && (keyed || !isLarge()))
+                .map(limit -> ofFirstRows(input, limit))
+                .orElseGet(() -> ofAllRows(input));
+    }
+
+    private PhysicalNode ofAllRows(PhysicalNode input) {
+        double rows = planner.estimates.rows(window.input());
+        if (window.partition().isEmpty()) {
+            return isLarge() || planner.isWorthRanges(rows)
+                    ? inRanges(input)
+                    : node(Plans.detached(window), gather(input, false), Optional.empty())
+                            .thinkingSmall(List.of(window));
+        }
+        if (planner.mustStay(input) || !isLarge() && (input.isOnGateway() || planner.isSmall(window.input()))) {
+            return node(repeatable(window), gather(input, false), Optional.empty());
+        }
+        return !input.isOnGateway()
+                        && planner.isWorthRanges(rows / partitions())
+                        && partitions() < LEAST_PARTITIONS_PER_NODE * planner.capacity.nodes()
+                ? inRanges(input)
+                : node(repeatable(window), shuffle(input, false), Optional.empty());
+    }
+
+    /** Workers drop most of the later rows. Which others reach the window varies, so they are dropped before anything sees them. */
+    private PhysicalNode ofFirstRows(PhysicalNode input, RankLimit limit) {
+        OutputForm form = new OutputForm.TopPerKey(
+                withoutTies(window, List.of(window.calls().get(limit.call()))), limit.most());
+        double rows = Math.min(partitions() * limit.most(), input.origin().rows());
+        boolean small = window.partition().isEmpty() || !isLarge() && rows <= planner.capacity.mostGatewayRows();
+        PhysicalNode numbered = node(
+                        repeatable(window),
+                        small
+                                ? planner.nodes.gather(input, form, false)
+                                : planner.nodes.shuffle(input, form, window.partition(), false),
+                        Optional.empty())
+                .thinkingSmall(small ? List.of(window) : List.of());
+        Expression wanted = Expressions.test(
+                Function.LESS_OR_EQUAL,
+                Expressions.references(window.columns()).get(Plans.width(window.input()) + limit.call()),
+                new Expression.Literal(limit.most(), Type.BIGINT));
+        return planner.nodes.helper(
+                new Operation.Filter(Plans.detached(new Plan.Filter(window, wanted))), rows, List.of(numbered));
+    }
+
+    private PhysicalNode inRanges(PhysicalNode input) {
+        Plan.Window total = withoutTies(window, window.calls());
+        return node(total, planner.nodes.ranges(input, total.sortKeys(), Plan.Sort.ALL), Optional.empty());
+    }
+
+    private boolean isLarge() {
+        return planner.large.contains(window);
+    }
+
+    private double partitions() {
+        return planner.estimates.distinct(window.input(), window.partition());
     }
 
     /** The gateway keeps only the rows that are not settled yet, so it starts there however many there are in all. */

@@ -13,7 +13,9 @@ import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * An exact percentile. Equal values are first counted where they lie, so only the different values
@@ -33,21 +35,36 @@ record Percentile(double fraction, boolean continuous) {
         WindowStep step = new WindowStep(
                 input.binding(), groupKeys, List.of(new WindowStep.Key(value, first.function() == BuiltIn.MAX, false)));
         Measure count = Measure.of(BuiltIn.SUM, counted.values().getLast());
-        Expression reached = Coercions.cast(step.total(count, Frame.THROUGH_PEERS), Type.DOUBLE);
-        Expression all = Coercions.cast(step.total(count, Frame.WHOLE), Type.DOUBLE);
+        Expression reached = Coercions.cast(step.total("values_so_far", count, Frame.THROUGH_PEERS), Type.DOUBLE);
+        Expression all = Coercions.cast(step.total("all_values", count, Frame.WHOLE), Type.DOUBLE);
 
-        List<Measure> parts = new ArrayList<>();
-        for (Measure measure : measures) {
-            Expression rank = measure.percentile().rank(all);
+        Map<Expression, String> names = new LinkedHashMap<>();
+        List<Expression> ranks =
+                measures.stream().map(measure -> measure.percentile().rank(all)).toList();
+        for (int index = 0; index < ranks.size(); index++) {
+            names.put(ranks.get(index), measures.get(index).percentile() + ".rank");
+        }
+        Relation.With ranked = step.over(counted.relation()).compute(ranks, names);
+
+        List<Expression> operands = new ArrayList<>();
+        for (int index = 0; index < measures.size(); index++) {
+            Percentile percentile = measures.get(index).percentile();
+            Expression rank = ranked.values().get(index);
             for (Function rounding : List.of(Function.FLOOR, Function.CEIL)) {
                 Expression farEnough = Expressions.test(Function.GREATER, reached, real(rounding, rank));
-                parts.add(new Measure(
-                        first.function(),
-                        List.of(Conditions.choose(farEnough, value, new Literal(null, value.type())))));
+                operands.add(Conditions.choose(farEnough, value, new Literal(null, value.type())));
+                names.put(operands.getLast(), percentile + (rounding == Function.FLOOR ? ".low" : ".high"));
             }
-            parts.add(Measure.of(BuiltIn.MAX, real(Function.SUBTRACT, rank, real(Function.FLOOR, rank))));
+            operands.add(real(Function.SUBTRACT, rank, real(Function.FLOOR, rank)));
+            names.put(operands.getLast(), percentile + ".share");
         }
-        Relation.With groups = Aggregation.of(step.over(counted.relation()), groupKeys, parts);
+        Relation.With candidates = ranked.relation().compute(operands, names);
+        List<Measure> parts = new ArrayList<>();
+        for (Expression operand : candidates.values()) {
+            parts.add(new Measure(parts.size() % 3 == 2 ? BuiltIn.MAX : first.function(), List.of(operand)));
+        }
+        Relation.With groups = Aggregation.of(candidates.relation(), groupKeys, parts);
+
         List<Expression> values = new ArrayList<>(groups.values().subList(0, keys.size()));
         for (int index = 0; index < measures.size(); index++) {
             List<Expression> found = groups.values()
@@ -58,6 +75,12 @@ record Percentile(double fraction, boolean continuous) {
                             : found.get(1));
         }
         return new Relation.With(groups.relation(), values);
+    }
+
+    /** As EXPLAIN names it. */
+    @Override
+    public String toString() {
+        return (continuous ? "percentile_cont(" : "percentile_disc(") + fraction + ")";
     }
 
     /** Where the percentile lies among so many values, counting from zero. */

@@ -102,6 +102,11 @@ record Relation(Binding binding, Plan plan, List<Reference> variables, List<Expr
 
     /** Gives each expression a variable, adding columns for those that need one. */
     With compute(List<Expression> expressions) {
+        return compute(expressions, Map.of());
+    }
+
+    /** @param names what EXPLAIN should call some of them, in place of their formulas */
+    With compute(List<Expression> expressions, Map<Expression, String> names) {
         With tied = Decorrelation.tie(Decorrelation.filled(this), expressions);
         Relation input = tied.relation;
         List<Column> known = input.plan.columns();
@@ -118,7 +123,9 @@ record Relation(Binding binding, Plan plan, List<Reference> variables, List<Expr
             Expression definition = input.numbered(simplified(expression));
             definitions.add(definition);
             columns.add(new Column(
-                    shortened(Expressions.print(definition, known)),
+                    names.containsKey(expression)
+                            ? names.get(expression)
+                            : shortened(Expressions.print(definition, known)),
                     expression.type(),
                     Nullability.of(definition, known)));
             all.add(new Reference(binding.freshNumber(), expression.type()));

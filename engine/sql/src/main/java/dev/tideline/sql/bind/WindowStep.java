@@ -63,9 +63,13 @@ final class WindowStep {
     }
 
     Expression total(Measure measure, Frame frame) {
+        return total(measure.function().toString().toLowerCase(Locale.ROOT), measure, frame);
+    }
+
+    Expression total(String name, Measure measure, Frame frame) {
         List<Integer> arguments =
                 measure.arguments().stream().map(this::operand).toList();
-        Column result = new Column(measure.function().toString().toLowerCase(Locale.ROOT), measure.type(), true);
+        Column result = new Column(name, measure.type(), true);
         return add(new WindowCall.Total(new AggregateCall(measure.function(), arguments, result), frame));
     }
 

@@ -1,11 +1,11 @@
-package dev.tideline.dataflow.execution;
+package dev.tideline.dataflow.gateway;
 
 /** Does something once it has been run a given number of times. */
-final class Countdown implements Runnable {
+public final class Countdown implements Runnable {
     private final Runnable atZero;
     private int remaining;
 
-    Countdown(int count, Runnable atZero) {
+    public Countdown(int count, Runnable atZero) {
         this.remaining = count;
         this.atZero = atZero;
     }
