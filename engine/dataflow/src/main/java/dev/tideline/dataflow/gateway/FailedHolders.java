@@ -8,11 +8,14 @@ import java.util.Set;
 /**
  * The nodes whose held pieces a query has lately had made again. Making a later stage's pieces again needs the earlier
  * stage's, which the same node holds too. With this, nobody waits to find that out, or gives the node more to hold.
+ *
+ * <p>A collector's pause looks just like the start of worse, and doing without a node for the rest of a query costs far
+ * more than the pause did. So a node that failed by falling silent is forgiven as soon as it answers promptly again.
  */
 final class FailedHolders {
     private static final long LEAST_MEMORY = 100 * MILLISECOND;
 
-    /** For each, the age of the query at which it gets another chance. The latest is last. */
+    /** For each, the least age of the query at which it gets another chance. The latest is last. */
     private final LinkedHashMap<Integer, Long> until = new LinkedHashMap<>();
 
     private final Query query;
@@ -23,16 +26,20 @@ final class FailedHolders {
 
     /** When many look slow it is the cluster that is busy, so only the latest few are remembered. */
     void add(int node) {
-        if (query.options().hedging()) {
-            until.putLast(node, 4 * query.ageNanos() + LEAST_MEMORY);
+        if (!query.options().hedging() || nodes().contains(node)) {
+            return;
         }
+        until.put(node, (query.suspicion().isPrompt(node) ? 4 : 1) * query.ageNanos() + LEAST_MEMORY);
+        query.suspicion().overtaken(node);
         if (until.size() > Math.max(1, query.nodeCount() / 8)) {
             until.pollFirstEntry();
         }
     }
 
     Set<Integer> nodes() {
-        until.values().removeIf(age -> age < query.ageNanos());
+        until.entrySet()
+                .removeIf(entry -> entry.getValue() < query.ageNanos()
+                        && !query.suspicion().isSlow(entry.getKey()));
         return until.keySet();
     }
 }

@@ -40,7 +40,9 @@ final class Recomputation {
             resendList();
         }
         late.forEach(holding -> {
-            query.failedHolders().add(holding.held().node());
+            if (!holding.isBeingRemade()) {
+                query.failedHolders().add(holding.held().node());
+            }
             remake(holding, lost);
         });
     }

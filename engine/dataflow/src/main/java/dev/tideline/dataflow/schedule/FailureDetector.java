@@ -22,6 +22,10 @@ public final class FailureDetector {
     private static final long LATE_PENALTY = 300 * MILLISECOND;
     private static final int CHALLENGE_PINGS = 3;
     private static final int MOST_DOUBLINGS = 7;
+
+    /** A node that is merely starved of time still gets a turn this often. */
+    private static final long STANDSTILL = 110 * MILLISECOND;
+
     private static final long INTEREST = 5 * SECOND;
 
     private static final class Opinion {
@@ -42,6 +46,8 @@ public final class FailureDetector {
     private final Map<Integer, Long> latestPing = new HashMap<>();
     private final Map<Integer, Long> latestPingAnswered = new HashMap<>();
 
+    private final Map<Integer, Long> unansweredSince = new HashMap<>();
+
     public FailureDetector(Outbox post) {
         this.host = post.host();
         this.post = post;
@@ -55,6 +61,16 @@ public final class FailureDetector {
     public boolean isSlow(int node) {
         Opinion opinion = consult(node);
         return opinion != null && opinion.slow;
+    }
+
+    /** Whether it has answered the pings that it has had time to. */
+    public boolean isPrompt(int node) {
+        return silence(node) < LATE_ANSWER;
+    }
+
+    /** Whether it has stopped altogether, as in a collector's pause, which says nothing about its speed afterwards. */
+    boolean isStandingStill(int node) {
+        return silence(node) > STANDSTILL;
     }
 
     /** Grows with every message from the node. */
@@ -101,6 +117,7 @@ public final class FailureDetector {
         long now = host.nanos();
         post.send(node, new Message.Ping(now));
         latestPing.put(node, now);
+        unansweredSince.putIfAbsent(node, now);
         return now;
     }
 
@@ -130,6 +147,7 @@ public final class FailureDetector {
 
     public void answered(int node, Message.Pong pong) {
         latestPingAnswered.merge(node, pong.sentAt(), Math::max);
+        unansweredSince.remove(node);
         Opinion opinion = opinions.get(node);
         if (opinion == null) {
             return;
@@ -141,6 +159,10 @@ public final class FailureDetector {
         } else if (now > opinion.slowUntil) {
             opinion.slow = false;
         }
+    }
+
+    private long silence(int node) {
+        return host.nanos() - unansweredSince.getOrDefault(node, host.nanos());
     }
 
     private Opinion consult(int node) {

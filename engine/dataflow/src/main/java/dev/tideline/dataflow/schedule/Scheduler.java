@@ -30,7 +30,9 @@ import java.util.function.ToIntFunction;
  */
 public final class Scheduler implements StageScheduler {
     private static final int MOST_FAILURES = 500;
+
     private static final long LEAST_FAILING_NANOS = 50 * MILLISECOND;
+    private static final long LONG_PAUSE = 400 * MILLISECOND;
     private static final byte[] ALREADY_SENT = new byte[0];
 
     private final JobRegistry jobRegistry;
@@ -200,7 +202,8 @@ public final class Scheduler implements StageScheduler {
             NodeProgress replica = assignees.get(node);
             if (replica.straggling && replica.owed.get(split)) {
                 suspicion.overtaken(node);
-                if (clock.now() - replica.wasDueAt > LEAST_FAILING_NANOS + client.queryAgeNanos() / 24) {
+                long excused = suspicion.isStandingStill(node) ? LONG_PAUSE : LEAST_FAILING_NANOS;
+                if (clock.now() - replica.wasDueAt > excused + client.queryAgeNanos() / 24) {
                     client.failing(node);
                 }
             }

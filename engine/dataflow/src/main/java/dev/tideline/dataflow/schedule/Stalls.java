@@ -46,6 +46,8 @@ public final class Stalls {
     /** Some holder is always the last to answer. One that starves reducers for less than this part of the time is forgiven. */
     private static final int TIME_PER_FORGIVEN = 16;
 
+    private static final long PING_INTERVAL = 20 * MILLISECOND;
+
     private record Starvation(long nanos, long at) {}
 
     private static final long HEDGE_AFTER = 5 * MILLISECOND;
@@ -85,13 +87,17 @@ public final class Stalls {
 
     /** The average reducer has stood idle this much longer for want of the holder's rows. */
     void starved(int holder, long nanos) {
+        suspicion.pingUnlessWithin(holder, PING_INTERVAL);
+        if (suspicion.isStandingStill(holder)) {
+            // Silence is judged by ask, with more patience.
+            return;
+        }
         long now = client.queryAgeNanos();
+        double patience = LEAST_STARVATION + timesFairShare(holder) * now / AGE_PER_STARVATION;
         Starvation before = starvations.getOrDefault(holder, new Starvation(0, now));
-        long total = nanos + Math.max(0, before.nanos() - (now - before.at()) / TIME_PER_FORGIVEN);
+        long total = Math.max(0, before.nanos() - (now - before.at()) / TIME_PER_FORGIVEN) + nanos;
         starvations.put(holder, new Starvation(total, now));
-        if (hedging
-                && total > LEAST_STARVATION
-                && total > LEAST_STARVATION + timesFairShare(holder) * now / AGE_PER_STARVATION) {
+        if (hedging && total > patience) {
             starvations.remove(holder);
             unserved(pieces(piece -> piece.node() == holder), false);
         }
@@ -117,7 +123,7 @@ public final class Stalls {
         }
         // Patience grows with the trouble, or a lossy network would have remade pieces remade without end.
         long now = client.queryAgeNanos();
-        long usual = HEDGE_AFTER + Math.min(now / 8, LEAST_STARVATION + now / AGE_PER_STARVATION);
+        long usual = HEDGE_AFTER + now / 8;
         long patience = hedging ? Math.min(usual + Math.max(0, now - firstSilenceAt), SECOND) : SECOND;
         suspicion.challenge(holder, patience, prompt -> {
             beingAsked.remove(holder);

@@ -35,7 +35,6 @@ public final class SimulatedNode {
     private int slowness = 1;
     private boolean diskLost;
     private boolean cannotStore;
-    private long busyNanos;
     private Traffic traffic = new Traffic();
 
     SimulatedNode(SimulatedCluster cluster, int number, int cores) {
@@ -58,11 +57,6 @@ public final class SimulatedNode {
         Traffic past = traffic;
         traffic = new Traffic();
         return past;
-    }
-
-    /** How long its cores have worked, under {@link Costs}. */
-    public long busyNanos() {
-        return busyNanos;
     }
 
     public SimulatedDisk spills() {
@@ -292,7 +286,6 @@ public final class SimulatedNode {
         private void runAtCost(Runnable task) {
             long nanos = owedNanos + MILLISECOND / 20;
             owedNanos = 0;
-            busyNanos += nanos;
             work(nanos, () -> {
                 task.run();
                 busyCores--;
