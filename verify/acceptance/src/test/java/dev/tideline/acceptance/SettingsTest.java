@@ -27,7 +27,10 @@ class SettingsTest extends SharedCluster {
                 "age(DATE '2026-01-01')",
                 "to_timestamp(0)",
                 "to_timestamp('2026-03-29 02:30', 'YYYY-MM-DD HH24:MI')",
-                "extract(epoch FROM date_trunc('month', DATE '2026-01-02'))"
+                "extract(epoch FROM date_trunc('month', DATE '2026-01-02'))",
+                "extract(epoch FROM m) FROM (SELECT date_trunc('month', DATE '2026-01-02') AS m) t",
+                "date_part('epoch', max(m)) FROM (VALUES (date_trunc('month', DATE '2026-01-02'))) t (m)",
+                "extract(epoch FROM (SELECT date_trunc('month', DATE '2026-01-02')))"
             })
     void whatAZoneWouldChangeIsRefusedUnderAnyButUtc(String value) throws SQLException {
         try (Connection connection = connectWith("-c TimeZone=Europe/Berlin")) {
@@ -50,6 +53,9 @@ class SettingsTest extends SharedCluster {
             assertThat(query(connection, """
                     SELECT extract(epoch FROM TIMESTAMP '1970-01-02'), date_trunc('month', DATE '2026-01-02')::date,
                         to_date('2026-01-02', 'YYYY-MM-DD')""")).containsExactly("86400.000000|2026-01-01|2026-01-02");
+            assertThat(query(connection, """
+                    SELECT extract(epoch FROM date_trunc('day', t)) FROM (VALUES (TIMESTAMP '1970-01-02 10:00')) v (t)"""))
+                    .containsExactly("86400.000000");
         }
     }
 

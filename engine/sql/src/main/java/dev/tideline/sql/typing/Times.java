@@ -43,6 +43,8 @@ final class Times {
     private final Literal statementStart;
     private final SessionZone zone;
     private final UnaryOperator<Expression> folder;
+    private boolean hasTruncatedDate;
+    private boolean hasEpochOfColumn;
 
     /** Every clock stands still at a moment, which travels in the plan as a literal. */
     Times(Instant now, Instant statementStart, SessionZone zone, UnaryOperator<Expression> folder) {
@@ -167,7 +169,10 @@ final class Times {
             return TypedExpression.of(
                     unit == null ? new Literal(null, Type.INTERVAL) : Intervals.truncate(unit, time.value()));
         }
-        return TypedExpression.of(byUnit(Function.DATE_TRUNC, unit, time("date_trunc", time), Type.TIMESTAMP));
+        Expression truncated = byUnit(Function.DATE_TRUNC, unit, time("date_trunc", time), Type.TIMESTAMP);
+        hasTruncatedDate |= truncatesDate(truncated);
+        checkEpochsOfColumns();
+        return TypedExpression.of(truncated);
     }
 
     private TypedExpression extract(TypedExpression field, TypedExpression source) {
@@ -184,7 +189,19 @@ final class Times {
         if ("epoch".equals(unit) && truncatesDate(source.value())) {
             zone.requireUtc("The epoch of a truncated date");
         }
-        return TypedExpression.of(byUnit(Function.EXTRACT, unit, time("extract", source), type));
+        Expression time = time("extract", source);
+        hasEpochOfColumn |= "epoch".equals(unit)
+                && source.value().type().equals(Type.TIMESTAMP)
+                && !(folder.apply(time) instanceof Literal);
+        checkEpochsOfColumns();
+        return TypedExpression.of(byUnit(Function.EXTRACT, unit, time, type));
+    }
+
+    /** A column's type does not say whether a subquery or a view made it by truncating a date, so any of them may be one. */
+    private void checkEpochsOfColumns() {
+        if (hasTruncatedDate && hasEpochOfColumn) {
+            zone.requireUtc("The epoch of a timestamp, in a query that also truncates a date,");
+        }
     }
 
     /** PostgreSQL takes such a date as midnight in the session's zone. The clock reads the same in any, but not the epoch. */
