@@ -17,10 +17,14 @@ record Provenance(Path folder, boolean holdsSegments) {
     private static final Logger LOG = LoggerFactory.getLogger(Provenance.class);
     private static final String PREFIX = "of-catalog-";
 
+    boolean hasServed() {
+        return !marks().isEmpty();
+    }
+
     /** Refuses a catalog that the segments here are known not to belong to, and otherwise marks the folder as its. */
     void check(CatalogState catalog) {
         String own = PREFIX + Long.toHexString(catalog.identity());
-        List<String> marks = List.of(folder.toFile().list((_, name) -> name.startsWith(PREFIX)));
+        List<String> marks = marks();
         if (marks.contains(own)) {
             return;
         }
@@ -38,5 +42,10 @@ record Provenance(Path folder, boolean holdsSegments) {
         } catch (IOException e) {
             LOG.warn("Could not note which catalog {} belongs to: {}", folder, e.toString());
         }
+    }
+
+    private List<String> marks() {
+        String[] names = folder.toFile().list((_, name) -> name.startsWith(PREFIX));
+        return names == null ? List.of() : List.of(names);
     }
 }

@@ -12,6 +12,7 @@ import java.util.List;
  * @param address this node's transport address; its index among the seeds is its number, and if it is not there it joins
  * @param seeds the same list on every node; the first five are the first voters
  * @param holdsData whether this node has files that some catalog lists, so that founding a new one would orphan them
+ * @param hasServed whether this node has ever served from this disk
  * @param trustDisk the operator's override: vote without hearing from enough other voters first (docs/restarts.md)
  * @param replaceVoterAfter how long a voter may be useless before another node takes its place
  * @param snapshotEvery log entries between snapshots
@@ -21,6 +22,7 @@ public record CatalogSettings(
         Address address,
         List<Address> seeds,
         boolean holdsData,
+        boolean hasServed,
         boolean trustDisk,
         Duration replaceVoterAfter,
         int snapshotEvery) {
@@ -32,12 +34,12 @@ public record CatalogSettings(
         }
     }
 
-    public CatalogSettings(Path directory, Address address, List<Address> seeds, boolean holdsData, boolean trustDisk) {
-        this(directory, address, seeds, holdsData, trustDisk, Duration.ofSeconds(30), 8192);
+    public CatalogSettings(Path directory, Address address, List<Address> seeds, boolean holdsData, boolean hasServed, boolean trustDisk) {
+        this(directory, address, seeds, holdsData, hasServed, trustDisk, Duration.ofSeconds(30), 8192);
     }
 
     public CatalogSettings(Path directory, Address address, List<Address> seeds) {
-        this(directory, address, seeds, false, false);
+        this(directory, address, seeds, false, false, false);
     }
 
     List<Address> founders() {

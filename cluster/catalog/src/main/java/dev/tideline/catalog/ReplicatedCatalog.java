@@ -105,6 +105,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 settings.founders(),
                 seeds,
                 settings.holdsData(),
+ settings.hasServed(),
                 settings.trustDisk(),
                 settings.replaceVoterAfter(),
                 settings.snapshotEvery());
@@ -115,7 +116,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         spread = new Spread(transport, copy, catchUp, liveness::isUp);
         proposals = new Proposals(transport, copy, catchUp, liveness, voter, this::tree);
         succession = new Succession(voter, copy, liveness, settings.replaceVoterAfter(), this::submit);
-        transport.onStranger(question -> Joining.admit(this, copy.bookmark().voters(), question));
+        transport.onStranger(question -> Joining.admit(this, voter.knownVoters(), question));
         upkeep.start();
     }
 

@@ -32,6 +32,7 @@ final class CatalogCluster implements AutoCloseable {
     private final Map<Integer, ReplicatedCatalog> running = new ConcurrentHashMap<>();
     private final Set<List<Integer>> cuts = ConcurrentHashMap.newKeySet();
     final Set<Integer> holdingData = new HashSet<>();
+    final Set<Integer> haveServed = new HashSet<>();
     Duration replaceVoterAfter = Duration.ofHours(1);
     int snapshotEvery = 8192;
 
@@ -59,6 +60,7 @@ final class CatalogCluster implements AutoCloseable {
                     addresses.get(node),
                     addresses.subList(0, seeds),
                     holdingData.contains(node),
+ haveServed.contains(node),
                     trustDisk,
                     replaceVoterAfter,
                     snapshotEvery));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.SqlException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,27 @@ class LateStartersTest {
         }
     }
 
+    /** The same at an upgrade from a build that kept no bookmarks. Nodes 2 and 3 can tell only that they have served. */
+    @Test
+    void formerVotersWithNoBookmarkDoNotReviveTheOldCatalog() throws Exception {
+        try (var cluster = afterFourVotersWereReplaced()) {
+            cluster.create(4, "acknowledged");
+            cluster.stopAll();
+            cluster.restore(4);
+            for (int node = 0; node < 9; node++) {
+                Files.deleteIfExists(bookmark(cluster, node));
+                cluster.haveServed.add(node);
+            }
+
+            cluster.start(0, 1, 2, 3, 4);
+            assertUnavailable(cluster, 0);
+            assertThat(cluster.node(4).whyNotReady()).contains("may have been replaced", "--trust-disk");
+
+            cluster.start(5, 6, 7, 8);
+            assertEveryNodeHolds(cluster, 9, "before", "acknowledged");
+        }
+    }
+
     /** Nodes 2 and 3 never caught up after they were wiped, so three disks are bad. The others are given time to start. */
     @Test
     void votersWithNoDiskToSpareWaitAWhileForTheOtherSeeds() throws Exception {
@@ -116,6 +138,32 @@ class LateStartersTest {
             cluster.awaitReady(2, 3, 4, 5, 6);
             assertThat(cluster.tables(6)).containsExactly("acknowledged");
         }
+    }
+
+    /** A bookmark is up to two seconds behind, and the seeds' logs are not. */
+    @Test
+    void aWipedVoterFindsItsWayBackThoughNoBookmarkListsItYet() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5)) {
+            cluster.replaceVoterAfter = Duration.ofSeconds(3);
+            cluster.startAll();
+            cluster.start(5);
+            cluster.awaitReady(5);
+            byte[] beforeTheChange = Files.readAllBytes(bookmark(cluster, 1));
+            cluster.stopUntilReplaced(0);
+            cluster.create(2, "acknowledged");
+            cluster.stopAll();
+            for (int node = 1; node < 5; node++) {
+                Files.write(bookmark(cluster, node), beforeTheChange);
+            }
+            cluster.wipe(5);
+
+            cluster.start(0, 1, 2, 3, 4, 5);
+            assertEveryNodeHolds(cluster, 6, "acknowledged");
+        }
+    }
+
+    private static Path bookmark(CatalogCluster cluster, int node) {
+        return cluster.disk(node).resolve("bookmark");
     }
 
     /** Voters 4 to 8 are running. Node 4 has a backup from the first voters' time, and nodes 2 and 3 are wiped. */

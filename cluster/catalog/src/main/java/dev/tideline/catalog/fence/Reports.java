@@ -32,7 +32,9 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
                 .map(group -> evidence(group.keySet()))
                 .min(Comparator.naturalOrder())
                 .orElseThrow();
-        return weakest == Evidence.EVERY_VOTER && logsAreOutOfDate() ? Evidence.TOO_LITTLE : weakest;
+        return weakest == Evidence.EVERY_VOTER && (logsAreOutOfDate() || logsMayBeOutOfDate())
+                ? Evidence.TOO_LITTLE
+                : weakest;
     }
 
     private Evidence evidence(Set<Integer> group) {
@@ -67,6 +69,16 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
     /** Whether someone knows of a commit that none of these logs holds. */
     public boolean logsAreOutOfDate() {
         return !freshest().last().reaches(committed().position());
+    }
+
+    /**
+     * Whether one of these voters may have been replaced, with no bookmark to say so. That happens at the first start after
+     * an upgrade from a build that kept none.
+     */
+    public boolean logsMayBeOutOfDate() {
+        return !logsAreEmpty()
+                && committed().position().equals(Position.EMPTY)
+                && standings(voters().keySet()).contains(Standing.SERVED_WITHOUT_LOG);
     }
 
     /** Whether this node is known to have been replaced as a voter, later than any of these logs can tell. */

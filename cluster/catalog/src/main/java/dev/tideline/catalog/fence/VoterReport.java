@@ -21,6 +21,8 @@ public record VoterReport(
     public enum Standing {
         /** Empty, as on a cluster's first day. */
         NEW,
+        /** Has no log, and yet has served: it was an ordinary node then, or has lost the catalog's files alone. */
+        SERVED_WITHOUT_LOG,
         /** Known to have lost something, and not yet caught up. */
         LOST,
         /** Looks whole, but may be an old copy. */

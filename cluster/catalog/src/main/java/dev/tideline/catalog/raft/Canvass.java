@@ -51,6 +51,7 @@ final class Canvass {
     private long insufficientNanos = beganNanos;
     private long nagNanos = beganNanos + FIRST_NAG.toNanos();
     private volatile String waiting;
+    private volatile Map<Integer, Address> asked = Map.of();
 
     Canvass(
             RaftRun run,
@@ -74,6 +75,11 @@ final class Canvass {
         return run.fence.hasCaughtUp() ? null : waiting;
     }
 
+    /** All that may be voters, by any log or bookmark that it has heard of. */
+    Map<Integer, Address> asked() {
+        return asked;
+    }
+
     /** A voter with no log knows only the founders, which may all be gone. Those that ask it know better. */
     void askedBy(int node, Address at) {
         askers.put(node, at);
@@ -93,7 +99,8 @@ final class Canvass {
             unconfirmed = null;
             waiting = null;
         } else {
-            whomToAsk(heard).forEach(this::ask);
+            asked = whomToAsk(heard);
+            asked.forEach(this::ask);
         }
     }
 
@@ -155,6 +162,10 @@ final class Canvass {
 
     private static String shortfall(Reports heard) {
         Map<Integer, Address> silent = heard.silentVoters();
+        if (silent.isEmpty() && heard.logsMayBeOutOfDate()) {
+            return "is waiting for all the other nodes: a voter that it knows has served with no log, and may have been"
+                    + " replaced. Start them. " + OVERRIDE;
+        }
         if (silent.isEmpty()) {
             return "is waiting for a voter's disk to be put back: all the voters have answered, but %s. %s"
                     .formatted(

@@ -91,7 +91,10 @@ final class RaftRun implements AutoCloseable {
         if (division.getRaftLog().getStartIndex() > firstNeeded) {
             throw new DamagedException("the log starts after entry " + firstNeeded);
         }
-        standingAtStart = disk.standing(last().equals(Position.EMPTY));
+        VoterReport.Standing ofDisk = disk.standing(last().equals(Position.EMPTY));
+        standingAtStart = ofDisk == VoterReport.Standing.NEW && settings.hasServed()
+                ? VoterReport.Standing.SERVED_WITHOUT_LOG
+                : ofDisk;
     }
 
     RaftServer server() {

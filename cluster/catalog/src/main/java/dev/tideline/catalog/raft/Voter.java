@@ -10,6 +10,8 @@ import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -85,6 +87,15 @@ public final class Voter implements AutoCloseable {
     /** For whom this voter is waiting, if it is. */
     public Optional<String> waiting() {
         return Optional.ofNullable(canvass).map(Canvass::waiting);
+    }
+
+    /** The voters that this node knows of without a catalog. The logs may name one that no bookmark does yet. */
+    public Map<Integer, Address> knownVoters() {
+        Map<Integer, Address> known = new HashMap<>(copy.bookmark().voters());
+        if (canvass instanceof Canvass running) {
+            known.putAll(running.asked());
+        }
+        return known;
     }
 
     /** Null unless Ratis is running here. */

@@ -22,6 +22,7 @@ public record VoterSettings(
         List<Address> founders,
         int seeds,
         boolean holdsData,
+        boolean hasServed,
         boolean trustDisk,
         Duration replaceVoterAfter,
         int snapshotEvery) {
