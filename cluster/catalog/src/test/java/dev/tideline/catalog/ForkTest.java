@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.SqlException;
+import dev.tideline.transport.Channel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +23,33 @@ class ForkTest {
 
     @TempDir
     Path directory;
+
+    /** Without TLS, only TCP's weak checksum guards a message, and a false alarm would last until an operator came. */
+    @Test
+    void aDamagedMessageIsNotTakenForAFork() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+            Map<Integer, byte[]> longest = new ConcurrentHashMap<>();
+            cluster.node(4).transport().eavesdrop((message, channel) -> {
+                // Answers to reads, and gossip. A call's first byte tells a question from a reply.
+                if (channel == 10 || channel == 12 && message[0] == 0) {
+                    longest.merge(channel, message, (one, other) -> one.length > other.length ? one : other);
+                }
+            });
+            cluster.create(4, "before");
+            await(() -> longest.size() == 2);
+
+            Map.copyOf(longest).forEach((channel, message) -> {
+                for (int at = 0; at < message.length; at++) {
+                    byte[] damaged = message.clone();
+                    damaged[at] ^= 2;
+                    cluster.node(3).transport().send(4, Channel.urgent(channel), damaged);
+                }
+            });
+            cluster.create(3, "meanwhile");
+            cluster.create(4, "after");
+            assertThat(cluster.tables(0)).containsExactlyInAnyOrder("before", "meanwhile", "after");
+        }
+    }
 
     @Test
     void aNodeThatSawALostWriteStopsTheClusterUntilTheOperatorChooses() throws Exception {

@@ -152,7 +152,7 @@ public final class CatchUp implements AutoCloseable {
 
     private void askForDeltas(int node, long after, BlockingQueue<Reply> replies) {
         calls.call(node, REQUESTS.encode(new AskDeltas(after)), PAGE_TIMEOUT)
-                .thenApply(OFFERS::decode)
+                .thenApply(bytes -> Checksummed.decode(OFFERS, bytes))
                 .whenComplete((offer, _) -> replies.add(new Reply(node, offer)));
     }
 
@@ -177,7 +177,7 @@ public final class CatchUp implements AutoCloseable {
         Page page;
         do {
             byte[] request = REQUESTS.encode(new AskPage(version, whole.size()));
-            page = PAGES.decode(calls.call(node, request, PAGE_TIMEOUT).get());
+            page = Checksummed.decode(PAGES, calls.call(node, request, PAGE_TIMEOUT).get());
             version = page.version();
             whole.addAll(page.parts());
         } while (whole.size() < page.totalParts());
@@ -188,8 +188,8 @@ public final class CatchUp implements AutoCloseable {
         return switch (REQUESTS.decode(request)) {
             case AskDeltas(long after) ->
                 CompletableFuture.completedFuture(
-                        OFFERS.encode(new Offer(copy.version(), copy.after(after, PAGE_BYTES))));
-            case AskPage ask -> CompletableFuture.supplyAsync(() -> PAGES.encode(page(from, ask)), encoder);
+                        Checksummed.encode(OFFERS, new Offer(copy.version(), copy.after(after, PAGE_BYTES))));
+            case AskPage ask -> CompletableFuture.supplyAsync(() -> Checksummed.encode(PAGES, page(from, ask)), encoder);
         };
     }
 

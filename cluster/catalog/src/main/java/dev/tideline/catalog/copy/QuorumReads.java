@@ -74,7 +74,7 @@ public final class QuorumReads implements AutoCloseable {
     }
 
     private void receive(int from, byte[] bytes) {
-        switch (MESSAGES.decode(bytes)) {
+        switch (Checksummed.decode(MESSAGES, bytes)) {
             case Ask ask -> afterApplying(ask.deltas(), () -> answer(from, ask));
             case Answer answer -> afterApplying(answer.deltas(), () -> heard(from, answer));
         }
@@ -96,7 +96,7 @@ public final class QuorumReads implements AutoCloseable {
         boolean vouched = vouches(); // Before the version, which is thus one that it covers.
         Tip tip = copy.history().tip();
         Deltas deltas = tip.version() > ask.version() ? copy.after(ask.version(), Deltas.INLINE_BYTES) : Deltas.NONE;
-        transport.send(reader, CHANNEL, MESSAGES.encode(new Answer(ask.read(), tip, vouched, deltas)));
+        transport.send(reader, CHANNEL, Checksummed.encode(MESSAGES, new Answer(ask.read(), tip, vouched, deltas)));
     }
 
     private void heard(int voter, Answer answer) {
@@ -186,7 +186,7 @@ public final class QuorumReads implements AutoCloseable {
 
         private void send(int voter, Ask ask) {
             if (voter != transport.self() && transport.queuedBytes(voter, CHANNEL) < BACKLOG_BYTES) {
-                transport.send(voter, CHANNEL, MESSAGES.encode(ask));
+                transport.send(voter, CHANNEL, Checksummed.encode(MESSAGES, ask));
             }
         }
     }

@@ -49,7 +49,7 @@ public final class Spread implements AutoCloseable {
     private void push() {
         long version = copy.version();
         Deltas deltas = copy.after(pushed, Deltas.INLINE_BYTES);
-        byte[] message = PUSHES.encode(new Push(version, deltas));
+        byte[] message = Checksummed.encode(PUSHES, new Push(version, deltas));
         pushed = Math.max(version, deltas.through());
         for (int child : Tree.of(copy.state()).children(transport.self())) {
             if (isUp.test(child) && transport.queuedBytes(child, CHANNEL) < BACKLOG_BYTES) {
@@ -67,7 +67,7 @@ public final class Spread implements AutoCloseable {
     }
 
     private void receive(int from, byte[] bytes) {
-        Push push = PUSHES.decode(bytes);
+        Push push = Checksummed.decode(PUSHES, bytes);
         if (push.version() > copy.version() && !applier.isShutdown()) {
             applier.execute(() -> {
                 copy.apply(push.deltas());

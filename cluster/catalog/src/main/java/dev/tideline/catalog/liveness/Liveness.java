@@ -1,6 +1,7 @@
 package dev.tideline.catalog.liveness;
 
 import dev.tideline.catalog.copy.CatchUp;
+import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.Tree;
@@ -220,7 +221,7 @@ public final class Liveness {
 
     private byte[] gossip(int node, Gossip answered) {
         boolean lacks = answered != null && answered.digest() != digest;
-        return GOSSIP.encode(new Gossip(
+        return Checksummed.encode(GOSSIP, new Gossip(
                 digest,
                 copy.history().tip(),
                 news.own(),
@@ -231,7 +232,7 @@ public final class Liveness {
     }
 
     private Gossip hear(int from, byte[] bytes) {
-        Gossip gossip = GOSSIP.decode(bytes);
+        Gossip gossip = Checksummed.decode(GOSSIP, bytes);
         catchUp.heard(from, gossip.tip());
         if (gossip.fork() instanceof Fork fork
                 && fork.concernsAllAt(copy.history().tip().position())) {

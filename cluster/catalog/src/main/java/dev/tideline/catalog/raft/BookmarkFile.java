@@ -1,10 +1,10 @@
 package dev.tideline.catalog.raft;
 
 import dev.tideline.catalog.copy.Bookmark;
+import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.columns.wire.Codec;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,9 +33,8 @@ public final class BookmarkFile implements AutoCloseable {
     public Bookmark load() {
         try {
             byte[] bytes = Files.readAllBytes(file);
-            byte[] body = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
-            if (body.length > 0 && Arrays.equals(bytes, withChecksum(body))) {
-                return CODEC.decode(body);
+            if (Checksummed.isWhole(bytes)) {
+                return Checksummed.decode(CODEC, bytes);
             }
             LOG.warn("{} does not match its checksum, and is ignored", file);
         } catch (NoSuchFileException _) {
@@ -66,7 +64,7 @@ public final class BookmarkFile implements AutoCloseable {
     }
 
     private synchronized void save(LocalCatalog copy) {
-        byte[] bytes = withChecksum(CODEC.encode(copy.bookmark()));
+        byte[] bytes = Checksummed.encode(CODEC, copy.bookmark());
         try {
             boolean first = !Files.exists(file);
             if (first || !Arrays.equals(bytes, Files.readAllBytes(file))) {
@@ -83,15 +81,6 @@ public final class BookmarkFile implements AutoCloseable {
             }
             failing = true;
         }
-    }
-
-    private static byte[] withChecksum(byte[] body) {
-        var crc = new CRC32C();
-        crc.update(body);
-        return ByteBuffer.allocate(body.length + Integer.BYTES)
-                .put(body)
-                .putInt((int) crc.getValue())
-                .array();
     }
 
     @Override
