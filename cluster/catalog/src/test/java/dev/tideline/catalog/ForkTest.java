@@ -29,24 +29,25 @@ class ForkTest {
     void aDamagedMessageIsNotTakenForAFork() throws Exception {
         try (var cluster = new CatalogCluster(directory, 5).startAll()) {
             Map<Integer, byte[]> longest = new ConcurrentHashMap<>();
-            cluster.node(4).transport().eavesdrop((message, channel) -> {
-                // Answers to reads, and gossip. A call's first byte tells a question from a reply.
-                if (channel == 10 || channel == 12 && message[0] == 0) {
+            int victim = cluster.leader(0) == 4 ? 2 : 4;
+ cluster.node(victim).transport().eavesdrop((message, channel) -> {
+                // Answers to reads, gossip and Raft. A call's first byte tells a question from a reply.
+                if (channel == 10 || (channel == 12 || channel == 13) && message[0] == 0) {
                     longest.merge(channel, message, (one, other) -> one.length > other.length ? one : other);
                 }
             });
-            cluster.create(4, "before");
-            await(() -> longest.size() == 2);
+            cluster.create(victim, "before");
+            await(() -> longest.size() == 3);
 
             Map.copyOf(longest).forEach((channel, message) -> {
                 for (int at = 0; at < message.length; at++) {
                     byte[] damaged = message.clone();
                     damaged[at] ^= 2;
-                    cluster.node(3).transport().send(4, Channel.urgent(channel), damaged);
+                    cluster.node(3).transport().send(victim, Channel.urgent(channel), damaged);
                 }
             });
             cluster.create(3, "meanwhile");
-            cluster.create(4, "after");
+            cluster.create(victim, "after");
             assertThat(cluster.tables(0)).containsExactlyInAnyOrder("before", "meanwhile", "after");
         }
     }

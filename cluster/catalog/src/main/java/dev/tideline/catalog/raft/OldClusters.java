@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.copy.Tree;
 import dev.tideline.transport.Calls;
 import java.time.Duration;
@@ -10,7 +11,7 @@ import java.util.stream.IntStream;
 /** Asks every seed whether it knows of a cluster or holds the data of one, by way of the tree. A silent seed's children are asked in its place. */
 final class OldClusters {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
-    private static final byte[] QUESTION = RaftMessage.CODEC.encode(new RaftMessage.AskForCluster());
+    private static final byte[] QUESTION = Checksummed.encode(RaftMessage.CODEC, new RaftMessage.AskForCluster());
 
     private final Calls calls;
     private final Tree seeds;
@@ -34,7 +35,7 @@ final class OldClusters {
     private CompletableFuture<Boolean> anyKnowsOne(List<Integer> nodes) {
         return nodes.stream()
                 .map(node -> calls.call(node, QUESTION, seeds.patience(node, TIMEOUT))
-                        .thenApply(reply -> RaftMessage.REPLIES.decode(reply).body().length > 0)
+                        .thenApply(reply -> Checksummed.decode(RaftMessage.REPLIES, reply).body().length > 0)
                         .exceptionallyCompose(_ -> oneIsKnownBelow(node)))
                 .reduce(
                         CompletableFuture.completedFuture(false),

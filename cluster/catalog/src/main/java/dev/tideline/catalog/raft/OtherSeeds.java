@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.fence.Committed;
 import dev.tideline.transport.Calls;
 import java.time.Duration;
@@ -16,7 +17,7 @@ import java.util.stream.IntStream;
 final class OtherSeeds {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final Duration ASK_EVERY = Duration.ofMillis(500);
-    private static final byte[] QUESTION = RaftMessage.CODEC.encode(new RaftMessage.AskCommitted());
+    private static final byte[] QUESTION = Checksummed.encode(RaftMessage.CODEC, new RaftMessage.AskCommitted());
 
     private final Calls calls;
     private final int seeds;
@@ -41,7 +42,7 @@ final class OtherSeeds {
         if (System.nanoTime() - askedNanos >= ASK_EVERY.toNanos()) {
             askedNanos = System.nanoTime();
             silent.forEach(seed -> calls.call(seed, QUESTION, TIMEOUT)
-                    .thenApply(reply -> RaftMessage.REPLIES.decode(reply).body())
+                    .thenApply(reply -> Checksummed.decode(RaftMessage.REPLIES, reply).body())
                     .thenAccept(body -> answers.put(seed, RaftMessage.COMMITTED.decode(body))));
         }
         return silent;

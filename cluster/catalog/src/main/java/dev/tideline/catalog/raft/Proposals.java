@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.copy.CatchUp;
 import dev.tideline.catalog.copy.Deltas;
 import dev.tideline.catalog.copy.LocalCatalog;
@@ -115,7 +116,7 @@ public final class Proposals {
                 if (waitingOn.add(node)) {
                     inDoubt++;
                     calls.call(node, proposal, CALL_TIMEOUT)
-                            .thenApply(RECEIPTS::decode)
+                            .thenApply(bytes -> Checksummed.decode(RECEIPTS, bytes))
                             .whenComplete((receipt, _) -> ended.add(new Attempt(node, receipt)));
                 }
             }
@@ -156,7 +157,7 @@ public final class Proposals {
             return leading.append(run, proposal.entry())
                     .thenApply(
                             version -> new Receipt(self, version, copy.after(proposal.version(), Deltas.INLINE_BYTES)))
-                    .thenApply(RECEIPTS::encode);
+                    .thenApply(receipt -> Checksummed.encode(RECEIPTS, receipt));
         }
         Tree now = tree.get();
         if (now.isFar(self) && !proposal.relayed()) {
@@ -164,7 +165,7 @@ public final class Proposals {
         }
         int leader = liveness.lastLeader();
         if (proposal.relayed() || leader < 0 || leader == self) {
-            return CompletableFuture.completedFuture(RECEIPTS.encode(Receipt.TURNED_AWAY));
+            return CompletableFuture.completedFuture(Checksummed.encode(RECEIPTS, Receipt.TURNED_AWAY));
         }
         return calls.call(
                 leader, PROPOSALS.encode(new Proposal(proposal.entry(), proposal.version(), true)), CALL_TIMEOUT);

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.raft.RaftMessage.Reply;
 import dev.tideline.transport.Calls;
@@ -68,8 +69,8 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     }
 
     CompletableFuture<Reply> send(int node, RaftMessage message, Duration timeout) {
-        return calls.call(node, RaftMessage.CODEC.encode(message), timeout).thenApply(bytes -> {
-            Reply reply = RaftMessage.REPLIES.decode(bytes);
+        return calls.call(node, Checksummed.encode(RaftMessage.CODEC, message), timeout).thenApply(bytes -> {
+            Reply reply = Checksummed.decode(RaftMessage.REPLIES, bytes);
             run.tokens.learn(node, reply.token());
             return reply;
         });

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.liveness.Liveness;
@@ -65,7 +66,7 @@ public final class Voter implements AutoCloseable {
         this.calls = new Calls(
                 transport,
                 CHANNEL,
-                (from, bytes) -> serve(from, RaftMessage.CODEC.decode(bytes)).thenApply(RaftMessage.REPLIES::encode));
+                (from, bytes) -> serve(from, Checksummed.decode(RaftMessage.CODEC, bytes)).thenApply(reply -> Checksummed.encode(RaftMessage.REPLIES, reply)));
         this.oldClusters = new OldClusters(calls, settings);
         supervisor.start();
     }

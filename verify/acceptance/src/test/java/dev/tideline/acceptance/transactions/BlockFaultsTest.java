@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -91,6 +92,28 @@ class BlockFaultsTest {
             write(again);
             assertThat(again.query("COMMIT; " + COUNT)).isEqualTo("COMMIT, " + ALL + ", I");
         }
+    }
+
+    /** The nodes that start again know nothing of either block, and must delete none of the files that they need. */
+    @Test
+    @Tag("long")
+    void blocksOutliveARestartOfAllTheOtherNodes() throws Exception {
+        cluster.execute(0, "CREATE TABLE gone AS SELECT * FROM generate_series(1, 1000) g (x)");
+        try (WireSession writing = openBlock(0);
+                WireSession reading = new WireSession(cluster.url(0))) {
+            reading.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+            cluster.execute(1, "DROP TABLE gone");
+            cluster.kill(1, 2, 3, 4);
+            cluster.wipe(1);
+            cluster.wipe(2);
+            cluster.restart();
+            Thread.sleep(10_000); // Time for several sweeps.
+
+            assertThat(reading.query("SELECT count(*), sum(x) FROM gone")).isEqualTo(ALL + ", T");
+            assertThat(writing.query("COMMIT")).isEqualTo("COMMIT, I");
+        }
+        cluster.kill(0, 3);
+        assertThat(cluster.query(1, COUNT)).containsExactly("1000|500500");
     }
 
     /** PostgreSQL would send CommandComplete, and then the error. */
