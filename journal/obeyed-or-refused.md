@@ -12,7 +12,7 @@ names, in which `GMT+1` is west of Greenwich. So a session keeps any zone, and u
 today's date, and `to_timestamp`. Our own commands ask for UTC.
 
 `date_trunc` of a date was the hard case. PostgreSQL makes it midnight in the session's zone, so strictly it depends on the zone. But the clock reads the same in all zones, and it is
-how analysts group by month. It stays allowed, as a `TIMESTAMP`. Its epoch does differ, and is refused where it is taken in the same expression; through a subquery it is the epoch in UTC.
+how analysts group by month. It stays allowed, as a `TIMESTAMP`. Its epoch does differ, and is refused where it is taken in the same expression; through a subquery it was the epoch in UTC, until [a review](attacking-restarts-and-transactions.md) closed that.
 
 ## The rest
 Reading the settings and the parsers showed that these were ignored too: `IntervalStyle`, all of `DateStyle` after "ISO", start-up options other than `-c`, repeated COPY options,

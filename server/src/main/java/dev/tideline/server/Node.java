@@ -96,7 +96,7 @@ public final class Node {
                         options.transportAddress(),
                         options.seedTransportAddresses(),
                         provenance.holdsSegments(),
- provenance.hasServed(),
+                        provenance.hasServed(),
                         options.trustDisk()),
                 keys.credentials());
         listener.explainWait(catalog::whyNotReady);

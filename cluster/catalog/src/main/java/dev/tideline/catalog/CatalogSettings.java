@@ -34,7 +34,13 @@ public record CatalogSettings(
         }
     }
 
-    public CatalogSettings(Path directory, Address address, List<Address> seeds, boolean holdsData, boolean hasServed, boolean trustDisk) {
+    public CatalogSettings(
+            Path directory,
+            Address address,
+            List<Address> seeds,
+            boolean holdsData,
+            boolean hasServed,
+            boolean trustDisk) {
         this(directory, address, seeds, holdsData, hasServed, trustDisk, Duration.ofSeconds(30), 8192);
     }
 

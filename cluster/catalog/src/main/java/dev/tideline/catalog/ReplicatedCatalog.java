@@ -105,7 +105,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 settings.founders(),
                 seeds,
                 settings.holdsData(),
- settings.hasServed(),
+                settings.hasServed(),
                 settings.trustDisk(),
                 settings.replaceVoterAfter(),
                 settings.snapshotEvery());

@@ -60,7 +60,7 @@ final class CatalogCluster implements AutoCloseable {
                     addresses.get(node),
                     addresses.subList(0, seeds),
                     holdingData.contains(node),
- haveServed.contains(node),
+                    haveServed.contains(node),
                     trustDisk,
                     replaceVoterAfter,
                     snapshotEvery));

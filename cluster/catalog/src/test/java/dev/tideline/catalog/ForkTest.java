@@ -30,7 +30,7 @@ class ForkTest {
         try (var cluster = new CatalogCluster(directory, 5).startAll()) {
             Map<Integer, byte[]> longest = new ConcurrentHashMap<>();
             int victim = cluster.leader(0) == 4 ? 2 : 4;
- cluster.node(victim).transport().eavesdrop((message, channel) -> {
+            cluster.node(victim).transport().eavesdrop((message, channel) -> {
                 // Answers to reads, gossip and Raft. A call's first byte tells a question from a reply.
                 if (channel == 10 || (channel == 12 || channel == 13) && message[0] == 0) {
                     longest.merge(channel, message, (one, other) -> one.length > other.length ? one : other);

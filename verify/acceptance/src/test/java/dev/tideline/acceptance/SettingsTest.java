@@ -54,8 +54,7 @@ class SettingsTest extends SharedCluster {
                     SELECT extract(epoch FROM TIMESTAMP '1970-01-02'), date_trunc('month', DATE '2026-01-02')::date,
                         to_date('2026-01-02', 'YYYY-MM-DD')""")).containsExactly("86400.000000|2026-01-01|2026-01-02");
             assertThat(query(connection, """
-                    SELECT extract(epoch FROM date_trunc('day', t)) FROM (VALUES (TIMESTAMP '1970-01-02 10:00')) v (t)"""))
-                    .containsExactly("86400.000000");
+                    SELECT extract(epoch FROM date_trunc('day', t)) FROM (VALUES (TIMESTAMP '1970-01-02 10:00')) v (t)""")).containsExactly("86400.000000");
         }
     }
 

@@ -177,7 +177,8 @@ public final class CatchUp implements AutoCloseable {
         Page page;
         do {
             byte[] request = REQUESTS.encode(new AskPage(version, whole.size()));
-            page = Checksummed.decode(PAGES, calls.call(node, request, PAGE_TIMEOUT).get());
+            page = Checksummed.decode(
+                    PAGES, calls.call(node, request, PAGE_TIMEOUT).get());
             version = page.version();
             whole.addAll(page.parts());
         } while (whole.size() < page.totalParts());
@@ -189,7 +190,8 @@ public final class CatchUp implements AutoCloseable {
             case AskDeltas(long after) ->
                 CompletableFuture.completedFuture(
                         Checksummed.encode(OFFERS, new Offer(copy.version(), copy.after(after, PAGE_BYTES))));
-            case AskPage ask -> CompletableFuture.supplyAsync(() -> Checksummed.encode(PAGES, page(from, ask)), encoder);
+            case AskPage ask ->
+                CompletableFuture.supplyAsync(() -> Checksummed.encode(PAGES, page(from, ask)), encoder);
         };
     }
 

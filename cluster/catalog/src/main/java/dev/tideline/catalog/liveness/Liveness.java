@@ -221,14 +221,16 @@ public final class Liveness {
 
     private byte[] gossip(int node, Gossip answered) {
         boolean lacks = answered != null && answered.digest() != digest;
-        return Checksummed.encode(GOSSIP, new Gossip(
-                digest,
-                copy.history().tip(),
-                news.own(),
-                news.heardFrom(node),
-                lacks ? answered.own().incarnation() : 0,
-                lacks ? news.since(answered.heard(), view) : null,
-                copy.fork()));
+        return Checksummed.encode(
+                GOSSIP,
+                new Gossip(
+                        digest,
+                        copy.history().tip(),
+                        news.own(),
+                        news.heardFrom(node),
+                        lacks ? answered.own().incarnation() : 0,
+                        lacks ? news.since(answered.heard(), view) : null,
+                        copy.fork()));
     }
 
     private Gossip hear(int from, byte[] bytes) {

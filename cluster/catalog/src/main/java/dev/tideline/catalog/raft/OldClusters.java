@@ -35,7 +35,8 @@ final class OldClusters {
     private CompletableFuture<Boolean> anyKnowsOne(List<Integer> nodes) {
         return nodes.stream()
                 .map(node -> calls.call(node, QUESTION, seeds.patience(node, TIMEOUT))
-                        .thenApply(reply -> Checksummed.decode(RaftMessage.REPLIES, reply).body().length > 0)
+                        .thenApply(reply ->
+                                Checksummed.decode(RaftMessage.REPLIES, reply).body().length > 0)
                         .exceptionallyCompose(_ -> oneIsKnownBelow(node)))
                 .reduce(
                         CompletableFuture.completedFuture(false),

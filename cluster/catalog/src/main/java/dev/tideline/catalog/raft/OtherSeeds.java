@@ -42,7 +42,8 @@ final class OtherSeeds {
         if (System.nanoTime() - askedNanos >= ASK_EVERY.toNanos()) {
             askedNanos = System.nanoTime();
             silent.forEach(seed -> calls.call(seed, QUESTION, TIMEOUT)
-                    .thenApply(reply -> Checksummed.decode(RaftMessage.REPLIES, reply).body())
+                    .thenApply(reply ->
+                            Checksummed.decode(RaftMessage.REPLIES, reply).body())
                     .thenAccept(body -> answers.put(seed, RaftMessage.COMMITTED.decode(body))));
         }
         return silent;

@@ -1,7 +1,7 @@
 package dev.tideline.catalog.raft;
 
-import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.copy.CatchUp;
+import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.copy.Deltas;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.Tree;

@@ -69,11 +69,12 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     }
 
     CompletableFuture<Reply> send(int node, RaftMessage message, Duration timeout) {
-        return calls.call(node, Checksummed.encode(RaftMessage.CODEC, message), timeout).thenApply(bytes -> {
-            Reply reply = Checksummed.decode(RaftMessage.REPLIES, bytes);
-            run.tokens.learn(node, reply.token());
-            return reply;
-        });
+        return calls.call(node, Checksummed.encode(RaftMessage.CODEC, message), timeout)
+                .thenApply(bytes -> {
+                    Reply reply = Checksummed.decode(RaftMessage.REPLIES, bytes);
+                    run.tokens.learn(node, reply.token());
+                    return reply;
+                });
     }
 
     Reply call(int node, RaftMessage message) throws IOException {

@@ -66,7 +66,8 @@ public final class Voter implements AutoCloseable {
         this.calls = new Calls(
                 transport,
                 CHANNEL,
-                (from, bytes) -> serve(from, Checksummed.decode(RaftMessage.CODEC, bytes)).thenApply(reply -> Checksummed.encode(RaftMessage.REPLIES, reply)));
+                (from, bytes) -> serve(from, Checksummed.decode(RaftMessage.CODEC, bytes))
+                        .thenApply(reply -> Checksummed.encode(RaftMessage.REPLIES, reply)));
         this.oldClusters = new OldClusters(calls, settings);
         supervisor.start();
     }
