@@ -50,6 +50,8 @@ class RoundsTest {
               UNION SELECT origin, dst, total + cost FROM r JOIN edges ON src = n WHERE total + cost < 30)
             """;
 
+    private static final String COUNTING = pairs("SELECT origin, n + 1 FROM r WHERE n < 330");
+
     static final List<String> WITH_A_PARTITION_HELD = List.of(
             PAIRS + "SELECT origin, n FROM r",
             pairs("SELECT origin, src FROM r JOIN edges ON dst = n"),
@@ -79,7 +81,7 @@ class RoundsTest {
                                     ON a = n WHERE cost < 5"""),
                             pairs(
                                     "(SELECT origin, dst FROM r JOIN edges ON src = n UNION SELECT cost, src FROM edges WHERE dst = 5)"),
-                            pairs("SELECT origin, n + 1 FROM r WHERE n < 330"),
+                            COUNTING,
                             PAIRS + "SELECT origin, count(*), max(n) FROM r GROUP BY origin",
                             PAIRS + "SELECT n, count(*) FROM r GROUP BY n",
                             """
@@ -125,6 +127,12 @@ class RoundsTest {
                   UNION SELECT origin, CASE WHEN cost < 2 THEN dst ELSE 9999 END FROM r JOIN edges ON src = n)
                 SELECT n, count(*), max(y) FROM r JOIN (VALUES (1), (2)) v(y) ON y < origin GROUP BY n ORDER BY 2""";
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> play(seed, sql, sql));
+    }
+
+    /** These seeds once ended in a storm of messages, with 330 rounds that each read all the earlier ones. */
+    @Test
+    void aDeepRecursionOfSomeWidthSurvivesALossyNetwork() {
+        LongStream.of(116, 119).parallel().forEach(seed -> play(seed, COUNTING, COUNTING));
     }
 
     /** The client has rows of several rounds when the node goes, so its part of each of them must be made again. */

@@ -350,7 +350,11 @@ public final class Pass {
 
         @Override
         public void unserved(List<Long> pieces, boolean lost) {
-            recomputation.remake(pieces, lost);
+            if (inPlace.isEmpty() || pieces.isEmpty()) {
+                recomputation.remake(pieces, lost);
+            } else {
+                recomputation.remakeIfConfirmed(pieces, lost);
+            }
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import java.util.HashSet;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -22,6 +23,7 @@ final class Recomputation {
     private final Supplier<Stream<MapOutput>> holdings;
     private final Runnable sendNewList;
     private final Runnable reroute = this::reroute;
+    private final Set<Integer> warned = new HashSet<>();
     private long reroutedAt;
     private boolean reroutePending;
 
@@ -29,6 +31,21 @@ final class Recomputation {
         this.query = query;
         this.holdings = holdings;
         this.sendNewList = sendNewList;
+    }
+
+    /**
+     * Giving up a holder of a recursion's rows redoes its share of every round, so one lost message must not be enough.
+     * Reducers go on complaining while they wait, and it takes a second verdict.
+     */
+    void remakeIfConfirmed(List<Long> pieces, boolean lost) {
+        List<Integer> holders = holdings.get()
+                .map(MapOutput::held)
+                .filter(held -> held.id() == pieces.getFirst())
+                .map(TaskOutput.Held::node)
+                .toList();
+        if (holders.isEmpty() || query.suspicion().isDown(holders.getFirst()) || !warned.add(holders.getFirst())) {
+            remake(pieces, lost);
+        }
     }
 
     void remake(List<Long> pieces, boolean lost) {

@@ -29,6 +29,12 @@ public final class RunAhead {
     /** Most recursions begin and end with a few narrow rounds. The first also takes in the last of the edges. */
     private static final int AFTER_NARROW_ROUNDS = 8;
 
+    /** A round reads all that has been found, so the more that is, the more it must add to be worth its cost. */
+    private static final int FOUND_PER_NARROW_ROW = 64;
+
+    /** A burst costs about three rounds. */
+    private static final int LEAST_HOPS = 16;
+
     private static final int BYTES_PER_ROW = 64;
 
     private final Query query;
@@ -43,6 +49,7 @@ public final class RunAhead {
     private long followedRows;
     private long foundBeforeBurst;
     private long mostRows;
+    private long width;
     private int narrowRounds;
 
     /** @param latestRows brings the found rows to the hops */
@@ -78,7 +85,9 @@ public final class RunAhead {
             handOverUnfollowed();
             return;
         }
-        narrowRounds = newRows > 0 && newRows < query.sizes().leastReducerRows() ? narrowRounds + 1 : 0;
+        long narrow = Math.clamp(found.rows() / FOUND_PER_NARROW_ROW, query.sizes().leastReducerRows(), leastBurst());
+        narrowRounds = newRows > 0 && newRows < narrow ? narrowRounds + 1 : 0;
+        width = newRows;
         phase = narrowRounds > AFTER_NARROW_ROUNDS ? Phase.DUE : Phase.IN_ROUNDS;
     }
 
@@ -94,7 +103,7 @@ public final class RunAhead {
             }
             case FETCHING -> {
                 phase = Phase.FOLLOWING;
-                long most = mostRows;
+                long most = Math.max(mostRows, LEAST_HOPS * width);
                 query.later(() -> hops.follow(most, (followed, rest) -> query.decide(() -> handOver(followed, rest))));
             }
             case FOLLOWING, ADDING_FOLLOWED -> {}
