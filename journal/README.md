@@ -32,6 +32,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Naming work by catalog page](naming-work-by-page.md): the gateway neither makes nor sends a list of every morsel.
 - [Tuning the tree on a hundred machines](a-hundred-machines.md): relays that scan nothing, and what two hops are worth.
 - [Spread recursion](spread-recursion.md): over a large graph, the found rows go to the edges.
+- [Recursion in rounds](recursion-in-rounds.md): a large found set is a series of shuffle outputs, which can be made again.
 - [More than fits](more-than-fits.md): spill the exchange, not the operators.
 - [A pool, and operators that spill](a-pool-and-operators-that-spill.md): grants, revocation, being crowded out, and a window over a partition on disk.
 - [No query kills a node](no-query-kills-a-node.md): four that did, and a reserve for the rest.

@@ -1,5 +1,8 @@
 # Recursion: gather the edges, or go to them?
 
+*Partly replaced on 2027-01-05. A recursion still starts in one of these two ways, but one that outgrows the gateway goes on
+[in rounds](recursion-in-rounds.md), with its rows on the workers.*
+
 ## The problem
 A recursion closed on the gateway, which had to hold every edge. On a 2 GB node, 100 million edges gave 53200.
 

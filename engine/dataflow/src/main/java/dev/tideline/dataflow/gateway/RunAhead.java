@@ -85,7 +85,8 @@ public final class RunAhead {
             handOverUnfollowed();
             return;
         }
-        long narrow = Math.clamp(found.rows() / FOUND_PER_NARROW_ROW, query.sizes().leastReducerRows(), leastBurst());
+        long narrow =
+                Math.clamp(found.rows() / FOUND_PER_NARROW_ROW, query.sizes().leastReducerRows(), leastBurst());
         narrowRounds = newRows > 0 && newRows < narrow ? narrowRounds + 1 : 0;
         width = newRows;
         phase = narrowRounds > AFTER_NARROW_ROUNDS ? Phase.DUE : Phase.IN_ROUNDS;
