@@ -1,5 +1,8 @@
 package dev.tideline.plan;
 
+import dev.tideline.plan.source.StoredSource;
+import dev.tideline.plan.source.TableSource;
+
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -70,7 +73,17 @@ public sealed interface Plan {
     }
 
     /** Reads the given columns of a table. */
-    record Scan(Table table, List<Integer> ordinals) implements Leaf {
+    record Scan(Table table, List<Integer> ordinals, TableSource source) implements Leaf {
+
+public Scan(Table table, List<Integer> ordinals) {
+ this(table, ordinals, TableSource.STORED);
+}
+
+/** Whether it reads segments, whose partitions and bounds the seals go by. */
+public boolean isStored() {
+ return source instanceof StoredSource;
+}
+
         @Override
         public List<Column> columns() {
             return ordinals.stream().map(table::column).toList();

@@ -70,7 +70,7 @@ public final class Plans {
     /** An equal plan in which no object is at two places, so that its steps can be told apart by identity. */
     public static Plan unshared(Plan plan) {
         return transformUp(plan, step -> switch (step) {
-            case Plan.Scan scan -> new Plan.Scan(scan.table(), scan.ordinals());
+            case Plan.Scan scan -> new Plan.Scan(scan.table(), scan.ordinals(), scan.source());
             case Plan.Rows rows -> new Plan.Rows(rows.columns(), rows.rows());
             case Plan.WorkTable found -> new Plan.WorkTable(found.id(), found.columns());
             default -> step;

@@ -1,5 +1,8 @@
 package dev.tideline.server.queue;
 
+import dev.tideline.columns.table.TableStatistics;
+import dev.tideline.plan.estimate.Bounds;
+
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
@@ -35,6 +38,6 @@ public enum QuerySize {
         if (read == 1 && all > 1) {
             return LOOKUP;
         }
-        return snapshot.tables().get(scan.table().name()).rows() / all * read <= FEW_ROWS ? SMALL : LARGE;
+        return Bounds.statistics(snapshot, scan).map(TableStatistics::rows).orElse(Long.MAX_VALUE) / all * read <= FEW_ROWS ? SMALL : LARGE;
     }
 }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * A table's committed content at one moment: for each partition, pages of segments. Immutable. A change copies only
  * the pages that it touches, and totals and statistics come from the pages' summaries.
  */
-public final class TableSnapshot {
+public final class TableSnapshot implements TableStatistics {
     /** Unpacked, a segment takes ten times the memory, so only a small table keeps its list for the next query. */
     private static final int MOST_KEPT_UNPACKED = 16_384;
 
@@ -99,7 +99,13 @@ public final class TableSnapshot {
         return arrivals;
     }
 
-    public long rows() {
+    @Override
+public int parts() {
+return segmentCount();
+}
+
+@Override
+public long rows() {
         return totals().rows();
     }
 
@@ -107,7 +113,8 @@ public final class TableSnapshot {
         return totals().bytes();
     }
 
-    public ColumnStatistics statistics(int column) {
+    @Override
+public ColumnStatistics statistics(int column) {
         return summary(column).merged();
     }
 

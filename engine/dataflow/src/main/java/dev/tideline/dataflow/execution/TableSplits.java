@@ -1,5 +1,8 @@
 package dev.tideline.dataflow.execution;
 
+import dev.tideline.plan.source.ScanInput;
+import dev.tideline.plan.source.SourceSplit;
+
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
@@ -22,7 +25,27 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
     /** The splits of a fragment whose source is a table. */
     List<Split> of(PlanFragment fragment) {
         PlanFragment source = fragment.source();
-        Operation.Scan scan = (Operation.Scan) source.operation();
+Operation.Scan scan = (Operation.Scan) source.operation();
+return switch (plan.scans().get(source.id())) {
+ case ScanInput.Segments _ -> ofSegments(fragment, source, scan);
+ case ScanInput.Anywhere(var splits) -> unplaced(splits, scan.cut() instanceof Operation.Scan.Stretches(long mostRows) ? mostRows : 0);
+};
+}
+
+/** Neighbours are joined up to so many rows. Their nodes are chosen when they are about to run. */
+private static List<Split> unplaced(List<SourceSplit> splits, long mostRows) {
+ List<Split> joined = new ArrayList<>();
+ for (int from = 0, to; from < splits.size(); from = to) {
+   long rows = splits.get(from).rows();
+   for (to = from + 1; to < splits.size() && rows + splits.get(to).rows() <= mostRows; to++) {
+     rows += splits.get(to).rows();
+   }
+   joined.add(new Split(new SplitData.Sourced(List.copyOf(splits.subList(from, to))), List.of()));
+ }
+ return joined;
+}
+
+private List<Split> ofSegments(PlanFragment fragment, PlanFragment source, Operation.Scan scan) {
         if (scan.cut() instanceof Operation.Scan.Stretches(long mostRows)) {
             return joined(rowRanges(source.id(), scan), mostRows);
         }
@@ -67,16 +90,20 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
         record Cutting(int order, int nodeCount) {}
         int order =
                 scan.cut() instanceof Operation.Scan.LowestFirst(int ordinal) ? ordinal : SplitListing.Cut.AS_ARRIVED;
-        SegmentList segments = plan.segments().get(id);
+        SegmentList segments = segments(id);
         return segments.derived(
                 new Cutting(order, nodeCount),
                 ScanSplits.class,
                 () -> ScanSplits.byMorsel(segments.slices(), order, nodeCount));
     }
 
-    private List<Split> partitions(int id) {
+    private SegmentList segments(int scan) {
+return ((ScanInput.Segments) plan.scans().get(scan)).segments();
+}
+
+private List<Split> partitions(int id) {
         Map<Integer, List<SegmentList.Slice>> partitions = new TreeMap<>();
-        for (SegmentList.Slice slice : plan.segments().get(id).slices()) {
+        for (SegmentList.Slice slice : segments(id).slices()) {
             partitions
                     .computeIfAbsent(slice.page().partition(), _ -> new ArrayList<>())
                     .add(slice);

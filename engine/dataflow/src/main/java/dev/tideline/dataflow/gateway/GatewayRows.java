@@ -51,7 +51,7 @@ public final class GatewayRows extends Side {
         return List.copyOf(batches.subList(from, to));
     }
 
-    /** Splits that carry these rows with them. A lone one is best done here, where its rows are. */
+    /** Splits that carry these rows with them.  */
     List<Split> scattered(int from, int to) {
         List<List<Batch>> chunks = new ArrayList<>();
         long rowsInLast = Long.MAX_VALUE;
@@ -63,11 +63,6 @@ public final class GatewayRows extends Side {
             chunks.getLast().add(batch);
             rowsInLast += batch.size();
         }
-        ReducerPlacement placement = ReducerPlacement.inCluster(query, 0);
-        return IntStream.range(0, chunks.size())
-                .mapToObj(chunk -> new Split(
-                        new SplitData.Inline(chunks.get(chunk)),
-                        chunks.size() == 1 ? List.of(query.host().self()) : placement.replicas(chunk, chunks.size())))
-                .toList();
+        return ReducerPlacement.anywhere(query, 0, chunks.stream().map(SplitData.Inline::new).toList());
     }
 }

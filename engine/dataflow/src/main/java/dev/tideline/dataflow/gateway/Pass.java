@@ -1,5 +1,8 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.dataflow.roster.ScanSplits;
+
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.SqlException;
@@ -86,7 +89,7 @@ public final class Pass {
         this.freeRedos = 1 + query.sizes().mostBytesUnasked() / (1 + broadcastBytes);
         this.lotOf = index -> index;
         this.chooseSplits = () -> pipeline.scansTable()
-                ? pipeline.scanSplits()
+                ? placed(query, pipeline.scanSplits())
                 : switch (pipeline.inputs().getFirst().side()) {
                     case GatewayRows rows -> rows.scattered(from[0], to[0]);
                     case CutShuffle ranges -> ranges.splits();
@@ -154,7 +157,15 @@ public final class Pass {
         startRedos();
     }
 
-    private void combineIfWide(int input, Runnable whenDone) {
+    private static List<Split> placed(Query query, List<Split> splits) {
+ if (splits instanceof ScanSplits || splits.isEmpty() || !(splits.getFirst().work() instanceof SplitData.Sourced)) {
+  return splits;
+ }
+ List<SplitData> work = splits.stream().map(Split::work).toList();
+ return ReducerPlacement.anywhere(query, work.stream().mapToLong(SplitData::weight).sum(), work);
+}
+
+private void combineIfWide(int input, Runnable whenDone) {
         List<MapOutput> holdings = shuffled.get(input);
         Optional<Combiners> combiners = inPlace.contains(input)
                 ? Optional.empty()

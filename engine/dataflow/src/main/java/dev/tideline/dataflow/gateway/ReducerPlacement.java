@@ -1,5 +1,8 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.dataflow.protocol.SplitData;
+import java.util.stream.IntStream;
+
 import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
@@ -43,7 +46,13 @@ final class ReducerPlacement {
         return seats;
     }
 
-    static ReducerPlacement inCells(Query query, int firstCell, int count) {
+    /** For work that needs no node's data. A lone split is best done on the gateway. */
+static List<Split> anywhere(Query query, long rows, List<? extends SplitData> work) {
+ ReducerPlacement seats = inCluster(query, rows);
+ return IntStream.range(0, work.size()).mapToObj(split -> new Split(work.get(split), work.size() == 1 ? List.of(seats.self) : seats.replicas(split, work.size()))).toList();
+}
+
+static ReducerPlacement inCells(Query query, int firstCell, int count) {
         ReducerPlacement seats = new ReducerPlacement(query);
         int nodeCount = query.nodeCount();
         int cells = Math.min(count, Cells.count(nodeCount) - firstCell);

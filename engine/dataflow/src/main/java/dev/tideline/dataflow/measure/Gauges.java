@@ -73,12 +73,12 @@ public final class Gauges {
         return place < 0 ? in : stopwatch.charging(place, in);
     }
 
-    public void scanning(PlanFragment node, SplitData.Morsel morsel, Runnable scan) {
+    public void scanning(PlanFragment node, long rowsRead, Runnable scan) {
         if (this == OFF) {
             scan.run();
         } else {
             int place = places.indexOf(new Place(node.id(), true));
-            rows[place] += morsel.toRow() - morsel.fromRow();
+            rows[place] += rowsRead;
             stopwatch.charge(place, scan);
         }
     }

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.plan.source.SourceSplit;
+
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
@@ -68,7 +70,15 @@ public sealed interface SplitData {
         }
     }
 
-    /** Rows from the gateway, which the split carries with it. */
+    /** Neighbouring splits of a source that any node can read. */
+record Sourced(List<SourceSplit> splits) implements SplitData {
+ @Override
+ public long weight() {
+  return splits.stream().mapToLong(SourceSplit::rows).sum();
+ }
+}
+
+/** Rows from the gateway, which the split carries with it. */
     record Inline(List<Batch> rows) implements SplitData {
         /** Sending a row costs about as much as scanning this many. */
         private static final int ROW_WEIGHT = 8;

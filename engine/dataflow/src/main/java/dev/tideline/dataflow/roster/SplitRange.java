@@ -50,9 +50,10 @@ final class SplitRange {
     }
 
     int partition() {
-        return isStored()
-                ? slice.page().partition()
-                : ((SplitData.Scan) splits.getFirst().work()).partition();
+        if (isStored()) {
+return slice.page().partition();
+}
+return splits.getFirst().work() instanceof SplitData.Scan scan ? scan.partition() : 0;
     }
 
     boolean isStored() {

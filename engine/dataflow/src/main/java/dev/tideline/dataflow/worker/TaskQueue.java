@@ -101,7 +101,7 @@ final class TaskQueue {
             int split = assign.splits()[i];
             queuedWeight += assign.work().get(i).weight();
             switch (assign.work().get(i)) {
-                case SplitData.Scan _, SplitData.Inline _ ->
+                case SplitData.Scan _, SplitData.Sourced _, SplitData.Inline _ ->
                     enqueue(new Task(split, assign.work().get(i), assign.apart(), null));
                 case SplitData.Buckets _, SplitData.Ranges _ ->
                     fetches.add(split, assign.work().get(i), assign.apart());

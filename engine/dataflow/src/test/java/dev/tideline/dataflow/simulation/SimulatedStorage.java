@@ -65,7 +65,7 @@ public final class SimulatedStorage {
                     file.rows(),
                     file.bytes().length,
                     file.statistics(),
-                    List.of(0, 1, 2)));
+                    List.of(node.self())));
             files.add(SegmentReader.of(file.bytes(), file.checksum()));
         }
         boolean fails = isCutOff || cluster.random.nextDouble() < failureRate;

@@ -42,7 +42,7 @@ public final class StoredColumns {
 
     public static Optional<Plan.Scan> scanBeneath(Plan plan) {
         return switch (plan) {
-            case Plan.Scan scan -> Optional.of(scan);
+            case Plan.Scan scan when scan.isStored() -> Optional.of(scan);
             case Plan.Filter _, Plan.Project _ -> scanBeneath(plan.inputs().getFirst());
             default -> Optional.empty();
         };
@@ -51,7 +51,7 @@ public final class StoredColumns {
     /** The table column of which this one is an unchanged copy. */
     static Optional<Integer> copiedBy(Plan plan, int column) {
         return switch (plan) {
-            case Plan.Scan scan -> Optional.of(scan.ordinals().get(column));
+            case Plan.Scan scan when scan.isStored() -> Optional.of(scan.ordinals().get(column));
             case Plan.Filter filter -> copiedBy(filter.input(), column);
             case Plan.Project project
             when project.expressions().get(column) instanceof Reference copied ->

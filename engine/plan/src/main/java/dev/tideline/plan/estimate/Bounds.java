@@ -1,5 +1,8 @@
 package dev.tideline.plan.estimate;
 
+import dev.tideline.columns.table.TableStatistics;
+import dev.tideline.plan.source.StoredSource;
+
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Snapshot;
@@ -78,7 +81,7 @@ public record Bounds(Snapshot snapshot) {
     public double mostRows(Plan plan) {
         return switch (plan) {
             case Plan.Scan scan ->
-                table(snapshot, scan).map(table -> (double) table.rows()).orElse(Double.POSITIVE_INFINITY);
+                statistics(snapshot, scan).map(table -> (double) table.rows()).orElse(Double.POSITIVE_INFINITY);
             case Plan.Rows rows -> rows.rows().size();
             case Plan.WorkTable _, Plan.RemoteSource _, Plan.Recursion _ -> Double.POSITIVE_INFINITY;
             case Plan.Grouped grouped when grouped.keys().isEmpty() -> 1;
@@ -92,15 +95,17 @@ public record Bounds(Snapshot snapshot) {
         };
     }
 
-    /** The scanned table's content, if the snapshot has that very table. */
+    public static Optional<TableStatistics> statistics(Snapshot snapshot, Plan.Scan scan) {
+return scan.source().statistics(scan.table(), snapshot);
+}
+
+/** The scanned table's segments, if it is stored and the snapshot has that very table. */
     public static Optional<TableSnapshot> table(Snapshot snapshot, Plan.Scan scan) {
-        TableSnapshot table = snapshot.tables().get(scan.table().name());
-        return table != null && table.table().id() == scan.table().id() ? Optional.of(table) : Optional.empty();
+        return scan.isStored() ? StoredSource.content(scan.table(), snapshot) : Optional.empty();
     }
 
     private Range scanned(Plan.Scan scan, int ordinal) {
-        return table(snapshot, scan)
-                .map(table -> Range.of(table.statistics(ordinal)))
+        return statistics(snapshot, scan).map(table -> Range.of(table.statistics(ordinal)))
                 .orElse(Range.ANY.withNullable(
                         scan.table().columns().get(ordinal).nullable()));
     }

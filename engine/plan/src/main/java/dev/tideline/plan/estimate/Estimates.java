@@ -1,5 +1,8 @@
 package dev.tideline.plan.estimate;
 
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableStatistics;
+
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Snapshot;
@@ -56,7 +59,7 @@ public final class Estimates {
     private double guessRows(Plan plan) {
         double rows = switch (plan) {
             case Plan.Scan scan ->
-                Bounds.table(snapshot, scan).map(table -> (double) table.rows()).orElse(UNKNOWN_ROWS);
+                Bounds.statistics(snapshot, scan).map(table -> (double) table.rows()).orElse(UNKNOWN_ROWS);
             case Plan.Rows listed -> listed.rows().size();
             case Plan.WorkTable _, Plan.RemoteSource _ -> UNKNOWN_ROWS;
             case Plan.Filter filter ->
@@ -103,8 +106,8 @@ public final class Estimates {
     public double domain(Plan plan, int column) {
         return switch (plan) {
             case Plan.Scan scan ->
-                Bounds.table(snapshot, scan)
-                        .map(table -> domain(table, scan.ordinals().get(column)))
+                Bounds.statistics(snapshot, scan)
+                        .map(table -> domain(scan.table(), table, scan.ordinals().get(column)))
                         .orElse(UNKNOWN_ROWS);
             case Plan.Project project ->
                 domain(project.input(), project.expressions().get(column));
@@ -141,15 +144,15 @@ public final class Estimates {
                 values, expression.type().kind() == Type.Kind.BOOLEAN ? 3 : width(range.low(), range.high()) + 1);
     }
 
-    private static double domain(TableSnapshot table, int ordinal) {
+    private static double domain(Table definition, TableStatistics table, int ordinal) {
         ColumnStatistics statistics = table.statistics(ordinal);
-        double segments = Math.max(1, table.segmentCount());
+        double segments = Math.max(1, table.parts());
         double perSegment = Math.max(1, statistics.distinctHint());
         // A few values that repeat often inside a segment are taken to repeat between segments too,
         // unless the partition key keeps them apart. Many may just be the head of a long tail.
         boolean shared = perSegment <= MOST_SHARED_VALUES
                 && perSegment * 16 < statistics.rows() / segments
-                && !table.table().partitionKey().equals(List.of(ordinal));
+                && !definition.partitionKey().equals(List.of(ordinal));
         double values = Math.min(
                 shared ? perSegment : perSegment * segments, width(statistics.minimum(), statistics.maximum()));
         return Math.max(1, Math.min(statistics.rows(), values + Math.min(1, statistics.nulls())));

@@ -44,7 +44,7 @@ record KeyCounts(Estimates estimates, Snapshot snapshot) {
         return origin(plan, column)
                 .filter(origin -> !origin.scan().table().partitionKey().equals(List.of(origin.ordinal())))
                 .flatMap(origin ->
-                        Bounds.table(snapshot, origin.scan()).map(table -> table.statistics(origin.ordinal())))
+                        Bounds.statistics(snapshot, origin.scan()).map(table -> table.statistics(origin.ordinal())))
                 .filter(statistics -> !(statistics.minimum() instanceof Long least
                         && statistics.maximum() instanceof Long greatest
                         && domain > (double) greatest - least))

@@ -1,5 +1,8 @@
 package dev.tideline.plan.estimate;
 
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.plan.source.ScanInput;
+
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Type;
@@ -25,7 +28,19 @@ public final class Pruning {
 
     private Pruning() {}
 
-    /** The segments that may hold a row meeting the condition, over the scan's columns, in arrival order. */
+    /** What a scan must read to find the rows that meet the condition, which is over its columns. */
+public static ScanInput input(Snapshot snapshot, Plan.Scan scan, Expression condition) {
+ 
+ return switch (scan.source().splits(scan.table(), snapshot)) {
+   case ScanInput.Segments(TableSnapshot table, SegmentList _) -> new ScanInput.Segments(table, segments(table, scan, condition));
+   case ScanInput.Anywhere(var splits) -> {
+ZoneMapFilter filter = new ZoneMapFilter(Expressions.remap(condition, scan.ordinals()::get));
+yield new ScanInput.Anywhere(splits.stream().filter(split -> filter.passes(split::statistics)).toList());
+}
+ };
+}
+
+/** The segments that may hold a row meeting the condition, over the scan's columns, in arrival order. */
     public static SegmentList segments(TableSnapshot table, Plan.Scan scan, Expression condition) {
         return segments(table, scan, condition, _ -> true);
     }

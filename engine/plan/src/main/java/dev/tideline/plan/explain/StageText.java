@@ -164,7 +164,10 @@ final class StageText {
                     ? "on any workers"
                     : "on reducers";
         }
-        String table = read.scan().table().name();
+        if (!read.scan().isStored()) {
+return "on any workers";
+}
+String table = read.scan().table().name();
         return read.cut() instanceof Operation.Scan.WholePartitions
                 ? "beside each whole partition of " + table
                 : "beside the segments of " + table;

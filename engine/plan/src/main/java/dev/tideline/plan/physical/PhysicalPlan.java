@@ -1,11 +1,13 @@
 package dev.tideline.plan.physical;
 
+import dev.tideline.plan.source.ScanInput;
+
 import dev.tideline.columns.table.SegmentList;
 import java.util.Map;
 
 /**
  * How a query runs: which operations, where, and how rows move between them. Its exchanges cut it into stages.
  *
- * @param segments what each scan reads, by its node's id. Statistics prove that the others hold no wanted row.
+ * @param scans what each scan reads, by its node's id. Statistics prove that the rest holds no wanted row.
  */
-public record PhysicalPlan(PhysicalNode root, Map<Integer, SegmentList> segments) {}
+public record PhysicalPlan(PhysicalNode root, Map<Integer, ScanInput> scans) {}

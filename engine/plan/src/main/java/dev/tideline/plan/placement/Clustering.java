@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  */
 record Clustering(int column, boolean isTime, List<ColumnStatistics> sample) {
 
-    private static final int PAGES_SAMPLED = 64;
+    
 
     /** A segment of a clustered column spans at most this share of all its values. */
     private static final double MOST_SPREAD = 0.75;
@@ -84,9 +84,7 @@ record Clustering(int column, boolean isTime, List<ColumnStatistics> sample) {
     private static List<ColumnStatistics> sample(PhysicalNode node, int column, ScanPlacement scans) {
         return switch (node.operation()) {
             case Operation.Scan read ->
-                sample(
-                        scans.segmentsOf(node),
-                        read.scan().ordinals().get(read.kept().get(column)));
+                scans.inputOf(node).sample(read.scan().ordinals().get(read.kept().get(column))).stream().filter(ColumnStatistics::hasBounds).toList();
             case Operation.Project(var step)
             when step.expressions().get(column) instanceof Expression.Reference copied ->
                 sample(node.input(), copied.column(), scans);
@@ -98,15 +96,4 @@ record Clustering(int column, boolean isTime, List<ColumnStatistics> sample) {
         };
     }
 
-    private static List<ColumnStatistics> sample(SegmentList segments, int ordinal) {
-        List<SegmentList.Slice> slices = segments.slices();
-        int count = Math.min(slices.size(), PAGES_SAMPLED);
-        return IntStream.range(0, count)
-                .mapToObj(index -> slices.get((int) ((long) index * slices.size() / count)))
-                .flatMap(slice -> slice.segments().stream())
-                .filter(segment -> ordinal < segment.statistics().size())
-                .map(segment -> segment.statistics().get(ordinal))
-                .filter(ColumnStatistics::hasBounds)
-                .toList();
-    }
 }

@@ -72,7 +72,7 @@ public final class PhysicalPlanner {
     }
 
     private PhysicalPlan checked(PhysicalNode root) {
-        PhysicalPlan plan = new PhysicalPlan(root, scans.segments());
+        PhysicalPlan plan = new PhysicalPlan(root, scans.inputs());
         DistributionCheck.objection(plan).ifPresent(objection -> {
             throw new IllegalStateException("The planner made a mistake: " + objection);
         });

@@ -1,5 +1,7 @@
 package dev.tideline.plan.placement;
 
+import dev.tideline.plan.source.ScanInput;
+
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.Snapshot;
@@ -17,11 +19,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Makes the scans of a plan, and remembers which segments each reads. */
+/** Makes the scans of a plan, and remembers what each reads. */
 final class ScanPlacement {
     private final Snapshot snapshot;
     private final NodeFactory nodes;
-    private final Map<Integer, SegmentList> segments = new HashMap<>();
+    private final Map<Integer, ScanInput> inputs = new HashMap<>();
 
     ScanPlacement(Snapshot snapshot, NodeFactory nodes) {
         this.snapshot = snapshot;
@@ -40,8 +42,7 @@ final class ScanPlacement {
                 : Plans.positions(0, scan.ordinals().size());
         PhysicalNode read =
                 nodes.of(filtered, new Operation.Scan(scan, condition, kept, new Operation.Scan.RowRanges()));
-        segments.put(
-                read.id(), Pruning.segments(snapshot.tables().get(scan.table().name()), scan, condition));
+        inputs.put(read.id(), Pruning.input(snapshot, scan, condition));
         if (!(plan instanceof Plan.Project project)) {
             return Optional.of(read);
         }
@@ -61,17 +62,22 @@ final class ScanPlacement {
     /** The same chain, over only some of its segments. */
     PhysicalNode chain(Plan plan, List<Slice> only) {
         PhysicalNode chain = chain(plan);
-        segments.put(source(chain).id(), new SegmentList(only));
+        inputs.put(source(chain).id(), new ScanInput.Segments(((ScanInput.Segments) inputOf(chain)).table(), new SegmentList(only)));
         return chain;
     }
 
     /** What the node's leftmost scan reads. */
-    SegmentList segmentsOf(PhysicalNode node) {
-        return segments.get(source(node).id());
-    }
+    ScanInput inputOf(PhysicalNode node) {
+return inputs.get(source(node).id());
+}
 
-    Map<Integer, SegmentList> segments() {
-        return Map.copyOf(segments);
+/** The segments among that. */
+SegmentList segmentsOf(PhysicalNode node) {
+return inputOf(node) instanceof ScanInput.Segments stored ? stored.segments() : new SegmentList(List.of());
+}
+
+    Map<Integer, ScanInput> inputs() {
+return Map.copyOf(inputs);
     }
 
     static PhysicalNode source(PhysicalNode node) {

@@ -96,7 +96,7 @@ final class WritePlacement {
 
     /** Long enough to fill a segment with the rows that pass. */
     private Operation.Scan.Cut stretchesOf(PhysicalNode scan, double rows) {
-        double read = planner.scans.segmentsOf(scan).rows();
+        double read = planner.scans.inputOf(scan).rows();
         double wanted = rowsPerTask(rows) * Math.max(1, read / rows);
         return new Operation.Scan.Stretches((long) Math.min(wanted, planner.capacity.mostSplitRows()));
     }
@@ -120,7 +120,7 @@ final class WritePlacement {
     private double rowsOfLargestStep(PhysicalNode input) {
         return input.subtree().stream()
                 .mapToDouble(node -> node.operation() instanceof Operation.Scan
-                        ? planner.scans.segmentsOf(node).rows()
+                        ? planner.scans.inputOf(node).rows()
                         : node.origin().rows())
                 .max()
                 .orElseThrow();

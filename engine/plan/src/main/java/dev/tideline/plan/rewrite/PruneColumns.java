@@ -23,7 +23,7 @@ final class PruneColumns {
     /** A plan with exactly the wanted columns, which are in ascending order. */
     private static Plan keep(Plan plan, List<Integer> wanted) {
         return switch (plan) {
-            case Plan.Scan scan -> new Plan.Scan(scan.table(), Lists.map(wanted, scan.ordinals()::get));
+            case Plan.Scan scan -> new Plan.Scan(scan.table(), Lists.map(wanted, scan.ordinals()::get), scan.source());
             case Plan.Filter filter -> filter(filter, wanted);
             case Plan.Project project -> project(project, wanted);
             case Plan.Grouped grouped -> grouped(grouped, wanted);

@@ -1,5 +1,9 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.columns.table.Table;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.source.SeriesSource;
+
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -26,7 +30,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.calcite.sql.SqlCall;
 
-/** generate_series in FROM. It needs no operator: constant integers are a product of short lists, and the rest is a recursion. */
+/** generate_series in FROM. Constant integers are a list, or a table source if they are many. The rest is a recursion. */
 final class Series {
     static final String NAME = "generate_series";
 
@@ -91,32 +95,13 @@ final class Series {
         if (steps.toBigInteger().bitLength() >= Long.SIZE - 2 && steps.signum() > 0) {
             throw new SqlException(SqlState.RESOURCE_LIMIT, "The series is too long");
         }
-        Relation.With index = below(binding, steps.signum() < 0 ? 0 : steps.longValue() + 1);
-        Expression value = whole(
-                Function.ADD,
-                whole(Function.MULTIPLY, index.values().getFirst(), Literals.bigint(step)),
-                Literals.bigint(start));
-        return new Relation.With(index.relation(), List.of(Coercions.cast(value, type)));
-    }
-
-    /** The numbers from zero up to, but without, a count. */
-    private static Relation.With below(Binding binding, long count) {
-        List<List<Object>> rows = LongStream.range(0, Math.min(count, LONGEST_LIST))
-                .mapToObj(number -> List.<Object>of(number))
-                .toList();
-        Relation low = Relation.of(binding, new Plan.Rows(List.of(new Column(NAME, Type.BIGINT, false)), rows));
-        if (count <= LONGEST_LIST) {
-            return new Relation.With(low, List.copyOf(low.variables()));
-        }
-        Relation.With high = below(binding, Math.ceilDiv(count, LONGEST_LIST));
-        Expression number = whole(
-                Function.ADD,
-                whole(Function.MULTIPLY, high.values().getFirst(), Literals.bigint(LONGEST_LIST)),
-                low.variables().getFirst());
-        return new Relation.With(
-                high.relation()
-                        .join(JoinKind.INNER, low, Expressions.test(Function.LESS, number, Literals.bigint(count))),
-                List.of(number));
+        long count = steps.signum() < 0 ? 0 : steps.longValue() + 1;
+        Table table = SeriesSource.table(NAME, type);
+        Plan numbers = count <= LONGEST_LIST
+                ? new Plan.Rows(table.columns(), LongStream.range(0, count).mapToObj(index -> List.<Object>of(start + index * step)).toList())
+                : new Plan.Scan(table, Plans.positions(0, binding.draws().areExpected() ? 2 : 1), new SeriesSource(start, step, count));
+        Relation series = Relation.of(binding, numbers);
+        return new Relation.With(series, List.of(series.variables().getFirst()));
     }
 
     /** Each row of bounds keeps its columns, and so its ties to any enclosing query, and gains a value that advances. */
@@ -156,7 +141,4 @@ final class Series {
         return Conditions.compare(comparison, TypedExpression.of(step), new TypedExpression.Untyped("0"));
     }
 
-    private static Expression whole(Function function, Expression left, Expression right) {
-        return new Call(function, List.of(left, right), Type.BIGINT);
-    }
 }

@@ -1,0 +1,61 @@
+package dev.tideline.plan.source;
+
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.SegmentList;
+import dev.tideline.columns.table.TableSnapshot;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What one scan reads, and where that can be read. */
+public sealed interface ScanInput {
+
+    long rows();
+
+    /** A column's statistics in some parts that are spread over the whole. */
+    List<ColumnStatistics> sample(int ordinal);
+
+    /**
+     * On their replicas, and hashed by the table's partition key. Steps on that key can stay where the rows are, and
+     * seals can follow the segments' bounds. They are listed by pages, and tested without being unpacked.
+     */
+    record Segments(TableSnapshot table, SegmentList segments) implements ScanInput {
+
+        private static final int PAGES_SAMPLED = 64;
+
+        @Override
+        public long rows() {
+            return segments.rows();
+        }
+
+        @Override
+        public List<ColumnStatistics> sample(int ordinal) {
+            return evenly(segments.slices(), PAGES_SAMPLED)
+                    .flatMap(slice -> slice.segments().stream())
+                    .filter(segment -> ordinal < segment.statistics().size())
+                    .map(segment -> segment.statistics().get(ordinal))
+                    .toList();
+        }
+    }
+
+    /** On any node, with no promise of which row is in which split. The table must have no partition key. */
+    record Anywhere(List<SourceSplit> splits) implements ScanInput {
+
+        private static final int SPLITS_SAMPLED = 8192;
+
+        @Override
+        public long rows() {
+            return splits.stream().mapToLong(SourceSplit::rows).sum();
+        }
+
+        @Override
+        public List<ColumnStatistics> sample(int ordinal) {
+            return evenly(splits, SPLITS_SAMPLED).map(split -> split.statistics(ordinal)).toList();
+        }
+    }
+
+    private static <T> Stream<T> evenly(List<T> all, int most) {
+        int count = Math.min(all.size(), most);
+        return IntStream.range(0, count).mapToObj(index -> all.get((int) ((long) index * all.size() / count)));
+    }
+}

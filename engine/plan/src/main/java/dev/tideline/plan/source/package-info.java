@@ -1,0 +1,2 @@
+/** Where a scan's rows come from: the cluster's own tables, and other sources. */
+package dev.tideline.plan.source;
