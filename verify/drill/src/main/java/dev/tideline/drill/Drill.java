@@ -18,12 +18,15 @@ import java.util.stream.IntStream;
 
 /** Load, faults, healing, and a last look at everything, all written to a history file. */
 record Drill(Path historyFile, Duration duration, DrillWorkload.Crowd crowd, long seed) {
-    /** Starts the cluster, harms it, and stops it. */
+    /** Workers store any result that is thought to have more rows than this, where usually it takes 500,000. */
+private static final String WORKERS_WRITE = "-Dtideline.mostRowsWrittenByGateway=50";
+
+/** Starts the cluster, harms it, and stops it. */
     void runOn(LocalCluster cluster, List<FaultKind> faults) throws Exception {
         Thread cleanUp = new Thread(() -> cluster.kill(cluster.nodes()));
         Runtime.getRuntime().addShutdownHook(cleanUp);
         try (Recorder recorder = new Recorder(historyFile)) {
-            cluster.start();
+            cluster.withJavaOptions(_ -> List.of(WORKERS_WRITE)).start();
             Gateways gateways =
                     new Gateways(cluster.nodes().stream().map(cluster::url).toList(), recorder);
             DrillWorkload workload = new DrillWorkload(gateways, recorder, crowd, seed);

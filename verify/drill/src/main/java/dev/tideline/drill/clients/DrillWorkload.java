@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 public final class DrillWorkload {
     private static final int WINDOW = 60;
     private static final int MOST_ATTEMPTS = 4;
+private static final int SELECT_WRITERS = 2;
     private static final Duration RUSH = Duration.ofMillis(300);
 
     private final RecordingClient client;
@@ -32,6 +33,7 @@ public final class DrillWorkload {
     private final Crowd crowd;
     private final SplittableRandom seeds;
     private final SplittableRandom blockSeeds;
+private final SplittableRandom selectSeeds;
     private final AtomicInteger nextWrite = new AtomicInteger(Load.BASE.size());
     private final Queue<String> dropped = new ConcurrentLinkedQueue<>();
     private final List<CompletableFuture<Void>> running = new ArrayList<>();
@@ -50,6 +52,7 @@ public final class DrillWorkload {
         this.nodes = gateways.count();
         this.seeds = new SplittableRandom(seed);
         this.blockSeeds = new SplittableRandom(~seed);
+this.selectSeeds = new SplittableRandom(Long.reverse(seed));
     }
 
     /** Creates and fills the tables, which must not exist, and starts the clients. */
@@ -71,7 +74,11 @@ public final class DrillWorkload {
             repeat(Duration.ofMillis(700), random -> read(team, anyCensus(random), random));
         }
         repeat(Duration.ofSeconds(2), this::useScratchTable);
-        BlockWriter blocks = new BlockWriter(client.gateways(), client.recorder(), nextWrite);
+        SelectWriter selects = new SelectWriter(client, nextWrite, dropped);
+for (int each = 0; each < SELECT_WRITERS; each++) {
+ repeat(Duration.ofSeconds(1), () -> stopping, selectSeeds.split(), selects::write);
+}
+BlockWriter blocks = new BlockWriter(client.gateways(), client.recorder(), nextWrite);
         for (int each = 0; each < teams(); each++) {
             int team = each;
             repeat(
