@@ -1,5 +1,8 @@
 package dev.tideline.dataflow;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -99,7 +102,7 @@ class WorkersWriteTest {
 
     @Test
     void aResultThatWasThoughtSmallStartsOverOnTheWorkers() {
-        trial.on(SIZES.with(new Memory(1 << 20, 1 << 20, 1 << 20, 10_000)));
+        
         Table target = table(List.of(1), 3);
         Client client = store("SELECT x, -x FROM t WHERE x - x = 0", target, QueryOptions.DEFAULT);
         assertThat(client.tactics()).contains(Tactic.START_OVER, Tactic.WRITE);
@@ -124,8 +127,10 @@ class WorkersWriteTest {
                 store("SELECT x, -x FROM t", target, new QueryOptions(false, false, 0, Duration.ofSeconds(3))), target);
     }
 
-    @Test
-    void theStatementFailsAtItsDeadlineIfNoNodeCanStore() {
+    @ParameterizedTest
+@ValueSource(ints = {0, 1, 15})
+void theStatementFailsAtItsDeadlineIfNoNodeCanStore(int secondsToFindOut) {
+trial.cluster.storage().takeAtLeast(secondsToFindOut * SECOND);
         trial.cluster.nodes().forEach(SimulatedNode::cutOffFromReplicas);
         for (int key : List.of(0, 1)) {
             Client client = store(
@@ -135,6 +140,8 @@ class WorkersWriteTest {
             assertThat(client.error().state()).isEqualTo(SqlState.UNREACHABLE);
             assertThat(client.error()).hasMessageContaining("Nothing was saved");
         }
+Client lone = store("SELECT x, -x FROM t WHERE x < 9", table(List.of(0), 4), new QueryOptions(false, false, 0, Duration.ofSeconds(2)));
+assertThat(lone.error().state()).isEqualTo(SqlState.UNREACHABLE);
     }
 
     @Test

@@ -40,11 +40,15 @@ public record Sizes(
                 memory.mostDraftBytes(),
                 mostGatewayGroups,
                 mostGatewayJoinRows,
-                mostBroadcastRows,
-                mostGatheredEdges);
+                mostBroadcastRows, mostGatheredEdges, mostRowsWrittenByGateway());
     }
 
-    /** What a recursion that has proved deep will try to gather after all. */
+    /** The drill lowers this alone, through a property. */
+public long mostRowsWrittenByGateway() {
+ return Long.getLong("tideline.mostRowsWrittenByGateway", 25 * mostGatewayJoinRows);
+}
+
+/** What a recursion that has proved deep will try to gather after all. */
     public long mostShortcutEdges() {
         return 32 * mostBroadcastRows;
     }

@@ -23,7 +23,8 @@ public final class SimulatedStorage {
     private final SimulatedCluster cluster;
     private final List<SegmentReader> files = new ArrayList<>();
     private double failureRate;
-    private long mostNanos = 5 * MILLISECOND;
+    private long leastNanos;
+private long mostNanos = 5 * MILLISECOND;
 
     SimulatedStorage(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -35,7 +36,12 @@ public final class SimulatedStorage {
         this.mostNanos = mostNanos;
     }
 
-    public int fileCount() {
+    /** As when replicas are paused: nothing is known until they time out. */
+public void takeAtLeast(long nanos) {
+ leastNanos = nanos;
+}
+
+public int fileCount() {
         return files.size();
     }
 
@@ -70,7 +76,7 @@ public final class SimulatedStorage {
         }
         boolean fails = isCutOff || cluster.random.nextDouble() < failureRate;
         CompletableFuture<List<Segment>> stored = new CompletableFuture<>();
-        node.controlAfter(cluster.random.nextLong(mostNanos), () -> {
+        node.controlAfter(leastNanos + cluster.random.nextLong(mostNanos), () -> {
             if (fails) {
                 stored.completeExceptionally(new SqlException(SqlState.UNREACHABLE, "Too few replicas"));
             } else {

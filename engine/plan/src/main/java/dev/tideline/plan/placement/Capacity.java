@@ -11,6 +11,7 @@ import dev.tideline.columns.table.Segment;
  * @param mostGatewayRows a larger input is joined, windowed or compared by workers
  * @param mostBroadcastRows a larger right side is shuffled
  * @param mostGatheredEdges a recursion over more edges goes to them
+ * @param mostRowsWrittenByGateway a larger result is stored by the workers
  */
 public record Capacity(
         int nodes,
@@ -19,12 +20,7 @@ public record Capacity(
         long mostGatewayGroups,
         long mostGatewayRows,
         long mostBroadcastRows,
-        long mostGatheredEdges) {
-
-    /** A larger result is stored by the workers. */
-    long mostRowsWrittenByGateway() {
-        return 25 * mostGatewayRows;
-    }
+        long mostGatheredEdges, long mostRowsWrittenByGateway) {
 
     int mostSegmentRows() {
         return Math.clamp(mostSplitRows, 1, Segment.MOST_ROWS);
