@@ -44,7 +44,7 @@ record Signs(Snapshot snapshot) {
     Sign of(Plan plan, int column) {
         return switch (plan) {
             case Plan.Scan scan ->
-                Bounds.statistics(snapshot, scan)
+                Bounds.table(snapshot, scan)
                         .map(table -> of(table.statistics(scan.ordinals().get(column))))
                         .orElse(Sign.UNKNOWN);
             case Plan.Filter filter -> filtered(filter, column);

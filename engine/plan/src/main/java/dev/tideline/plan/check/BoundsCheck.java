@@ -1,7 +1,5 @@
 package dev.tideline.plan.check;
 
-import dev.tideline.columns.table.TableStatistics;
-
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.Motion;
 import dev.tideline.columns.table.Snapshot;
@@ -74,7 +72,7 @@ final class BoundsCheck {
         return switch (plan) {
             case Plan.Scan scan ->
                 ordinals.hasNext()
-                        && scan.source().statistics(scan.table(), snapshot).orElse(null) instanceof TableStatistics table
+                        && snapshot.tables().get(scan.table().name()) instanceof TableSnapshot table
                         && table.statistics(ordinals.next()).nulls() == 0;
             case Plan.Leaf _ -> false;
             case Plan.Union union -> union.inputs().stream().allMatch(input -> hasNoNulls(input, ordinals, snapshot));

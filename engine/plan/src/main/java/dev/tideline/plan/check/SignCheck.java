@@ -1,7 +1,5 @@
 package dev.tideline.plan.check;
 
-import dev.tideline.columns.table.TableStatistics;
-
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Snapshot;
@@ -39,8 +37,8 @@ record SignCheck(Snapshot snapshot) {
     }
 
     private boolean stored(Plan.Scan scan, int ordinal, int sign) {
-        TableStatistics table = scan.source().statistics(scan.table(), snapshot).orElse(null);
-if (table == null) {
+        TableSnapshot table = snapshot.tables().get(scan.table().name());
+        if (table == null || table.table().id() != scan.table().id()) {
             return false;
         }
         ColumnStatistics statistics = table.statistics(ordinal);
