@@ -94,6 +94,15 @@ class WorkersWriteTest {
     }
 
     @Test
+void aLargeSortDoesNotBringTheRowsToTheGateway() {
+ trial.on(new Sizes(20, 1000, SEGMENT_ROWS, 0, 4, 1000, 500, 1 << 20, Memory.USUAL));
+ for (List<Integer> key : List.of(List.<Integer>of(), List.of(1))) {
+  Table target = table(key, 3);
+  assertHoldsAll(store("SELECT x, -x FROM t ORDER BY x", target, QueryOptions.DEFAULT), target);
+ }
+}
+
+@Test
     void fewRowsGoToTheGateway() {
         Client client = store("SELECT x, -x FROM t WHERE x = 7", table(List.of(1), 3), QueryOptions.DEFAULT);
         assertThat(client.rows()).containsExactly(List.of(7L, -7L));

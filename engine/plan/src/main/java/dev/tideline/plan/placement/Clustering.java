@@ -84,7 +84,7 @@ record Clustering(int column, boolean isTime, List<ColumnStatistics> sample) {
     private static List<ColumnStatistics> sample(PhysicalNode node, int column, ScanPlacement scans) {
         return switch (node.operation()) {
             case Operation.Scan read ->
-                scans.inputOf(node).sample(read.scan().ordinals().get(read.kept().get(column))).stream().filter(ColumnStatistics::hasBounds).toList();
+                scans.inputOf(node).sample(read.scan().ordinals().get(read.kept().get(column))).stream().filter(part -> part.minimum() instanceof Long && part.maximum() instanceof Long).toList();
             case Operation.Project(var step)
             when step.expressions().get(column) instanceof Expression.Reference copied ->
                 sample(node.input(), copied.column(), scans);
