@@ -1,5 +1,9 @@
 package dev.tideline.dataflow;
 
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Segment;
@@ -7,17 +11,12 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.simulation.Client;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-
-import static dev.tideline.dataflow.host.Durations.MILLISECOND;
-import static dev.tideline.dataflow.host.Durations.SECOND;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.tideline.dataflow.simulation.Client;
 
 /** A table source that has no segments, in every place where a stored table gets special treatment. */
 class SeriesTest {
@@ -60,7 +59,9 @@ class SeriesTest {
 
     @Test
     void splitsThatAFilterRulesOutAreNotRead() {
-        Client client = new Trial().on(Sizes.USUAL).run("SELECT n FROM generate_series(1, 50000000) s(n) WHERE n BETWEEN 7 AND 8");
+        Client client = new Trial()
+                .on(Sizes.USUAL)
+                .run("SELECT n FROM generate_series(1, 50000000) s(n) WHERE n BETWEEN 7 AND 8");
         assertThat(client.rows()).hasToString("[[7], [8]]");
         assertThat(client.counts().tasks()).isOne();
     }
@@ -69,9 +70,13 @@ class SeriesTest {
     void everyNodeMakesAndStoresAPart() {
         Trial trial = new Trial().on(SHUFFLING);
         Table target = new Table(9, "u", List.of(new Column("n", Type.INTEGER, true)), List.of(), 4);
-        Client client = trial.start("SELECT n FROM generate_series(1, 2000000) s(n)", Scenario.into(target, QueryOptions.DEFAULT));
+        Client client = trial.start(
+                "SELECT n FROM generate_series(1, 2000000) s(n)", Scenario.into(target, QueryOptions.DEFAULT));
         trial.cluster.runUntil(client::isOver, 60 * SECOND);
         assertThat(client.written().stream().mapToLong(Segment::rows).sum()).isEqualTo(2_000_000);
-        assertThat(client.written().stream().map(segment -> segment.replicas().getFirst()).distinct()).hasSize(6);
+        assertThat(client.written().stream()
+                        .map(segment -> segment.replicas().getFirst())
+                        .distinct())
+                .hasSize(6);
     }
 }

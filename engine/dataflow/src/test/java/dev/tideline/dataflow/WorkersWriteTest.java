@@ -1,8 +1,5 @@
 package dev.tideline.dataflow;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +20,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Results that workers store. To replay a failure: {@code -DfirstSeed=N -Dseeds=10}. */
 class WorkersWriteTest {
@@ -94,15 +93,22 @@ class WorkersWriteTest {
     }
 
     @Test
-void aLargeSortDoesNotBringTheRowsToTheGateway() {
- trial.on(new Sizes(20, 1000, SEGMENT_ROWS, 0, 4, 1000, 500, 1 << 20, Memory.USUAL));
- for (List<Integer> key : List.of(List.<Integer>of(), List.of(1))) {
-  Table target = table(key, 3);
-  assertHoldsAll(store("SELECT x, -x FROM t ORDER BY x", target, QueryOptions.DEFAULT), target);
- }
-}
+    void aLargeOrderByOrdersTheSegmentsAndStaysOffTheGateway() {
+        trial.on(new Sizes(20, 1000, SEGMENT_ROWS, 0, 4, 1000, 500, 1 << 20, Memory.USUAL));
+        for (List<Integer> key : List.of(List.<Integer>of(), List.of(0))) {
+            Table target = table(key, 3);
+            Client client = store("SELECT x, min(-x) FROM t GROUP BY x ORDER BY 2", target, QueryOptions.DEFAULT);
+            assertHoldsAll(client, target);
+            for (Segment segment : client.written()) {
+                assertThat(trial.cluster.storage().rowsOf(target, List.of(segment)).stream()
+                                .map(row -> (Long) row.getLast())
+                                .toList())
+                        .isSorted();
+            }
+        }
+    }
 
-@Test
+    @Test
     void fewRowsGoToTheGateway() {
         Client client = store("SELECT x, -x FROM t WHERE x = 7", table(List.of(1), 3), QueryOptions.DEFAULT);
         assertThat(client.rows()).containsExactly(List.of(7L, -7L));
@@ -111,7 +117,7 @@ void aLargeSortDoesNotBringTheRowsToTheGateway() {
 
     @Test
     void aResultThatWasThoughtSmallStartsOverOnTheWorkers() {
-        
+
         Table target = table(List.of(1), 3);
         Client client = store("SELECT x, -x FROM t WHERE x - x = 0", target, QueryOptions.DEFAULT);
         assertThat(client.tactics()).contains(Tactic.START_OVER, Tactic.WRITE);
@@ -137,9 +143,9 @@ void aLargeSortDoesNotBringTheRowsToTheGateway() {
     }
 
     @ParameterizedTest
-@ValueSource(ints = {0, 1, 15})
-void theStatementFailsAtItsDeadlineIfNoNodeCanStore(int secondsToFindOut) {
-trial.cluster.storage().takeAtLeast(secondsToFindOut * SECOND);
+    @ValueSource(ints = {0, 1, 15})
+    void theStatementFailsAtItsDeadlineIfNoNodeCanStore(int secondsToFindOut) {
+        trial.cluster.storage().takeAtLeast(secondsToFindOut * SECOND);
         trial.cluster.nodes().forEach(SimulatedNode::cutOffFromReplicas);
         for (int key : List.of(0, 1)) {
             Client client = store(
@@ -149,8 +155,11 @@ trial.cluster.storage().takeAtLeast(secondsToFindOut * SECOND);
             assertThat(client.error().state()).isEqualTo(SqlState.UNREACHABLE);
             assertThat(client.error()).hasMessageContaining("Nothing was saved");
         }
-Client lone = store("SELECT x, -x FROM t WHERE x < 9", table(List.of(0), 4), new QueryOptions(false, false, 0, Duration.ofSeconds(2)));
-assertThat(lone.error().state()).isEqualTo(SqlState.UNREACHABLE);
+        Client lone = store(
+                "SELECT x, -x FROM t WHERE x < 9",
+                table(List.of(0), 4),
+                new QueryOptions(false, false, 0, Duration.ofSeconds(2)));
+        assertThat(lone.error().state()).isEqualTo(SqlState.UNREACHABLE);
     }
 
     @Test

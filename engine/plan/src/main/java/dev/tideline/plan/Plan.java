@@ -1,12 +1,11 @@
 package dev.tideline.plan;
 
-import dev.tideline.plan.source.StoredSource;
-import dev.tideline.plan.source.TableSource;
-
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
+import dev.tideline.plan.source.StoredSource;
+import dev.tideline.plan.source.TableSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -75,14 +74,14 @@ public sealed interface Plan {
     /** Reads the given columns of a table. */
     record Scan(Table table, List<Integer> ordinals, TableSource source) implements Leaf {
 
-public Scan(Table table, List<Integer> ordinals) {
- this(table, ordinals, TableSource.STORED);
-}
+        public Scan(Table table, List<Integer> ordinals) {
+            this(table, ordinals, TableSource.STORED);
+        }
 
-/** Whether it reads segments, whose partitions and bounds the seals go by. */
-public boolean isStored() {
- return source instanceof StoredSource;
-}
+        /** Whether it reads segments, whose partitions and bounds the seals go by. */
+        public boolean isStored() {
+            return source instanceof StoredSource;
+        }
 
         @Override
         public List<Column> columns() {

@@ -1,11 +1,10 @@
 package dev.tideline.server.queue;
 
-import dev.tideline.columns.table.TableStatistics;
-import dev.tideline.plan.estimate.Bounds;
-
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.TableStatistics;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.estimate.Pruning;
 import java.util.Comparator;
 
@@ -38,6 +37,9 @@ public enum QuerySize {
         if (read == 1 && all > 1) {
             return LOOKUP;
         }
-        return Bounds.statistics(snapshot, scan).map(TableStatistics::rows).orElse(Long.MAX_VALUE) / all * read <= FEW_ROWS ? SMALL : LARGE;
+        return Bounds.statistics(snapshot, scan).map(TableStatistics::rows).orElse(Long.MAX_VALUE) / all * read
+                        <= FEW_ROWS
+                ? SMALL
+                : LARGE;
     }
 }

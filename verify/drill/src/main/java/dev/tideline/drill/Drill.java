@@ -19,9 +19,9 @@ import java.util.stream.IntStream;
 /** Load, faults, healing, and a last look at everything, all written to a history file. */
 record Drill(Path historyFile, Duration duration, DrillWorkload.Crowd crowd, long seed) {
     /** Workers store any result that is thought to have more rows than this, where usually it takes 500,000. */
-private static final String WORKERS_WRITE = "-Dtideline.mostRowsWrittenByGateway=50";
+    private static final String WORKERS_WRITE = "-Dtideline.mostRowsWrittenByGateway=50";
 
-/** Starts the cluster, harms it, and stops it. */
+    /** Starts the cluster, harms it, and stops it. */
     void runOn(LocalCluster cluster, List<FaultKind> faults) throws Exception {
         Thread cleanUp = new Thread(() -> cluster.kill(cluster.nodes()));
         Runtime.getRuntime().addShutdownHook(cleanUp);

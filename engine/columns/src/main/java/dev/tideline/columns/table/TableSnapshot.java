@@ -100,12 +100,12 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     @Override
-public int parts() {
-return segmentCount();
-}
+    public int parts() {
+        return segmentCount();
+    }
 
-@Override
-public long rows() {
+    @Override
+    public long rows() {
         return totals().rows();
     }
 
@@ -114,7 +114,7 @@ public long rows() {
     }
 
     @Override
-public ColumnStatistics statistics(int column) {
+    public ColumnStatistics statistics(int column) {
         return summary(column).merged();
     }
 

@@ -89,9 +89,9 @@ public final class GatewayOperators {
             case Operation.Write _ -> workers.write(node);
             case Operation.Barrier held
             when !node.origin().thoughtSmall().isEmpty() -> {
-Sink barrier = Operators.of(held, query.budget(), out.sink()).input(0);
-connect(node.input(), out.through(replanning.watchRowsToStore(node, barrier)));
-}
+                Sink barrier = Operators.of(held, query.budget(), out.sink()).input(0);
+                connect(node.input(), out.through(replanning.watchRowsToStore(node, barrier)));
+            }
             case Operation.Filter _, Operation.Project _, Operation.Barrier _ -> {
                 Operator operator = Operators.of((Operation.Local) node.operation(), query.budget(), out.sink());
                 connect(node.input(), out.through(operator.input(0)));

@@ -103,19 +103,21 @@ public final class Replanning {
     }
 
     /** The input of the barrier at which rows wait that the gateway is to store. */
-Sink watchRowsToStore(PhysicalNode barrier, Sink held) {
- long mostRows = query.sizes().mostRowsWrittenByGateway();
- AtomicLong rows = new AtomicLong();
- AtomicLong bytes = new AtomicLong();
- return Sink.of(batch -> {
-    if (rows.addAndGet(batch.size()) > mostRows || isTooMuch(bytes.addAndGet(Batches.bytes(batch)))) {
-       startOverIfNews(Stream.of(barrier));
+    Sink watchRowsToStore(PhysicalNode barrier, Sink held) {
+        long mostRows = query.sizes().mostRowsWrittenByGateway();
+        AtomicLong rows = new AtomicLong();
+        AtomicLong bytes = new AtomicLong();
+        return Sink.of(
+                batch -> {
+                    if (rows.addAndGet(batch.size()) > mostRows || isTooMuch(bytes.addAndGet(Batches.bytes(batch)))) {
+                        startOverIfNews(Stream.of(barrier));
+                    }
+                    held.accept(batch);
+                },
+                held::finish);
     }
-    held.accept(batch);
- }, held::finish);
-}
 
-/** The rows of an exchange that leaves the gateway, all of which are kept there. */
+    /** The rows of an exchange that leaves the gateway, all of which are kept there. */
     Sink watchRows(PhysicalNode exchange, Sink workersSide) {
         AtomicLong bytes = new AtomicLong();
         Sink out = untilFinished(exchange, workersSide);

@@ -1,8 +1,5 @@
 package dev.tideline.dataflow.execution;
 
-import dev.tideline.plan.source.ScanInput;
-import dev.tideline.plan.source.SourceSplit;
-
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
@@ -13,6 +10,8 @@ import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
 import dev.tideline.plan.physical.PlanFragment;
+import dev.tideline.plan.source.ScanInput;
+import dev.tideline.plan.source.SourceSplit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,27 +24,28 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
     /** The splits of a fragment whose source is a table. */
     List<Split> of(PlanFragment fragment) {
         PlanFragment source = fragment.source();
-Operation.Scan scan = (Operation.Scan) source.operation();
-return switch (plan.scans().get(source.id())) {
- case ScanInput.Segments _ -> ofSegments(fragment, source, scan);
- case ScanInput.Anywhere(var splits) -> unplaced(splits, scan.cut() instanceof Operation.Scan.Stretches(long mostRows) ? mostRows : 0);
-};
-}
+        Operation.Scan scan = (Operation.Scan) source.operation();
+        return switch (plan.scans().get(source.id())) {
+            case ScanInput.Segments _ -> ofSegments(fragment, source, scan);
+            case ScanInput.Anywhere(var splits) ->
+                unplaced(splits, scan.cut() instanceof Operation.Scan.Stretches(long mostRows) ? mostRows : 0);
+        };
+    }
 
-/** Neighbours are joined up to so many rows. Their nodes are chosen when they are about to run. */
-private static List<Split> unplaced(List<SourceSplit> splits, long mostRows) {
- List<Split> joined = new ArrayList<>();
- for (int from = 0, to; from < splits.size(); from = to) {
-   long rows = splits.get(from).rows();
-   for (to = from + 1; to < splits.size() && rows + splits.get(to).rows() <= mostRows; to++) {
-     rows += splits.get(to).rows();
-   }
-   joined.add(new Split(new SplitData.Sourced(List.copyOf(splits.subList(from, to))), List.of()));
- }
- return joined;
-}
+    /** Neighbours are joined up to so many rows. Their nodes are chosen when they are about to run. */
+    private static List<Split> unplaced(List<SourceSplit> splits, long mostRows) {
+        List<Split> joined = new ArrayList<>();
+        for (int from = 0, to; from < splits.size(); from = to) {
+            long rows = splits.get(from).rows();
+            for (to = from + 1; to < splits.size() && rows + splits.get(to).rows() <= mostRows; to++) {
+                rows += splits.get(to).rows();
+            }
+            joined.add(new Split(new SplitData.Sourced(List.copyOf(splits.subList(from, to))), List.of()));
+        }
+        return joined;
+    }
 
-private List<Split> ofSegments(PlanFragment fragment, PlanFragment source, Operation.Scan scan) {
+    private List<Split> ofSegments(PlanFragment fragment, PlanFragment source, Operation.Scan scan) {
         if (scan.cut() instanceof Operation.Scan.Stretches(long mostRows)) {
             return joined(rowRanges(source.id(), scan), mostRows);
         }
@@ -98,10 +98,10 @@ private List<Split> ofSegments(PlanFragment fragment, PlanFragment source, Opera
     }
 
     private SegmentList segments(int scan) {
-return ((ScanInput.Segments) plan.scans().get(scan)).segments();
-}
+        return ((ScanInput.Segments) plan.scans().get(scan)).segments();
+    }
 
-private List<Split> partitions(int id) {
+    private List<Split> partitions(int id) {
         Map<Integer, List<SegmentList.Slice>> partitions = new TreeMap<>();
         for (SegmentList.Slice slice : segments(id).slices()) {
             partitions

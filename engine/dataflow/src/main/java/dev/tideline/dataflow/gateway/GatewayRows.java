@@ -8,7 +8,6 @@ import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Rows that the gateway keeps for workers: to broadcast as one side of a join, or to scatter as a stage's source. */
 public final class GatewayRows extends Side {
@@ -63,6 +62,7 @@ public final class GatewayRows extends Side {
             chunks.getLast().add(batch);
             rowsInLast += batch.size();
         }
-        return ReducerPlacement.anywhere(query, 0, chunks.stream().map(SplitData.Inline::new).toList());
+        return ReducerPlacement.anywhere(
+                query, 0, chunks.stream().map(SplitData.Inline::new).toList());
     }
 }

@@ -1,8 +1,5 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.dataflow.protocol.SplitData;
-import dev.tideline.dataflow.roster.ScanSplits;
-
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.SqlException;
@@ -13,7 +10,9 @@ import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.TaskOutput;
+import dev.tideline.dataflow.roster.ScanSplits;
 import dev.tideline.dataflow.schedule.StageScheduler;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
@@ -158,14 +157,17 @@ public final class Pass {
     }
 
     private static List<Split> placed(Query query, List<Split> splits) {
- if (splits instanceof ScanSplits || splits.isEmpty() || !(splits.getFirst().work() instanceof SplitData.Sourced)) {
-  return splits;
- }
- List<SplitData> work = splits.stream().map(Split::work).toList();
- return ReducerPlacement.anywhere(query, work.stream().mapToLong(SplitData::weight).sum(), work);
-}
+        if (splits instanceof ScanSplits
+                || splits.isEmpty()
+                || !(splits.getFirst().work() instanceof SplitData.Sourced)) {
+            return splits;
+        }
+        List<SplitData> work = splits.stream().map(Split::work).toList();
+        return ReducerPlacement.anywhere(
+                query, work.stream().mapToLong(SplitData::weight).sum(), work);
+    }
 
-private void combineIfWide(int input, Runnable whenDone) {
+    private void combineIfWide(int input, Runnable whenDone) {
         List<MapOutput> holdings = shuffled.get(input);
         Optional<Combiners> combiners = inPlace.contains(input)
                 ? Optional.empty()

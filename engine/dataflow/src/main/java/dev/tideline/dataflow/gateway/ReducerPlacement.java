@@ -1,8 +1,5 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.dataflow.protocol.SplitData;
-import java.util.stream.IntStream;
-
 import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
@@ -11,6 +8,7 @@ import dev.tideline.dataflow.schedule.RelayTree;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -47,12 +45,15 @@ final class ReducerPlacement {
     }
 
     /** For work that needs no node's data. A lone split is best done on the gateway. */
-static List<Split> anywhere(Query query, long rows, List<? extends SplitData> work) {
- ReducerPlacement seats = inCluster(query, rows);
- return IntStream.range(0, work.size()).mapToObj(split -> new Split(work.get(split), work.size() == 1 ? List.of(seats.self) : seats.replicas(split, work.size()))).toList();
-}
+    static List<Split> anywhere(Query query, long rows, List<? extends SplitData> work) {
+        ReducerPlacement seats = inCluster(query, rows);
+        return IntStream.range(0, work.size())
+                .mapToObj(split -> new Split(
+                        work.get(split), work.size() == 1 ? List.of(seats.self) : seats.replicas(split, work.size())))
+                .toList();
+    }
 
-static ReducerPlacement inCells(Query query, int firstCell, int count) {
+    static ReducerPlacement inCells(Query query, int firstCell, int count) {
         ReducerPlacement seats = new ReducerPlacement(query);
         int nodeCount = query.nodeCount();
         int cells = Math.min(count, Cells.count(nodeCount) - firstCell);

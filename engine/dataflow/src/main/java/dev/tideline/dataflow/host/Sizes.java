@@ -40,15 +40,17 @@ public record Sizes(
                 memory.mostDraftBytes(),
                 mostGatewayGroups,
                 mostGatewayJoinRows,
-                mostBroadcastRows, mostGatheredEdges, mostRowsWrittenByGateway());
+                mostBroadcastRows,
+                mostGatheredEdges,
+                mostRowsWrittenByGateway());
     }
 
     /** The drill lowers this alone, through a property. */
-public long mostRowsWrittenByGateway() {
- return Long.getLong("tideline.mostRowsWrittenByGateway", 25 * mostGatewayJoinRows);
-}
+    public long mostRowsWrittenByGateway() {
+        return Long.getLong("tideline.mostRowsWrittenByGateway", 25 * mostGatewayJoinRows);
+    }
 
-/** What a recursion that has proved deep will try to gather after all. */
+    /** What a recursion that has proved deep will try to gather after all. */
     public long mostShortcutEdges() {
         return 32 * mostBroadcastRows;
     }

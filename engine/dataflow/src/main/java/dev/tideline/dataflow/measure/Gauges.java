@@ -3,7 +3,6 @@ package dev.tideline.dataflow.measure;
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Readings;
-import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;

@@ -67,8 +67,8 @@ public sealed interface Message {
         public enum Reason {
             FAILED,
             NO_COPY,
-/** Its rows were made, but could not be put on three nodes. */
-NOT_STORED,
+            /** Its rows were made, but could not be put on three nodes. */
+            NOT_STORED,
             NOT_STARTED
         }
     }

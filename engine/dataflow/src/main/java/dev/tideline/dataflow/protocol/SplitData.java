@@ -1,10 +1,9 @@
 package dev.tideline.dataflow.protocol;
 
-import dev.tideline.plan.source.SourceSplit;
-
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
+import dev.tideline.plan.source.SourceSplit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +20,7 @@ public sealed interface SplitData {
         return switch (this) {
             case Buckets buckets -> Optional.of(buckets);
             case Ranges ranges -> Optional.of(ranges.buckets());
-            case Scan _, Inline _ -> Optional.empty();
+            case Scan _, Sourced _, Inline _ -> Optional.empty();
         };
     }
 
@@ -71,14 +70,14 @@ public sealed interface SplitData {
     }
 
     /** Neighbouring splits of a source that any node can read. */
-record Sourced(List<SourceSplit> splits) implements SplitData {
- @Override
- public long weight() {
-  return splits.stream().mapToLong(SourceSplit::rows).sum();
- }
-}
+    record Sourced(List<SourceSplit> splits) implements SplitData {
+        @Override
+        public long weight() {
+            return splits.stream().mapToLong(SourceSplit::rows).sum();
+        }
+    }
 
-/** Rows from the gateway, which the split carries with it. */
+    /** Rows from the gateway, which the split carries with it. */
     record Inline(List<Batch> rows) implements SplitData {
         /** Sending a row costs about as much as scanning this many. */
         private static final int ROW_WEIGHT = 8;

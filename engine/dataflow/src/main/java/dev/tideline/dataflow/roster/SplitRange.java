@@ -51,9 +51,9 @@ final class SplitRange {
 
     int partition() {
         if (isStored()) {
-return slice.page().partition();
-}
-return splits.getFirst().work() instanceof SplitData.Scan scan ? scan.partition() : 0;
+            return slice.page().partition();
+        }
+        return splits.getFirst().work() instanceof SplitData.Scan scan ? scan.partition() : 0;
     }
 
     boolean isStored() {

@@ -58,7 +58,7 @@ public final class Scheduler implements StageScheduler {
 
     private final Stalls stalls;
     private final AwakeClock clock;
-private final StoreFailures storeFailures = new StoreFailures();
+    private final StoreFailures storeFailures = new StoreFailures();
     private final TreeMap<Integer, NodeProgress> assignees = new TreeMap<>();
     private final BitSet uncovered = new BitSet();
     private long checkedAt;
@@ -187,7 +187,7 @@ private final StoreFailures storeFailures = new StoreFailures();
         }
         if (counted.length > 0) {
             storeFailures.succeeded();
-noteOvertaken(counted[0]);
+            noteOvertaken(counted[0]);
             client.accepted(
                     piece.renumbered(numbers),
                     Arrays.stream(counted).map(split -> numbers[split]).toArray());
@@ -225,7 +225,7 @@ noteOvertaken(counted[0]);
                     uncovered.set(split);
                 }
                 case NOT_STORED -> notStored(split, sender.node);
-case FAILED -> {
+                case FAILED -> {
                     uncovered.set(split);
                     if (++failures[split] > MOST_FAILURES) {
                         fail(reachability.error(List.of(splits.get(split))));
@@ -237,17 +237,20 @@ case FAILED -> {
     }
 
     private void notStored(int split, int node) {
- reachability.refused(split, node, clock.now());
- storeFailures.failed(node, clock.now());
- uncovered.set(split);
- failures[split]++;
- List<Integer> live = splits.get(split).replicas().stream().filter(replica -> !suspicion.isDown(replica)).toList();
- if (!ledger.isCounted(split) && storeFailures.isHopeless(live, job.policy().deadlineNanos(), clock.now())) {
-   fail(reachability.error(List.of(splits.get(split))));
- }
-}
+        reachability.refused(split, node, clock.now());
+        storeFailures.failed(node, clock.now());
+        uncovered.set(split);
+        failures[split]++;
+        List<Integer> live = splits.get(split).replicas().stream()
+                .filter(replica -> !suspicion.isDown(replica))
+                .toList();
+        if (!ledger.isCounted(split)
+                && storeFailures.isHopeless(live, job.policy().deadlineNanos(), clock.now())) {
+            fail(reachability.error(List.of(splits.get(split))));
+        }
+    }
 
-/** Stops waiting for what a node owes. Should it deliver after all, the ledger decides. */
+    /** Stops waiting for what a node owes. Should it deliver after all, the ledger decides. */
     private void writeOff(NodeProgress nodeProgress) {
         uncovered.or(nodeProgress.owed);
         nodeProgress.forgetDebts();
@@ -445,7 +448,12 @@ case FAILED -> {
         boolean spared = sparesCoordinators
                 && (nodeProgress.node == id.coordinator()
                         || nodeProgress.node == id.query().gateway());
-        return slow || spared || storeFailures.hasFailed(nodeProgress.node) || client.shunned().contains(nodeProgress.node) ? Rank.LAST_RESORT : Rank.GOOD;
+        return slow
+                        || spared
+                        || storeFailures.hasFailed(nodeProgress.node)
+                        || client.shunned().contains(nodeProgress.node)
+                ? Rank.LAST_RESORT
+                : Rank.GOOD;
     }
 
     private void enlistReplicas(Split split) {

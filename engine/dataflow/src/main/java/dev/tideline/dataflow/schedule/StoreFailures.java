@@ -29,6 +29,7 @@ final class StoreFailures {
 
     /** @param replicas the live nodes that could do a split which has just failed */
     boolean isHopeless(List<Integer> replicas, long deadline, long now) {
-        return now - since > deadline && (nodes.cardinality() >= ENOUGH_NODES || replicas.stream().allMatch(nodes::get));
+        return now - since > deadline
+                && (nodes.cardinality() >= ENOUGH_NODES || replicas.stream().allMatch(nodes::get));
     }
 }

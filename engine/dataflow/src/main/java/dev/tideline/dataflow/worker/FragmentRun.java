@@ -1,26 +1,25 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.columns.Cancellation;
-import dev.tideline.operators.Filter;
-import dev.tideline.plan.Expressions;
-import dev.tideline.plan.source.SourceSplit;
-
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.spill.RowBuffer;
 import dev.tideline.dataflow.measure.Gauges;
 import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.operators.Filter;
 import dev.tideline.operators.Operator;
 import dev.tideline.operators.Operators;
 import dev.tideline.operators.join.HashJoin;
 import dev.tideline.operators.join.JoinTable;
 import dev.tideline.operators.scan.RuntimeFilter;
 import dev.tideline.operators.scan.Scanner;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PlanFragment;
+import dev.tideline.plan.source.SourceSplit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -77,7 +76,8 @@ final class FragmentRun {
     private void run(PlanFragment node, boolean keepsRows, Sink sink) {
         Sink out = gauges.giving(node, sink);
         switch (node.operation()) {
-case Operation.Scan read when work instanceof SplitData.Sourced(var splits) -> read(node, read, splits, out);
+            case Operation.Scan read
+            when work instanceof SplitData.Sourced(var splits) -> read(node, read, splits, out);
             case Operation.Scan _ -> scan(node, keepsRows, out);
             case Operation.Exchange exchange
             when exchange.to() instanceof Distribution.Ranged -> {
@@ -167,26 +167,30 @@ case Operation.Scan read when work instanceof SplitData.Sourced(var splits) -> r
         }
         for (SplitData.Morsel morsel :
                 isSource ? scan.morsels() : scan.neighbours().getOrDefault(node.id(), List.of())) {
-            gauges.scanning(node, morsel.toRow() - morsel.fromRow(), () -> context.scan(morsel, scanner, keepsRows, out));
+            gauges.scanning(
+                    node, morsel.toRow() - morsel.fromRow(), () -> context.scan(morsel, scanner, keepsRows, out));
         }
         finish(out);
     }
 
     private void read(PlanFragment node, Operation.Scan read, List<SourceSplit> splits, Sink out) {
- Sink kept = Sink.of(rows -> out.accept(new Batch(rows.size(), rows.columns(read.kept()))), () -> {});
- Sink filter = Expressions.isTrue(read.condition()) ? kept : new Filter(read.condition(), kept);
- for (SourceSplit split : splits) {
-   if (!context.isRollCall()) {
-     gauges.scanning(node, split.rows(), () -> split.read(read.scan().ordinals(), rows -> {
-        Cancellation.checkBetweenBatches();
-        filter.accept(rows);
-     }));
-   }
- }
- finish(out);
-}
+        Sink kept = Sink.of(rows -> out.accept(new Batch(rows.size(), rows.columns(read.kept()))), () -> {});
+        Sink filter = Expressions.isTrue(read.condition()) ? kept : new Filter(read.condition(), kept);
+        for (SourceSplit split : splits) {
+            if (!context.isRollCall()) {
+                gauges.scanning(
+                        node,
+                        split.rows(),
+                        () -> split.read(read.scan().ordinals(), rows -> {
+                            Cancellation.checkBetweenBatches();
+                            filter.accept(rows);
+                        }));
+            }
+        }
+        finish(out);
+    }
 
-/** A roll call that began midway has left the split's groups incomplete. */
+    /** A roll call that began midway has left the split's groups incomplete. */
     private void finish(Sink sink) {
         context.beforeFinishing();
         if (!context.isRollCall()) {

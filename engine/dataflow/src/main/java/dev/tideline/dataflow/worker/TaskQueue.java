@@ -224,7 +224,7 @@ final class TaskQueue {
                 failure -> {
                     if (!stopped) {
                         LOG.info("{} must be written by another node: {}", id.query(), failure.getMessage());
-giveBack(split, Reason.NOT_STORED);
+                        giveBack(split, Reason.NOT_STORED);
                     }
                 });
     }

@@ -24,7 +24,7 @@ public final class SimulatedStorage {
     private final List<SegmentReader> files = new ArrayList<>();
     private double failureRate;
     private long leastNanos;
-private long mostNanos = 5 * MILLISECOND;
+    private long mostNanos = 5 * MILLISECOND;
 
     SimulatedStorage(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -37,11 +37,11 @@ private long mostNanos = 5 * MILLISECOND;
     }
 
     /** As when replicas are paused: nothing is known until they time out. */
-public void takeAtLeast(long nanos) {
- leastNanos = nanos;
-}
+    public void takeAtLeast(long nanos) {
+        leastNanos = nanos;
+    }
 
-public int fileCount() {
+    public int fileCount() {
         return files.size();
     }
 

@@ -51,7 +51,8 @@ public final class StoredColumns {
     /** The table column of which this one is an unchanged copy. */
     static Optional<Integer> copiedBy(Plan plan, int column) {
         return switch (plan) {
-            case Plan.Scan scan when scan.isStored() -> Optional.of(scan.ordinals().get(column));
+            case Plan.Scan scan
+            when scan.isStored() -> Optional.of(scan.ordinals().get(column));
             case Plan.Filter filter -> copiedBy(filter.input(), column);
             case Plan.Project project
             when project.expressions().get(column) instanceof Reference copied ->

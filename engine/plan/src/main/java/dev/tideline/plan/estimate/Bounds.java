@@ -1,17 +1,16 @@
 package dev.tideline.plan.estimate;
 
-import dev.tideline.columns.table.TableStatistics;
-import dev.tideline.plan.source.StoredSource;
-
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.table.TableStatistics;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.source.StoredSource;
 import java.util.Optional;
 import java.util.Set;
 
@@ -96,16 +95,17 @@ public record Bounds(Snapshot snapshot) {
     }
 
     public static Optional<TableStatistics> statistics(Snapshot snapshot, Plan.Scan scan) {
-return scan.source().statistics(scan.table(), snapshot);
-}
+        return scan.source().statistics(scan.table(), snapshot);
+    }
 
-/** The scanned table's segments, if it is stored and the snapshot has that very table. */
+    /** The scanned table's segments, if it is stored and the snapshot has that very table. */
     public static Optional<TableSnapshot> table(Snapshot snapshot, Plan.Scan scan) {
         return scan.isStored() ? StoredSource.content(scan.table(), snapshot) : Optional.empty();
     }
 
     private Range scanned(Plan.Scan scan, int ordinal) {
-        return statistics(snapshot, scan).map(table -> Range.of(table.statistics(ordinal)))
+        return statistics(snapshot, scan)
+                .map(table -> Range.of(table.statistics(ordinal)))
                 .orElse(Range.ANY.withNullable(
                         scan.table().columns().get(ordinal).nullable()));
     }

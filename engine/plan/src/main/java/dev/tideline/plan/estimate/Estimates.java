@@ -1,12 +1,10 @@
 package dev.tideline.plan.estimate;
 
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.table.TableStatistics;
-
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Snapshot;
-import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableStatistics;
 import dev.tideline.plan.Comparison;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
@@ -59,7 +57,9 @@ public final class Estimates {
     private double guessRows(Plan plan) {
         double rows = switch (plan) {
             case Plan.Scan scan ->
-                Bounds.statistics(snapshot, scan).map(table -> (double) table.rows()).orElse(UNKNOWN_ROWS);
+                Bounds.statistics(snapshot, scan)
+                        .map(table -> (double) table.rows())
+                        .orElse(UNKNOWN_ROWS);
             case Plan.Rows listed -> listed.rows().size();
             case Plan.WorkTable _, Plan.RemoteSource _ -> UNKNOWN_ROWS;
             case Plan.Filter filter ->
@@ -107,7 +107,8 @@ public final class Estimates {
         return switch (plan) {
             case Plan.Scan scan ->
                 Bounds.statistics(snapshot, scan)
-                        .map(table -> domain(scan.table(), table, scan.ordinals().get(column)))
+                        .map(table ->
+                                domain(scan.table(), table, scan.ordinals().get(column)))
                         .orElse(UNKNOWN_ROWS);
             case Plan.Project project ->
                 domain(project.input(), project.expressions().get(column));

@@ -1,12 +1,10 @@
 package dev.tideline.plan.estimate;
 
-import dev.tideline.columns.table.Snapshot;
-import dev.tideline.plan.source.ScanInput;
-
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.SegmentList;
+import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.Expression;
@@ -16,6 +14,7 @@ import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.source.ScanInput;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -29,18 +28,21 @@ public final class Pruning {
     private Pruning() {}
 
     /** What a scan must read to find the rows that meet the condition, which is over its columns. */
-public static ScanInput input(Snapshot snapshot, Plan.Scan scan, Expression condition) {
- 
- return switch (scan.source().splits(scan.table(), snapshot)) {
-   case ScanInput.Segments(TableSnapshot table, SegmentList _) -> new ScanInput.Segments(table, segments(table, scan, condition));
-   case ScanInput.Anywhere(var splits) -> {
-ZoneMapFilter filter = new ZoneMapFilter(Expressions.remap(condition, scan.ordinals()::get));
-yield new ScanInput.Anywhere(splits.stream().filter(split -> filter.passes(split::statistics)).toList());
-}
- };
-}
+    public static ScanInput input(Snapshot snapshot, Plan.Scan scan, Expression condition) {
 
-/** The segments that may hold a row meeting the condition, over the scan's columns, in arrival order. */
+        return switch (scan.source().splits(scan.table(), snapshot)) {
+            case ScanInput.Segments(TableSnapshot table, SegmentList _) ->
+                new ScanInput.Segments(table, segments(table, scan, condition));
+            case ScanInput.Anywhere(var splits) -> {
+                ZoneMapFilter filter = new ZoneMapFilter(Expressions.remap(condition, scan.ordinals()::get));
+                yield new ScanInput.Anywhere(splits.stream()
+                        .filter(split -> filter.passes(split::statistics))
+                        .toList());
+            }
+        };
+    }
+
+    /** The segments that may hold a row meeting the condition, over the scan's columns, in arrival order. */
     public static SegmentList segments(TableSnapshot table, Plan.Scan scan, Expression condition) {
         return segments(table, scan, condition, _ -> true);
     }

@@ -165,9 +165,9 @@ final class StageText {
                     : "on reducers";
         }
         if (!read.scan().isStored()) {
-return "on any workers";
-}
-String table = read.scan().table().name();
+            return "on any workers";
+        }
+        String table = read.scan().table().name();
         return read.cut() instanceof Operation.Scan.WholePartitions
                 ? "beside each whole partition of " + table
                 : "beside the segments of " + table;

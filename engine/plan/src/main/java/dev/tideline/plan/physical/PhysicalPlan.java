@@ -1,8 +1,6 @@
 package dev.tideline.plan.physical;
 
 import dev.tideline.plan.source.ScanInput;
-
-import dev.tideline.columns.table.SegmentList;
 import java.util.Map;
 
 /**

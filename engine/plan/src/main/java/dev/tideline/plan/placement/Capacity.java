@@ -20,7 +20,8 @@ public record Capacity(
         long mostGatewayGroups,
         long mostGatewayRows,
         long mostBroadcastRows,
-        long mostGatheredEdges, long mostRowsWrittenByGateway) {
+        long mostGatheredEdges,
+        long mostRowsWrittenByGateway) {
 
     int mostSegmentRows() {
         return Math.clamp(mostSplitRows, 1, Segment.MOST_ROWS);

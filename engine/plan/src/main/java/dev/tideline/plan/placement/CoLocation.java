@@ -62,7 +62,8 @@ record CoLocation(PhysicalPlanner planner) {
         while (source.operation() instanceof Operation.Local && !source.isOnGateway()) {
             source = source.input();
         }
-        return source.operation() instanceof Operation.Scan read && read.scan().isStored()
+        return source.operation() instanceof Operation.Scan read
+                        && read.scan().isStored()
                         && planner.scans.segmentsOf(source).size()
                                 <= (long) MOST_SEGMENTS * read.scan().table().partitions()
                 ? Optional.of(ScanPlacement.recut(node, new Operation.Scan.WholePartitions()))

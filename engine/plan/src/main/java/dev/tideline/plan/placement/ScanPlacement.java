@@ -1,7 +1,5 @@
 package dev.tideline.plan.placement;
 
-import dev.tideline.plan.source.ScanInput;
-
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.Snapshot;
@@ -12,6 +10,7 @@ import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Pruning;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
+import dev.tideline.plan.source.ScanInput;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -62,22 +61,24 @@ final class ScanPlacement {
     /** The same chain, over only some of its segments. */
     PhysicalNode chain(Plan plan, List<Slice> only) {
         PhysicalNode chain = chain(plan);
-        inputs.put(source(chain).id(), new ScanInput.Segments(((ScanInput.Segments) inputOf(chain)).table(), new SegmentList(only)));
+        inputs.put(
+                source(chain).id(),
+                new ScanInput.Segments(((ScanInput.Segments) inputOf(chain)).table(), new SegmentList(only)));
         return chain;
     }
 
     /** What the node's leftmost scan reads. */
     ScanInput inputOf(PhysicalNode node) {
-return inputs.get(source(node).id());
-}
+        return inputs.get(source(node).id());
+    }
 
-/** The segments among that. */
-SegmentList segmentsOf(PhysicalNode node) {
-return inputOf(node) instanceof ScanInput.Segments stored ? stored.segments() : new SegmentList(List.of());
-}
+    /** The segments among that. */
+    SegmentList segmentsOf(PhysicalNode node) {
+        return inputOf(node) instanceof ScanInput.Segments stored ? stored.segments() : new SegmentList(List.of());
+    }
 
     Map<Integer, ScanInput> inputs() {
-return Map.copyOf(inputs);
+        return Map.copyOf(inputs);
     }
 
     static PhysicalNode source(PhysicalNode node) {

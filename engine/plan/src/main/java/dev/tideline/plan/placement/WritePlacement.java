@@ -105,6 +105,9 @@ final class WritePlacement {
         int stretches = Math.clamp(
                 (long) Math.ceil(rows / target.partitions() / TILE_FILL / rowsPerTask(rows)), 1, MOST_STRETCHES);
         Optional<Clustering> order = Clustering.of(input, planner.scans);
+        if (order.isPresent() && order.get().sample().isEmpty()) {
+            return new Operation.Tile(target, 1, order.map(Clustering::column), new long[0]);
+        }
         return new Operation.Tile(
                 target,
                 stretches,

@@ -50,7 +50,9 @@ public sealed interface ScanInput {
 
         @Override
         public List<ColumnStatistics> sample(int ordinal) {
-            return evenly(splits, SPLITS_SAMPLED).map(split -> split.statistics(ordinal)).toList();
+            return evenly(splits, SPLITS_SAMPLED)
+                    .map(split -> split.statistics(ordinal))
+                    .toList();
         }
     }
 

@@ -66,7 +66,11 @@ public record SeriesSource(long start, long step, long count) implements TableSo
             for (long done = 0; done < rows; done += Batch.USUAL_ROWS) {
                 int size = (int) Math.min(Batch.USUAL_ROWS, rows - done);
                 long first = from + done;
-                out.accept(new Batch(size, ordinals.stream().map(column -> vector(column, first, size)).toList()));
+                out.accept(new Batch(
+                        size,
+                        ordinals.stream()
+                                .map(column -> vector(column, first, size))
+                                .toList()));
             }
         }
 

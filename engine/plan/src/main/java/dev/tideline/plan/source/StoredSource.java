@@ -11,7 +11,8 @@ public record StoredSource() implements TableSource {
 
     /** The table's content, if the snapshot has that very table. */
     public static Optional<TableSnapshot> content(Table table, Snapshot snapshot) {
-        return Optional.ofNullable(snapshot.tables().get(table.name())).filter(found -> found.table().id() == table.id());
+        return Optional.ofNullable(snapshot.tables().get(table.name()))
+                .filter(found -> found.table().id() == table.id());
     }
 
     @Override
@@ -22,6 +23,6 @@ public record StoredSource() implements TableSource {
     @Override
     public ScanInput splits(Table table, Snapshot snapshot) {
         TableSnapshot content = snapshot.tables().get(table.name());
-return new ScanInput.Segments(content, content.segments());
+        return new ScanInput.Segments(content, content.segments());
     }
 }

@@ -1,21 +1,18 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.columns.table.Table;
-import dev.tideline.plan.Plans;
-import dev.tideline.plan.source.SeriesSource;
-
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Casts;
 import dev.tideline.plan.Expression;
-import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
-import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.source.SeriesSource;
 import dev.tideline.sql.typing.Arithmetic;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
@@ -98,8 +95,15 @@ final class Series {
         long count = steps.signum() < 0 ? 0 : steps.longValue() + 1;
         Table table = SeriesSource.table(NAME, type);
         Plan numbers = count <= LONGEST_LIST
-                ? new Plan.Rows(table.columns(), LongStream.range(0, count).mapToObj(index -> List.<Object>of(start + index * step)).toList())
-                : new Plan.Scan(table, Plans.positions(0, binding.draws().areExpected() ? 2 : 1), new SeriesSource(start, step, count));
+                ? new Plan.Rows(
+                        table.columns(),
+                        LongStream.range(0, count)
+                                .mapToObj(index -> List.<Object>of(start + index * step))
+                                .toList())
+                : new Plan.Scan(
+                        table,
+                        Plans.positions(0, binding.draws().areExpected() ? 2 : 1),
+                        new SeriesSource(start, step, count));
         Relation series = Relation.of(binding, numbers);
         return new Relation.With(series, List.of(series.variables().getFirst()));
     }
@@ -140,5 +144,4 @@ final class Series {
     private static Expression compareWithZero(Function comparison, Literal step) {
         return Conditions.compare(comparison, TypedExpression.of(step), new TypedExpression.Untyped("0"));
     }
-
 }

@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 public final class DrillWorkload {
     private static final int WINDOW = 60;
     private static final int MOST_ATTEMPTS = 4;
-private static final int SELECT_WRITERS = 2;
+    private static final int SELECT_WRITERS = 2;
     private static final Duration RUSH = Duration.ofMillis(300);
 
     private final RecordingClient client;
@@ -33,7 +33,7 @@ private static final int SELECT_WRITERS = 2;
     private final Crowd crowd;
     private final SplittableRandom seeds;
     private final SplittableRandom blockSeeds;
-private final SplittableRandom selectSeeds;
+    private final SplittableRandom selectSeeds;
     private final AtomicInteger nextWrite = new AtomicInteger(Load.BASE.size());
     private final Queue<String> dropped = new ConcurrentLinkedQueue<>();
     private final List<CompletableFuture<Void>> running = new ArrayList<>();
@@ -52,7 +52,7 @@ private final SplittableRandom selectSeeds;
         this.nodes = gateways.count();
         this.seeds = new SplittableRandom(seed);
         this.blockSeeds = new SplittableRandom(~seed);
-this.selectSeeds = new SplittableRandom(Long.reverse(seed));
+        this.selectSeeds = new SplittableRandom(Long.reverse(seed));
     }
 
     /** Creates and fills the tables, which must not exist, and starts the clients. */
@@ -75,10 +75,10 @@ this.selectSeeds = new SplittableRandom(Long.reverse(seed));
         }
         repeat(Duration.ofSeconds(2), this::useScratchTable);
         SelectWriter selects = new SelectWriter(client, nextWrite, dropped);
-for (int each = 0; each < SELECT_WRITERS; each++) {
- repeat(Duration.ofSeconds(1), () -> stopping, selectSeeds.split(), selects::write);
-}
-BlockWriter blocks = new BlockWriter(client.gateways(), client.recorder(), nextWrite);
+        for (int each = 0; each < SELECT_WRITERS; each++) {
+            repeat(Duration.ofSeconds(1), () -> stopping, selectSeeds.split(), selects::write);
+        }
+        BlockWriter blocks = new BlockWriter(client.gateways(), client.recorder(), nextWrite);
         for (int each = 0; each < teams(); each++) {
             int team = each;
             repeat(

@@ -45,7 +45,8 @@ record SelectWriter(RecordingClient client, AtomicInteger nextWrite, Queue<Strin
         String csv = load.rows().stream().map(row -> row.csv() + "\n").collect(Collectors.joining())
                 + (spoiled ? load.id() + ",0,0,0,,\n" : "");
         Gateways gateways = client.gateways();
-        return gateways.run(anyNode(random), "CREATE TABLE %s (%s) %s".formatted(source, columns, anyLayout(random))).succeeded()
+        return gateways.run(anyNode(random), "CREATE TABLE %s (%s) %s".formatted(source, columns, anyLayout(random)))
+                        .succeeded()
                 && gateways.copy(anyNode(random), "", source, csv).succeeded();
     }
 
