@@ -240,7 +240,7 @@ class LargeStateTest {
         assertThat(client.rows()).isNotEmpty();
         assertThat(column(finish(client)).toArray())
                 .isEqualTo(LongStream.range(5, ROWS).toArray());
-        assertThat(client.tactics()).contains(Tactic.SEAL, Tactic.START_OVER, Tactic.SHUFFLE);
+        assertThat(client.tactics()).contains(Tactic.SEAL, Tactic.START_OVER, Tactic.RANGES);
     }
 
     @ParameterizedTest

@@ -26,6 +26,14 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** Real node processes on free ports in a temporary folder. Closing it kills them and deletes the folder. */
 public final class TestCluster implements AutoCloseable {
+    /** A query's gateway decides where it runs. Each node has other thresholds, so small tables take every path. */
+    private static final List<String> SIZES = List.of(
+            "",
+            "20,1000,1000,0,0,1000000,20,65536,65536,65536,1000000,1000000",
+            "20,1000,1000,0,0,0,20,65536,4096,4096,16384,1000000",
+            "10,60,40,8,20,50,10,4096,2048,0,4096,2048,16384",
+            "100,400,1000,8192,20000,100,100,65536,16384,16384,65536,1024,2048");
+
     private static final int FIRST_PORT = 22000;
     private static final int PORTS_PER_BLOCK = 400;
     private static final int BLOCKS = 25;
@@ -49,9 +57,16 @@ public final class TestCluster implements AutoCloseable {
         return start(nodes, "768m");
     }
 
-    public static TestCluster start(int nodes, String memory) {
-        TestCluster test = create(nodes, memory);
-        try {
+    /** Five nodes with {@link #SIZES}. */
+public static TestCluster startShrunken(String memory) {
+ TestCluster test = create(SIZES.size(), memory);
+ test.cluster.withJavaOptions(node -> List.of("-Dtideline.sizes=" + SIZES.get(node)));
+ return started(test);
+}
+
+public static TestCluster start(int nodes, String memory) { return started(create(nodes, memory)); }
+
+private static TestCluster started(TestCluster test) { try {
             test.cluster.start();
             return test;
         } catch (RuntimeException e) {

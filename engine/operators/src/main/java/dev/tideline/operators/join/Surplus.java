@@ -1,5 +1,7 @@
 package dev.tideline.operators.join;
 
+import java.util.ArrayList;
+import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.LongVector;
@@ -107,9 +109,14 @@ final class Surplus implements SpillableTable {
             }
         }
         if (count > 0) {
-            out.accept(batch.gather(rows, count));
-        }
-    }
+            out.accept(withOneZero(batch.gather(rows, count))); } }
+
+/** As the table's own keys are. Which of two equal rows leaves depends on their arrival, and a retry must not show that. */
+private static Batch withOneZero(Batch rows) {
+ List<Vector> columns = new ArrayList<>(rows.columns());
+ columns.replaceAll(column -> column instanceof DoubleVector doubles ? new DoubleVector(Arrays.stream(doubles.values(), 0, rows.size()).map(value -> value + 0.0).toArray(), doubles.nulls(), rows.size()) : column);
+ return new Batch(rows.size(), columns);
+}
 
     /** For each of some entries in turn, emits its group's row so many times. */
     private void emit(int entries, IntUnaryOperator groupOf, IntToLongFunction timesOf) {

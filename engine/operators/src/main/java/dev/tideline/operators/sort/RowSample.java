@@ -25,7 +25,7 @@ public final class RowSample {
     private final int size;
     private final Reservation memory;
 
-    /** Each with its number as a last column. */
+    /** With two more columns: about how many bytes each row had, and its number. */
     private final List<Batch> held = new ArrayList<>();
 
     private long heldRows;
@@ -54,7 +54,8 @@ public final class RowSample {
         }
         List<Vector> columns = new ArrayList<>(rows.gather(chosen, count).columns());
         columns.replaceAll(column -> column instanceof TextVector text ? shortened(text) : column);
-        columns.add(new LongVector(Arrays.copyOf(numbers, count), null, count));
+        columns.add(Batches.constant(Type.BIGINT, Batches.rowBytes(rows) / rows.size(), count));
+columns.add(new LongVector(Arrays.copyOf(numbers, count), null, count));
         merge(new Batch(count, columns));
     }
 
@@ -82,7 +83,13 @@ public final class RowSample {
         return List.copyOf(held);
     }
 
-    private void cutBack() {
+    /** The average size of the rows, before they were cut short, in what a sample was drained of. */
+public static long rowBytes(Batch drained) {
+ long[] bytes = ((LongVector) drained.column(drained.columns().size() - 2)).values();
+ return Arrays.stream(bytes, 0, drained.size()).sum() / drained.size();
+}
+
+private void cutBack() {
         Batch all = Batches.concatenate(held);
         int numbers = all.columns().size() - 1;
         int count = Math.min(size, all.size());

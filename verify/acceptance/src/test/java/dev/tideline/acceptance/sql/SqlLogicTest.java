@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Over 100,000 queries from every family of sqllogictest, through all five nodes. {@code -Dfuzz.firstSeed} picks others. */
+/** Over 100,000 queries from every family of sqllogictest, through all five nodes, four of which have shrunken thresholds. {@code -Dfuzz.firstSeed} picks others. */
 @Tag("long")
 class SqlLogicTest {
     private static final int NODES = 5;
@@ -33,7 +33,7 @@ class SqlLogicTest {
     @Test
     void nearlyAllPassAndNoneIsWrong() throws Exception {
         try (Postgres postgres = new Postgres();
-                TestCluster cluster = TestCluster.start(NODES)) {
+                TestCluster cluster = TestCluster.startShrunken("768m")) {
             List<Twins> clients = new ArrayList<>();
             for (int node = 0; node < NODES; node++) {
                 clients.add(new Twins(postgres.connect(), cluster.connect(node)));
