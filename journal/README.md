@@ -34,6 +34,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Spread recursion](spread-recursion.md): over a large graph, the found rows go to the edges.
 - [Recursion in rounds](recursion-in-rounds.md): a large found set is a series of shuffle outputs, which can be made again.
 - [More than fits](more-than-fits.md): spill the exchange, not the operators.
+- [Sorts and windows on every node](ranges-from-a-sample.md): a sample, marks and outlines, and the first rows of each key.
 - [A pool, and operators that spill](a-pool-and-operators-that-spill.md): grants, revocation, being crowded out, and a window over a partition on disk.
 - [No query kills a node](no-query-kills-a-node.md): four that did, and a reserve for the rest.
 - [One query cannot stop the others](one-query-cannot-stop-the-others.md): cancelling anywhere, blame for a full heap, a collector that thrashes, and idle cursors.

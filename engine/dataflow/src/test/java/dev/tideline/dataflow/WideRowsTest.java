@@ -50,9 +50,9 @@ class WideRowsTest {
                 "SELECT count(*), sum(a.id - b.id) FROM wide a JOIN wide b ON a.id = b.id AND a.k = b.k; 1; 16000",
                 "SELECT a.id / 100000, b.k FROM wide a JOIN wide b ON a.id = b.id; 16000; 0",
                 // Too wide to be sampled whole, or for the gateway to see many of them.
-"SELECT id, k FROM wide ORDER BY k DESC; 16000; 15999",
-"SELECT count(*) FROM (SELECT id, k, lag(k) OVER (ORDER BY k) AS j FROM wide) w WHERE j < k; 1; 15999",
-// The small partition's rows would have left before the large one failed.
+                "SELECT id, k FROM wide ORDER BY k DESC; 16000; 15999",
+                "SELECT count(*) FROM (SELECT id, k, lag(k) OVER (ORDER BY k) AS j FROM wide) w WHERE j < k; 1; 15999",
+                // The small partition's rows would have left before the large one failed.
                 "SELECT a.id / 1000000, a.n, b.n FROM uneven a JOIN uneven b ON a.id = b.id; 200001; 0"
             })
     void theyAreShuffledInstead(String sql, int rows, long firstValue) {

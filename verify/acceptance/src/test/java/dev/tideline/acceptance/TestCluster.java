@@ -58,15 +58,18 @@ public final class TestCluster implements AutoCloseable {
     }
 
     /** Five nodes with {@link #SIZES}. */
-public static TestCluster startShrunken(String memory) {
- TestCluster test = create(SIZES.size(), memory);
- test.cluster.withJavaOptions(node -> List.of("-Dtideline.sizes=" + SIZES.get(node)));
- return started(test);
-}
+    public static TestCluster startShrunken(String memory) {
+        TestCluster test = create(SIZES.size(), memory);
+        test.cluster.withJavaOptions(node -> List.of("-Dtideline.sizes=" + SIZES.get(node)));
+        return started(test);
+    }
 
-public static TestCluster start(int nodes, String memory) { return started(create(nodes, memory)); }
+    public static TestCluster start(int nodes, String memory) {
+        return started(create(nodes, memory));
+    }
 
-private static TestCluster started(TestCluster test) { try {
+    private static TestCluster started(TestCluster test) {
+        try {
             test.cluster.start();
             return test;
         } catch (RuntimeException e) {

@@ -39,11 +39,11 @@ public final class RangedExchange {
     private static final int LEAST_SAMPLED_ROWS_PER_RANGE = 2;
     private static final int SAMPLES_PER_DRAFT = 8;
     private static final int TEXT_BYTES = 64;
-    
-/** A window's outlines bring a few whole rows of each range to the gateway, and those should take little of its memory. */
-private static final int ROWS_OF_ROOM_PER_RANGE = 64;
 
-private static final int RANGES_PER_SPLIT = 8;
+    /** A window's outlines bring a few whole rows of each range to the gateway, and those should take little of its memory. */
+    private static final int ROWS_OF_ROOM_PER_RANGE = 64;
+
+    private static final int RANGES_PER_SPLIT = 8;
     private static final int LEAST_RANGES = 256;
     private static final int MOST_RANGES = 8192;
     private static final int SPLITS_PER_SAMPLED = 8;
@@ -166,10 +166,10 @@ private static final int RANGES_PER_SPLIT = 8;
     /** @param sample at most one batch, with columns of its own after those of the rows */
     private void fixBounds(List<Batch> sample, int mostRanges) {
         ranges = 1;
-for (Batch rows : sample) {
- long affordable = query.budget().limitBytes() / ROWS_OF_ROOM_PER_RANGE / (1 + RowSample.rowBytes(rows));
- ranges = Integer.highestOneBit(Math.clamp(affordable, 1, Math.min(rows.size(), mostRanges)));
-}
+        for (Batch rows : sample) {
+            long affordable = query.budget().limitBytes() / ROWS_OF_ROOM_PER_RANGE / (1 + RowSample.rowBytes(rows));
+            ranges = Integer.highestOneBit(Math.clamp(affordable, 1, Math.min(rows.size(), mostRanges)));
+        }
         Sink inlet = bounds.inlet();
         if (ranges > 1) {
             Batch rows = new Batch(

@@ -1,8 +1,8 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
 import java.util.EnumSet;
@@ -13,13 +13,13 @@ import java.util.Set;
 public enum Tactic {
     BROADCAST,
     SHUFFLE,
-    
-/** A sort, a limit or a window was cut into ranges. */
-RANGES,
-/** Workers kept only the first rows of each key. */
-TOP_PER_KEY,
-CO_PARTITIONED_JOIN,
- /** Rows may leave once the partitions or segments that could affect them are in. */
+
+    /** A sort, a limit or a window was cut into ranges. */
+    RANGES,
+    /** Workers kept only the first rows of each key. */
+    TOP_PER_KEY,
+    CO_PARTITIONED_JOIN,
+    /** Rows may leave once the partitions or segments that could affect them are in. */
     SEAL,
     /** A recursion went to its edges. */
     LOOKUP,
@@ -35,13 +35,17 @@ CO_PARTITIONED_JOIN,
     public static Set<Tactic> of(PhysicalPlan plan) {
         Set<Tactic> tactics = EnumSet.noneOf(Tactic.class);
         for (PhysicalNode node : plan.root().subtree()) {
-            if (node.operation() instanceof Operation.Exchange exchange && exchange.form() instanceof OutputForm.TopPerKey) { tactics.add(TOP_PER_KEY); }
-switch (node.operation()) {
+            if (node.operation() instanceof Operation.Exchange exchange
+                    && exchange.form() instanceof OutputForm.TopPerKey) {
+                tactics.add(TOP_PER_KEY);
+            }
+            switch (node.operation()) {
                 case Operation.Exchange exchange
                 when exchange.to() instanceof Distribution.Replicated -> tactics.add(BROADCAST);
                 case Operation.Exchange exchange
                 when exchange.to() instanceof Distribution.Hashed -> tactics.add(SHUFFLE);
-case Operation.Exchange exchange when exchange.to() instanceof Distribution.Ranged -> tactics.add(RANGES);
+                case Operation.Exchange exchange
+                when exchange.to() instanceof Distribution.Ranged -> tactics.add(RANGES);
                 case Operation.Join join when join.method().isCoLocated() -> tactics.add(CO_PARTITIONED_JOIN);
                 case Operation.Sealable step when step.seal().isPresent() -> tactics.add(SEAL);
                 case Operation.Write _ -> tactics.add(WRITE);

@@ -1,9 +1,8 @@
 package dev.tideline.operators.join;
 
-import java.util.ArrayList;
-import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Type;
@@ -11,6 +10,7 @@ import dev.tideline.columns.Vector;
 import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.operators.spill.SpillableTable;
 import dev.tideline.operators.state.Room;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -109,14 +109,23 @@ final class Surplus implements SpillableTable {
             }
         }
         if (count > 0) {
-            out.accept(withOneZero(batch.gather(rows, count))); } }
+            out.accept(withOneZero(batch.gather(rows, count)));
+        }
+    }
 
-/** As the table's own keys are. Which of two equal rows leaves depends on their arrival, and a retry must not show that. */
-private static Batch withOneZero(Batch rows) {
- List<Vector> columns = new ArrayList<>(rows.columns());
- columns.replaceAll(column -> column instanceof DoubleVector doubles ? new DoubleVector(Arrays.stream(doubles.values(), 0, rows.size()).map(value -> value + 0.0).toArray(), doubles.nulls(), rows.size()) : column);
- return new Batch(rows.size(), columns);
-}
+    /** As the table's own keys are. Which of two equal rows leaves depends on their arrival, and a retry must not show that. */
+    private static Batch withOneZero(Batch rows) {
+        List<Vector> columns = new ArrayList<>(rows.columns());
+        columns.replaceAll(column -> column instanceof DoubleVector doubles
+                ? new DoubleVector(
+                        Arrays.stream(doubles.values(), 0, rows.size())
+                                .map(value -> value + 0.0)
+                                .toArray(),
+                        doubles.nulls(),
+                        rows.size())
+                : column);
+        return new Batch(rows.size(), columns);
+    }
 
     /** For each of some entries in turn, emits its group's row so many times. */
     private void emit(int entries, IntUnaryOperator groupOf, IntToLongFunction timesOf) {

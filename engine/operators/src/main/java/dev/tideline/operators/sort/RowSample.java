@@ -55,7 +55,7 @@ public final class RowSample {
         List<Vector> columns = new ArrayList<>(rows.gather(chosen, count).columns());
         columns.replaceAll(column -> column instanceof TextVector text ? shortened(text) : column);
         columns.add(Batches.constant(Type.BIGINT, Batches.rowBytes(rows) / rows.size(), count));
-columns.add(new LongVector(Arrays.copyOf(numbers, count), null, count));
+        columns.add(new LongVector(Arrays.copyOf(numbers, count), null, count));
         merge(new Batch(count, columns));
     }
 
@@ -84,12 +84,12 @@ columns.add(new LongVector(Arrays.copyOf(numbers, count), null, count));
     }
 
     /** The average size of the rows, before they were cut short, in what a sample was drained of. */
-public static long rowBytes(Batch drained) {
- long[] bytes = ((LongVector) drained.column(drained.columns().size() - 2)).values();
- return Arrays.stream(bytes, 0, drained.size()).sum() / drained.size();
-}
+    public static long rowBytes(Batch drained) {
+        long[] bytes = ((LongVector) drained.column(drained.columns().size() - 2)).values();
+        return Arrays.stream(bytes, 0, drained.size()).sum() / drained.size();
+    }
 
-private void cutBack() {
+    private void cutBack() {
         Batch all = Batches.concatenate(held);
         int numbers = all.columns().size() - 1;
         int count = Math.min(size, all.size());

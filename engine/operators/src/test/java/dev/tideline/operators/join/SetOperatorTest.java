@@ -85,18 +85,20 @@ class SetOperatorTest {
         return RandomRows.bag(rows.stream().map(RandomRows::canonical).toList());
     }
 
-
-@Example
-void whichZeroLeavesDoesNotDependOnWhichCameFirst() {
- Plan input = RandomRows.input(List.of(Type.DOUBLE));
- for (List<Double> zeros : List.of(List.of(0.0, -0.0), List.of(-0.0, 0.0))) {
-  Recording out = new Recording();
-  SetOperator except = new SetOperator(new Plan.SetOperation(Plan.SetOperation.Kind.EXCEPT, input, input), new MemoryBudget(1 << 20), out);
-  except.right().accept(Batch.ofRows(input.types(), List.of(List.of(0.0))));
-  except.right().finish();
-  except.left().accept(Batch.ofRows(input.types(), zeros.stream().map(List::of).toList()));
-  except.left().finish();
-  assertThat(out.rows()).containsExactly(List.of(0.0));
- }
-}
+    @Example
+    void whichZeroLeavesDoesNotDependOnWhichCameFirst() {
+        Plan input = RandomRows.input(List.of(Type.DOUBLE));
+        for (List<Double> zeros : List.of(List.of(0.0, -0.0), List.of(-0.0, 0.0))) {
+            Recording out = new Recording();
+            SetOperator except = new SetOperator(
+                    new Plan.SetOperation(Plan.SetOperation.Kind.EXCEPT, input, input), new MemoryBudget(1 << 20), out);
+            except.right().accept(Batch.ofRows(input.types(), List.of(List.of(0.0))));
+            except.right().finish();
+            except.left()
+                    .accept(Batch.ofRows(
+                            input.types(), zeros.stream().map(List::of).toList()));
+            except.left().finish();
+            assertThat(out.rows()).containsExactly(List.of(0.0));
+        }
+    }
 }
