@@ -12,7 +12,7 @@ The drill found nothing, on 8 nodes or on 48 ([the figures](../docs/guarantees.m
 | **An acknowledged `COPY` dropped**, after one with the same text got 40003 | only the texts were compared | a checksum of the data too; other data gets 55000 | `LoadIdTest` |
 | **A drained node held one of three copies** | a move or merge is planned before its upload begins, so the drain did not wait for it | the catalog's own rules refuse to end such a drain, or to strike a copy off for one on a drained node | `RosterTest` |
 | "No leader within reach", for a write that had committed | a proposer believed only a receipt, and one that took over 5 s was thrown away; each retry added to the load | it also looks in its own copy | `ReplicatedCatalogTest` |
-| `max` over four tables of 500 rows got 53200, in 16 of 179 tries | if the last table ended last, its join kept the product of the other three | lower joins wait (`layout.Product`): 0 of 177 | `ProductTest` |
+| `max` over four tables of 500 rows got 53200, in 16 of 179 tries | if the last table ended last, its join kept the product of the other three | lower joins wait (`layout.Product`): 0 of 177 | `ProductTest`, now in `MemoryTest` |
 
 The fifth has the message with which `ManyMembersTest` once failed. No log of that failure was kept, so it is a likely cause and not a proved one.
 The sixth made `StatementsTest` wait for ever for a query to be cancelled that had already failed.
