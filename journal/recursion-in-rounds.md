@@ -38,6 +38,8 @@ For the last two rows, the query's seed was widened from `src % 2300` to `src % 
 
 The gateway now gets about an eighth of the bytes, as any node does. But `shortest_paths` moves nearly four times as many in all as it did in waves.
 
+In the simulator, four walkers on a chain of 600 hops take 725 tasks, scans included. With run-ahead turned off they take 16,044.
+
 **One case probably got slower.** Ten million vertices reached over 100 million edges, on sixteen nodes, took 3.4 s in waves, where the gateway keeps
 a bit for each. It now moves to rounds, and took 4.7 to 7.1 s once warm. The load was then above 100, against 40 to 90 before, so the two cannot be
 compared closely. It was left so, since in waves no number of nodes makes it faster.

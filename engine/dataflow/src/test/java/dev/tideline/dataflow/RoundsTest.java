@@ -14,7 +14,6 @@ import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.Dataset;
 import dev.tideline.dataflow.simulation.SimulatedCluster;
 import dev.tideline.dataflow.simulation.SimulatedCluster.Network;
-import dev.tideline.dataflow.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -199,7 +198,6 @@ class RoundsTest {
         assertThat(client.counts().tasks()).isLessThan(scans + Graph.CHAIN_HOPS);
     }
 
-    /** Two nodes die at any time up to a few seconds in, and others are slowed and cut off. */
     private static void play(long seed, String sql, String reference) {
         SplittableRandom random = new SplittableRandom(seed);
         int nodes = random.nextInt(6) == 0 ? 40 : 8;
@@ -210,19 +208,7 @@ class RoundsTest {
             sizes = sizes.with(new Memory(4096, 0, 8192, sizes.memory().mostGatewayBytes(), 8192));
         }
         SimulatedCluster cluster = new SimulatedCluster(seed, nodes, GRAPH.dataset, snapshot, sizes, network);
-        for (int fault = 0; fault < 6; fault++) {
-            SimulatedNode node = cluster.node(1 + random.nextInt(nodes - 1));
-            cluster.after(
-                    random.nextLong((40L << random.nextInt(8)) * MILLISECOND),
-                    switch (fault) {
-                        case 0 -> node::crash;
-                        case 1 -> random.nextBoolean() ? node::crash : node::loseDisk;
-                        case 2 -> () -> node.slowDown(20);
-                        case 3 -> () -> node.pause(700 * MILLISECOND);
-                        case 4 -> () -> node.cutOutgoing(95 * MILLISECOND);
-                        default -> node::restart;
-                    });
-        }
+        Mishaps.schedule(cluster, random, 40);
         QueryOptions options = new QueryOptions(
                 random.nextInt(6) == 0, random.nextInt(4) > 0, random.nextInt(3) * 0.1, Duration.ofSeconds(30));
         Client client = run(cluster, snapshot, sql, options);

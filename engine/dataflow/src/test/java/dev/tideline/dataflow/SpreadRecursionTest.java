@@ -152,7 +152,6 @@ class SpreadRecursionTest {
         return client.counts().tasks();
     }
 
-    /** Two nodes die at any time up to a few seconds in, and others are slowed and cut off. */
     private static void play(long seed, String sql, String reference) {
         SplittableRandom random = new SplittableRandom(seed);
         int nodes = random.nextInt(4) == 0 ? 40 : 8;
@@ -160,19 +159,7 @@ class SpreadRecursionTest {
         Network network = random.nextBoolean() ? Network.RELIABLE : new Network(0.01, 0.1, 0.02);
         Sizes sizes = sizes(random.nextBoolean() ? 10 : 100);
         SimulatedCluster cluster = new SimulatedCluster(seed, nodes, GRAPH.dataset, snapshot, sizes, network);
-        for (int fault = 0; fault < 6; fault++) {
-            SimulatedNode node = cluster.node(1 + random.nextInt(nodes - 1));
-            cluster.after(
-                    random.nextLong((20L << random.nextInt(8)) * MILLISECOND),
-                    switch (fault) {
-                        case 0 -> node::crash;
-                        case 1 -> random.nextBoolean() ? node::crash : node::loseDisk;
-                        case 2 -> () -> node.slowDown(20);
-                        case 3 -> () -> node.pause(700 * MILLISECOND);
-                        case 4 -> () -> node.cutOutgoing(95 * MILLISECOND);
-                        default -> node::restart;
-                    });
-        }
+        Mishaps.schedule(cluster, random, 20);
         QueryOptions options = new QueryOptions(
                 random.nextInt(6) == 0, random.nextInt(4) > 0, random.nextInt(3) * 0.1, Duration.ofSeconds(30));
         Client client = run(cluster, snapshot, sql, options);
