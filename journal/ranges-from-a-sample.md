@@ -68,6 +68,8 @@ the marks travel too, and the survey fetches everything once more.
 
 ## Wrong guesses
 - That an outline's rows reach the gateway together. The parts of two large pieces alternate, and the simulation found ranges that had lost rows.
+- That a lost piece of the result could be made again when its turn came. With one worker of six dead, the simulated client waited about a second for each of its pieces, and
+  took over 120 s for what it can read in 60. We first blamed the test's slow client. A holder that fails twice now has all its pieces made again at once.
 - That a sample is small. At sixteen rows a range it filled nodes of 2 MB, and it is now bounded in bytes.
 - That breaking ties by every column made a task repeatable. -0 equals 0 and prints differently, so among ties it now comes first, and set operations give 0 for both.
 
@@ -75,4 +77,3 @@ the marks travel too, and the survey fetches everything once more.
 - Holders could count their marks as they store them, which would spare a `LIMIT` its survey.
 - Ranges that lie wholly inside small partitions need no outline, yet are surveyed.
 - A top million of a billion rows shuffles the billion.
-- A piece of the result whose holder has died is made again only when its turn comes.

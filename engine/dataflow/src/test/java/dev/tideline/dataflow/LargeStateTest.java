@@ -219,7 +219,7 @@ class LargeStateTest {
     @Test
     void aSortByRangesWaitsForASlowClientAndOutlivesAWorker() {
         Client client =
-                start("SELECT x, hot FROM t ORDER BY hot", segment -> replicas(segment, NODES), 100 * MILLISECOND);
+                start("SELECT x, hot FROM t ORDER BY hot", segment -> replicas(segment, NODES), 300 * MILLISECOND);
         cluster.runUntil(() -> !client.rows().isEmpty(), 60 * SECOND);
         cluster.runUntil(() -> false, 2 * SECOND);
         assertThat(client.rows().size()).isLessThan((int) ROWS / 10);

@@ -35,14 +35,20 @@ final class Downloads {
     private final Query query;
     private final Pass pass;
     private final BiConsumer<TaskOutput, int[]> consumer;
+    private final BiConsumer<Integer, Boolean> whenUnserved;
     private final ArrayDeque<Download> waiting = new ArrayDeque<>();
     private int active;
     private int unfinished;
     private Runnable whenAllGiven = () -> {};
 
-    /** @param consumer gets only sent rows, in order, and the splits that they count with the last of them */
-    Downloads(Query query, Pass pass, BiConsumer<TaskOutput, int[]> consumer) {
+    /**
+     * @param consumer gets only sent rows, in order, and the splits that they count with the last of them
+     * @param whenUnserved told of a holder whose piece is being made again, and whether the piece was lost
+     */
+    Downloads(
+            Query query, Pass pass, BiConsumer<TaskOutput, int[]> consumer, BiConsumer<Integer, Boolean> whenUnserved) {
         this.query = query;
+        this.whenUnserved = whenUnserved;
         this.pass = pass;
         this.consumer = consumer;
     }
@@ -160,6 +166,7 @@ final class Downloads {
             remadeToGive = 1;
             query.decide(() -> {
                 pass.redo(piece.splits(), piece.held().node(), lost, this::giveRemade, this::gaveRemade);
+                whenUnserved.accept(piece.held().node(), lost);
                 makeWay();
             });
         }

@@ -190,8 +190,8 @@ public final class Pass {
                 : chooseSplits.get();
         shuffledBytes = holdings().mapToLong(holding -> holding.held().bytes()).sum();
         BiConsumer<TaskOutput, int[]> given = (piece, counted) -> pieces.accept(this, piece, counted);
-        OrderedGather inTurn = isInTurn() ? new OrderedGather(query, this, given) : null;
-        downloads = inTurn == null ? new Downloads(query, this, given) : inTurn.downloads();
+        OrderedGather inTurn = isInTurn() ? new OrderedGather(query, this, splits.size(), given) : null;
+        downloads = new Downloads(query, this, given, (_, _) -> {});
         BiConsumer<TaskOutput, int[]> onPiece = (piece, counted) -> {
             meter.accepted(piece.readings());
             if (job.output().route() instanceof OutputSpec.Route.Send) {
@@ -203,7 +203,13 @@ public final class Pass {
                 pieces.accept(this, piece, counted);
             }
         };
-        main = new Attempt(splits, Set.of(), onPiece, () -> downloads.thenRun(whenDone));
+        main = new Attempt(splits, Set.of(), onPiece, () -> {
+            if (inTurn == null) {
+                downloads.thenRun(whenDone);
+            } else {
+                inTurn.thenRun(whenDone);
+            }
+        });
         query.results().follow(main.tally);
         if (rollCall) {
             main.coordinator.rollCall();
