@@ -58,7 +58,7 @@ final class Queries {
 
     /** Like {@link #start}, but workers may store the rows themselves, and then give none. */
     Execution startInto(Table table, String text, Plan plan, StatementSnapshot view, Caller caller) {
-        return start(text, () -> plan, view, caller, false, Optional.of(table));
+        return start(text, () -> plan, view, caller, false, Optional.of(table).filter(_ -> !isValues(plan)));
     }
 
     /** Like {@link #start}, with figures for each step. */
@@ -66,7 +66,12 @@ final class Queries {
         return start(text, () -> plan, view, caller, true, Optional.empty());
     }
 
-    private static QueryOptions options(Settings settings, boolean measured, Optional<QueryOptions.Target> target) {
+    /** These need no upload until their rows leave memory, which in a block may be long after. */
+private static boolean isValues(Plan plan) {
+ return plan instanceof Plan.Rows || (Plans.isRowByRow(plan) || plan instanceof Plan.Union) && plan.inputs().stream().allMatch(Queries::isValues);
+}
+
+private static QueryOptions options(Settings settings, boolean measured, Optional<QueryOptions.Target> target) {
         return new QueryOptions(
                 settings.allBarriers(),
                 settings.hedging(),
