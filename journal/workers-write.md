@@ -59,3 +59,6 @@ Eight one-core nodes of 2 GB, on a machine that others kept busy, so the times s
 | the same rows into 32 partitions by hash | 11.2 s | 256, of 0.78 million rows | 141 MB, and 126 to 151 MB |
 
 Each node computed for 0.7 to 1.1 s in the first. After the second, a filter on a million neighbouring numbers made 384 tasks, which is one segment in eight.
+
+`./tideline bench large gateway,steps --only stored --scale 0.1 --repeats 1` was right in all ten runs: healthy, with tasks failing, with a slow node and with one killed. The gateway received 39 of 178 MB
+and 23 of 136 MB. Healthy times did not differ clearly from the gateway's own at 0.05 (about a second for both), so at these sizes only the bytes show a gain.

@@ -67,6 +67,11 @@ class WorkersWriteTest {
         Client client = store("SELECT x, -x FROM t", table(List.of(0), 4), QueryOptions.DEFAULT);
         assertThat(client.tactics()).containsExactly(Tactic.WRITE);
         assertThat(client.written()).hasSizeLessThan(96 / 2);
+        Table coarser = table(List.of(0), 2);
+        client = store("SELECT x, -x FROM t", coarser, QueryOptions.DEFAULT);
+        assertHoldsAll(client, coarser);
+        assertThat(client.tactics()).containsExactly(Tactic.WRITE);
+        assertThat(client.written()).hasSizeLessThan(96 / 2);
         assertThat(store("SELECT x, -x FROM t", table(List.of(), 7), QueryOptions.DEFAULT)
                         .tactics())
                 .containsExactly(Tactic.WRITE);

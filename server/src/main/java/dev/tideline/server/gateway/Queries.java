@@ -67,11 +67,13 @@ final class Queries {
     }
 
     /** These need no upload until their rows leave memory, which in a block may be long after. */
-private static boolean isValues(Plan plan) {
- return plan instanceof Plan.Rows || (Plans.isRowByRow(plan) || plan instanceof Plan.Union) && plan.inputs().stream().allMatch(Queries::isValues);
-}
+    private static boolean isValues(Plan plan) {
+        return plan instanceof Plan.Rows
+                || (Plans.isRowByRow(plan) || plan instanceof Plan.Union)
+                        && plan.inputs().stream().allMatch(Queries::isValues);
+    }
 
-private static QueryOptions options(Settings settings, boolean measured, Optional<QueryOptions.Target> target) {
+    private static QueryOptions options(Settings settings, boolean measured, Optional<QueryOptions.Target> target) {
         return new QueryOptions(
                 settings.allBarriers(),
                 settings.hedging(),

@@ -86,7 +86,9 @@ final class WritePlacement {
         List<Integer> key = target.partitionKey();
         PhysicalNode ofWholePartitions = withScansCut(input, _ -> new Operation.Scan.WholePartitions());
         return ofWholePartitions.gives() instanceof Distribution.Hashed(Partitioning has, boolean _)
-                && has.partitions() == target.partitions()
+                // Partitions are equal ranges of hashes, so finer ones lie within coarser.
+                && has.partitions() > 0
+                && has.partitions() % target.partitions() == 0
                 && has.key().size() == key.size()
                 && IntStream.range(0, key.size())
                         .allMatch(part -> has.key().get(part).get(key.get(part)))
