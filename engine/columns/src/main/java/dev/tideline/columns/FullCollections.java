@@ -1,43 +1,57 @@
 package dev.tideline.columns;
 
-import com.sun.management.GarbageCollectionNotificationInfo;
-import java.lang.management.GarbageCollectorMXBean;
+import com.sun.management.GarbageCollectorMXBean;
+import com.sun.management.GcInfo;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
 import java.util.Map;
-import java.util.function.Consumer;
-import javax.management.Notification;
+import java.util.Optional;
 import javax.management.NotificationEmitter;
-import javax.management.openmbean.CompositeData;
 
-/** Tells what each full collection left in the heap, a moment after it. Only then is that known. */
+/** Tells how full the heap was around the last full collection. Only then is it known how much of it is alive. */
 final class FullCollections {
     /**
-     * @param liveBytes counts what is only softly reachable, too
+     * @param usedBytes counts what is only softly reachable, too
      * @param oldBytes the size of the old generation. With more than this alive, every collection is a full one.
-     * @param freeBytes what can be allocated before the next one
+     * @param freeBytes what can be allocated without a collection
      */
-    record Outcome(long liveBytes, long oldBytes, long freeBytes) {}
+    record Occupancy(long usedBytes, long oldBytes, long freeBytes) {}
 
-    private FullCollections() {}
+    /** Null under a collector that nodes are not started with. */
+    private final GarbageCollectorMXBean collector =
+            ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
+                    .filter(candidate -> candidate.getName().contains("MarkSweep"))
+                    .findAny()
+                    .orElse(null);
 
-    static void watch(Consumer<Outcome> listener) {
-        for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
-            ((NotificationEmitter) collector).addNotificationListener((news, _) -> hear(news, listener), null, null);
+    /** The listener runs on a thread of the runtime's, which falls far behind when collections follow each other closely. */
+    void watch(Runnable listener) {
+        if (collector instanceof NotificationEmitter emitter) {
+            emitter.addNotificationListener((_, _) -> listener.run(), null, null);
         }
     }
 
-    private static void hear(Notification news, Consumer<Outcome> listener) {
-        GarbageCollectionNotificationInfo collection =
-                GarbageCollectionNotificationInfo.from((CompositeData) news.getUserData());
-        if (!collection.getGcAction().equals("end of major GC")) {
-            return;
-        }
-        long live = 0;
+    long count() {
+        return collector == null ? 0 : collector.getCollectionCount();
+    }
+
+    Optional<Occupancy> beforeLast() {
+        return last().map(collection -> occupancy(collection.getMemoryUsageBeforeGc()));
+    }
+
+    Optional<Occupancy> afterLast() {
+        return last().map(collection -> occupancy(collection.getMemoryUsageAfterGc()));
+    }
+
+    private Optional<GcInfo> last() {
+        return Optional.ofNullable(collector).map(GarbageCollectorMXBean::getLastGcInfo);
+    }
+
+    private static Occupancy occupancy(Map<String, MemoryUsage> pools) {
+        long used = 0;
         long old = 0;
         long free = 0;
-        for (Map.Entry<String, MemoryUsage> pool :
-                collection.getGcInfo().getMemoryUsageAfterGc().entrySet()) {
+        for (Map.Entry<String, MemoryUsage> pool : pools.entrySet()) {
             MemoryUsage usage = pool.getValue();
             if (pool.getKey().endsWith(" Gen")) {
                 old = usage.getMax();
@@ -47,10 +61,8 @@ final class FullCollections {
             } else if (!pool.getKey().endsWith("Survivor Space")) {
                 continue;
             }
-            live += usage.getUsed();
+            used += usage.getUsed();
         }
-        if (old > 0) {
-            listener.accept(new Outcome(live, old, free));
-        }
+        return new Occupancy(used, old, free);
     }
 }

@@ -3,6 +3,7 @@ package dev.tideline.columns;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.util.function.LongConsumer;
 
 /**
@@ -30,6 +31,12 @@ public final class Heap {
     private static volatile LongConsumer cache = _ -> {};
     private static volatile SoftReference<byte[]> reserve;
 
+    private static volatile FullCollections fullCollections;
+    private static volatile long fullCollectionsSeen;
+
+    /** Any collection clears it, which is the cheapest way to learn that there has been one. */
+    private static volatile WeakReference<Object> sinceLastLook = new WeakReference<>(null);
+
     /** The runtime counts a survivor space as free, though nothing can be allocated there. */
     private static volatile long survivorBytes;
 
@@ -42,8 +49,9 @@ public final class Heap {
                 .mapToLong(pool -> pool.getUsage().getCommitted())
                 .sum();
         threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        fullCollections = new FullCollections();
+        fullCollections.watch(() -> fullCollections.afterLast().ifPresent(Heap::shrinkCacheIfCrowded));
         setReserveAside();
-        FullCollections.watch(Heap::collected);
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
             haltIfOutOfMemory(failure);
             System.err.print("Exception in thread " + thread.getName() + " ");
@@ -59,7 +67,7 @@ public final class Heap {
     /** For work that can be thrown away whole: the error for its client, unless other threads may have been hit too. */
     public static SqlException survive(OutOfMemoryError failure) {
         // Nothing may be allocated before this look, or a collection would hide how full the heap was.
-        if (freeBytes() - survivorBytes < ROOM_FOR_OTHERS) {
+        if (freeBytes() - survivorBytes < ROOM_FOR_OTHERS || wasFullUntilLastCollection(failure)) {
             haltIfOutOfMemory(failure);
         }
         return shortage();
@@ -78,7 +86,13 @@ public final class Heap {
 
     static boolean isShort() {
         SoftReference<byte[]> current = reserve;
-        return current != null && current.refersTo(null);
+        if (current == null) {
+            return false;
+        }
+        if (sinceLastLook.refersTo(null)) {
+            dropReserveIfNearlyFull(current);
+        }
+        return current.refersTo(null);
     }
 
     /** Returns false if the caller is to blame for the shortage, having allocated so much for the batch in hand. */
@@ -91,17 +105,41 @@ public final class Heap {
     }
 
     /**
-     * The collector clears soft references only when it cannot free another byte. Just short of that, it would run
-     * without a break for minutes, and so this steps in while there is still room to work in.
+     * Another thread may have had the failed work's garbage collected already. That collection then began with a full
+     * heap, whereas the one before a failure for size follows another at once, and so begins with whatever room there is.
      */
-    private static void collected(FullCollections.Outcome heap) {
-        long excess = heap.liveBytes() - (long) (FULLEST_OLD * heap.oldBytes());
+    private static boolean wasFullUntilLastCollection(OutOfMemoryError failure) {
+        // Other errors, such as a lack of threads, come with no collection, and the last one may be hours old.
+        return fullCollections != null
+                && String.valueOf(failure.getMessage()).startsWith("Java heap space")
+                && fullCollections
+                        .beforeLast()
+                        .filter(heap -> heap.freeBytes() < ROOM_FOR_OTHERS)
+                        .isPresent();
+    }
+
+    private static void shrinkCacheIfCrowded(FullCollections.Occupancy heap) {
+        long excess = heap.usedBytes() - (long) (FULLEST_OLD * heap.oldBytes());
         if (excess > 0) {
             cache.accept(excess);
         }
-        // The news may be stale, but then the suspects find room at once.
-        if (heap.freeBytes() < reserveBytes()) {
-            reserve.clear();
+    }
+
+    /**
+     * The collector clears soft references only when it cannot free another byte. Just short of that, it would run
+     * without a break for minutes, and so this steps in while there is still room to work in. The work itself looks,
+     * since whatever thread fills the heap is sure to get a processor between collections, and no other is.
+     */
+    private static void dropReserveIfNearlyFull(SoftReference<byte[]> current) {
+        sinceLastLook = new WeakReference<>(new Object());
+        long count = fullCollections.count();
+        if (count != fullCollectionsSeen) {
+            fullCollectionsSeen = count;
+            // The news may be stale, but then the suspects find room at once.
+            fullCollections
+                    .afterLast()
+                    .filter(heap -> heap.freeBytes() < reserveBytes())
+                    .ifPresent(_ -> current.clear());
         }
     }
 

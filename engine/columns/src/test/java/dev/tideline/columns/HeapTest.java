@@ -7,7 +7,9 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import javax.management.NotificationEmitter;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,8 +22,10 @@ class HeapTest {
     @CsvSource({
         "Serial, oneHugeArray, 0",
         "Serial, manySmallOnes, 3",
+        "Serial, manySmallOnesAlreadyCollected, 3",
         "Parallel, oneHugeArray, 0",
-        "Parallel, manySmallOnes, 3"
+        "Parallel, manySmallOnes, 3",
+        "Parallel, manySmallOnesAlreadyCollected, 3"
     })
     void aNodeSurvivesOnlyIfItsOtherThreadsHadRoom(String collector, String greed, int exitCode)
             throws IOException, InterruptedException {
@@ -30,7 +34,7 @@ class HeapTest {
 
     /** It exits with 0 only if the greedy work alone was stopped, and without a long run of full collections. */
     @ParameterizedTest
-    @CsvSource({"Serial, fastLeak", "Serial, slowLeak", "Parallel, fastLeak", "Parallel, slowLeak"})
+    @CsvSource({"Serial, fastLeak", "Serial, slowLeak", "Parallel, fastLeak", "Parallel, slowLeak", "Parallel, unwatchedSlowLeak"})
     void theGreedyWorkIsStoppedAndItsNeighbourIsNot(String collector, String greed)
             throws IOException, InterruptedException {
         assertThat(run(collector, greed)).isZero();
@@ -88,8 +92,13 @@ class HeapTest {
 
     public static void main(String[] arguments) throws InterruptedException {
         Heap.guard();
+        if (arguments[0].startsWith("unwatched")) {
+            // As on a busy machine, where the thread that hears of collections gets no processor.
+            ManagementFactory.getGarbageCollectorMXBeans().forEach(collector -> ((NotificationEmitter) collector)
+                    .addNotificationListener((_, _) -> new Semaphore(0).acquireUninterruptibly(), null, null));
+        }
         if (arguments[0].endsWith("Leak")) {
-            leakBesideANeighbour(arguments[0].equals("slowLeak") ? 30 : 0);
+            leakBesideANeighbour(arguments[0].equals("fastLeak") ? 0 : 30);
         }
         int bytes = arguments[0].equals("oneHugeArray") ? 1 << 30 : 1000;
         // The first error of a node's life loads classes, for which a full heap would have no room.
@@ -101,6 +110,10 @@ class HeapTest {
         } catch (OutOfMemoryError failure) {
             // As when a query's stack unwinds: what it held is garbage now, but has yet to be collected.
             kept = null;
+            if (arguments[0].endsWith("AlreadyCollected")) {
+                // As when another thread allocates first.
+                garbage = new byte[1 << 20];
+            }
             Heap.survive(failure);
         }
     }
