@@ -165,6 +165,11 @@ public final class MemoryBudget implements AutoCloseable {
         return pool.isTight();
     }
 
+    /** Whether half of the pool cannot be revoked, so that whoever can do without a reservation should. */
+    public boolean isMostlyReserved() {
+        return pool.isMostlyReserved();
+    }
+
     /** Whether the work that this budget was for has ended, so that whatever still runs may give up. */
     public boolean isClosed() {
         return closed || parent != null && parent.isClosed();

@@ -65,6 +65,10 @@ final class MemoryPool {
         return occupiedBytes > limitBytes / 2;
     }
 
+    synchronized boolean isMostlyReserved() {
+        return occupiedBytes - revocableBytes > limitBytes / 2;
+    }
+
     /** Grants together take at most half of the pool, which leaves the rest to work that needs none. */
     long grantable(long bytes) {
         return Math.clamp(bytes, 1, Math.max(1, limitBytes / 2));

@@ -51,9 +51,16 @@ final class OutputBuffer {
         return collector.rows();
     }
 
-    /** The limit is lower while the node is short of memory. */
     boolean isLarge(long mostBytes) {
-        return !parts.isEmpty() || memory.usedBytes() > (memory.isTight() ? mostBytes / 4 : mostBytes);
+        return !parts.isEmpty() || memory.usedBytes() > allowedBytes(mostBytes);
+    }
+
+    /** Each job has its own drafts, which cannot spill, and a wide union has hundreds of jobs. So the limit falls as the node fills. */
+    private long allowedBytes(long mostBytes) {
+        if (!memory.isTight()) {
+            return mostBytes;
+        }
+        return memory.isMostlyReserved() ? mostBytes / 64 : mostBytes / 4;
     }
 
     long startedAt() {
