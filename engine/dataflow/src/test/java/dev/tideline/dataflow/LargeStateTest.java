@@ -83,6 +83,16 @@ class LargeStateTest {
         assertThat(spilledBytes()).isGreaterThan(NODES * BUDGET);
     }
 
+    /** Each branch is a job, with drafts of its own on every node. */
+    @Test
+    void aGroupingOfAWideUnionFits() {
+        String union = IntStream.range(0, 60)
+                .mapToObj(branch -> "SELECT x + %d AS x FROM t WHERE x < 60000".formatted(branch * ROWS))
+                .collect(Collectors.joining(" UNION ALL "));
+        assertThat(answer("SELECT count(*), max(n) FROM (SELECT count(*) AS n FROM (%s) u GROUP BY x) g".formatted(union)))
+                .containsExactly(List.of(60 * 60_000L, 1L));
+    }
+
     @Test
     void aDistinctOutgrowsTheGatewayAndRepeatsNoRow() {
         assertThat(column(answer("SELECT DISTINCT y / 2 FROM t")).sorted().toArray())
