@@ -37,11 +37,23 @@ public final class Cancellation {
 
     /** Runs work that can be thrown away at any {@link #check}. */
     public static void run(Signal signal, Runnable work) {
-        ScopedValue.where(CURRENT, new Cancellation(signal)).run(work);
+        call(signal, () -> {
+            work.run();
+            return null;
+        });
     }
 
     public static <T, X extends Throwable> T call(Signal signal, ScopedValue.CallableOp<T, X> work) throws X {
-        return ScopedValue.where(CURRENT, new Cancellation(signal)).call(work);
+        try {
+            return ScopedValue.where(CURRENT, new Cancellation(signal)).call(work);
+        } catch (MatchException wrapper) {
+            throw unwrap(wrapper) instanceof SqlException reason ? reason : wrapper;
+        }
+    }
+
+    /** Some records {@link #check} in their accessors, and a record pattern wraps whatever an accessor throws. */
+    public static Throwable unwrap(Throwable failure) {
+        return failure instanceof MatchException && failure.getCause() != null ? failure.getCause() : failure;
     }
 
     /**

@@ -99,7 +99,7 @@ final class Execution {
     }
 
     void fail(Throwable failure) {
-        SqlState state = switch (failure) {
+        SqlState state = switch (Cancellation.unwrap(failure)) {
             case SqlException error -> error.state();
             case OutOfMemoryError _, StackOverflowError _ -> SqlState.RESOURCE_LIMIT;
             default -> SqlState.INTERNAL;

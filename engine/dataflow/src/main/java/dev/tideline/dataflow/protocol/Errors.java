@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -16,7 +17,7 @@ public final class Errors {
 
     /** @param query how the log should name it */
     public static SqlException forClient(String query, Throwable failure) {
-        if (failure instanceof SqlException known) {
+        if (Cancellation.unwrap(failure) instanceof SqlException known) {
             return known;
         }
         if (failure instanceof OutOfMemoryError outOfMemory) {
