@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Reads one segment, verifying all that it reads, and throws {@link SegmentUnavailableException} if it is
@@ -106,15 +107,17 @@ public final class SegmentReader {
     /** Fetches these columns for these rows, and keeps them for as long as this reader lives, even if the cache will not. */
     public SegmentReader holding(int fromRow, int toRow, List<Integer> columns) {
         Map<Integer, Chunk> fetched = new HashMap<>();
-        for (int stripe = fromRow / Chunk.MAX_ROWS; stripe < Math.ceilDiv(toRow, Chunk.MAX_ROWS); stripe++) {
-            for (int column : columns) {
-                if (column < columns()) {
-                    fetched.put(stripe * columns() + column, chunk(stripe, column));
-                }
-            }
-        }
+        places(fromRow, toRow, columns).forEach(place -> fetched.put(place, chunk(place / columns(), place % columns())));
         held = fetched;
         return this;
+    }
+
+    /** What {@link #holding} would read if nothing were cached. Only the directory is needed to tell. */
+    public long storedBytes(int fromRow, int toRow, List<Integer> columns) {
+        long[] offsets = shelf.directory.offsets();
+        return places(fromRow, toRow, columns)
+                .mapToLong(place -> offsets[place + 1] - offsets[place])
+                .sum();
     }
 
     public long heldBytes() {
@@ -154,6 +157,13 @@ public final class SegmentReader {
             }
         }
         return batches;
+    }
+
+    private IntStream places(int fromRow, int toRow, List<Integer> columns) {
+        return IntStream.range(fromRow / Chunk.MAX_ROWS, Math.ceilDiv(toRow, Chunk.MAX_ROWS))
+                .flatMap(stripe -> columns.stream()
+                        .filter(column -> column < columns())
+                        .mapToInt(column -> stripe * columns() + column));
     }
 
     private int columns() {

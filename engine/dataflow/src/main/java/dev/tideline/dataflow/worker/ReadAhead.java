@@ -19,6 +19,7 @@ import java.util.concurrent.Executor;
  */
 final class ReadAhead {
     private static final int MORSELS_PER_CORE = 3;
+    private static final int COPIES_WHILE_DECODING = 2;
 
     private final Executor readers;
     private final int cores;
@@ -58,6 +59,15 @@ final class ReadAhead {
         }
     }
 
+    /** For a job that has stopped. Its budget no longer counts what was read, so that must not wait in a queue with it. */
+    void forgetAll() {
+        List<SplitData.Morsel> morsels;
+        synchronized (this) {
+            morsels = List.copyOf(reads.keySet());
+        }
+        morsels.forEach(this::take);
+    }
+
     private synchronized CompletableFuture<?> startReads(Collection<Task> upcoming) {
         int most = budget.isTight() ? 1 : MORSELS_PER_CORE * cores;
         upcoming.stream()
@@ -75,9 +85,9 @@ final class ReadAhead {
         CompletableFuture<SegmentReader> read = new CompletableFuture<>();
         readers.execute(() -> {
             try {
-                if (!budget.isClosed() && !read.isDone()) {
-                    SegmentReader reader = segments.open(morsel.segment(), morsel.checksum())
-                            .holding(morsel.fromRow(), morsel.toRow(), columns);
+                // Each job reads ahead for itself, so many together could take the memory that their scans need.
+                if (!budget.isClosed() && !read.isDone() && !budget.isMostlyReserved()) {
+                    SegmentReader reader = load(morsel, columns);
                     budget.reserve(reader.heldBytes());
                     if (!read.complete(reader)) {
                         budget.reserve(-reader.heldBytes());
@@ -90,6 +100,15 @@ final class ReadAhead {
             }
         });
         return read;
+    }
+
+    /** Reserves first, since several threads read at once, and a chunk of long texts is tens of megabytes. */
+    private SegmentReader load(SplitData.Morsel morsel, List<Integer> wanted) {
+        SegmentReader reader = segments.open(morsel.segment(), morsel.checksum());
+        try (MemoryBudget decoding = budget.child()) {
+            decoding.reserve(COPIES_WHILE_DECODING * reader.storedBytes(morsel.fromRow(), morsel.toRow(), wanted));
+            return reader.holding(morsel.fromRow(), morsel.toRow(), wanted);
+        }
     }
 
     private SegmentReader take(SplitData.Morsel morsel) {

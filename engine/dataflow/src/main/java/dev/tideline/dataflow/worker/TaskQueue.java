@@ -152,6 +152,7 @@ final class TaskQueue {
     void stop() {
         stopped = true;
         fetches.stop();
+        readAhead.forgetAll();
         budget.close();
     }
 

@@ -90,6 +90,26 @@ class ReadAheadTest {
         assertThat(budget.usedBytes()).isZero();
     }
 
+    @Test
+    void nothingIsReadThatThereIsNoRoomFor() {
+        readAhead.neededDisk(List.of(0));
+        CompletableFuture<?> first = readAhead.prepare(tasks);
+        budget.reserve(budget.limitBytes() / 4 * 3);
+        reads.forEach(Runnable::run);
+        assertThat(first).isDone();
+        assertThat(budget.usedBytes()).isEqualTo(budget.limitBytes() / 4 * 3);
+    }
+
+    @Test
+    void aJobThatHasStoppedKeepsNothing() {
+        readAhead.neededDisk(List.of(0));
+        readAhead.prepare(tasks);
+        reads.forEach(Runnable::run);
+        readAhead.forgetAll();
+        assertThat(budget.usedBytes()).isZero();
+        assertThat(readAhead.open(morsel(0)).heldBytes()).isZero();
+    }
+
     private SplitData.Morsel morsel(int task) {
         return ((SplitData.Scan) tasks.get(task).work()).morsels().getFirst();
     }
