@@ -81,6 +81,16 @@ class LeavingTheGatewayTest {
         assertThat(client.tactics()).contains(Tactic.START_OVER);
     }
 
+    /** A worker's task would give nothing until it had made all its rows, and a wider product never gets that far. */
+    @Test
+    void aJoinOfAFewRowsThatStreamsToTheClientStays() {
+        Memory memory = new Memory(1 << 20, 1 << 20, 1 << 20, 400_000);
+        Trial trial = new Trial().table("t", 40, 10).on(new Sizes(20, 200, 1000, 100, 2000, 5000, 1000, 1 << 16, memory));
+        Client client = trial.run("SELECT a.x FROM t a, t b, t c WHERE a.x + b.x + c.x = 1");
+        assertThat(client.rows()).hasSize(3);
+        assertThat(client.tactics()).doesNotContain(Tactic.START_OVER, Tactic.BROADCAST);
+    }
+
     /** Returns the only column, having seen that some rows left before the query started over. */
     private static List<Long> afterStartingOver(String sql) {
         Memory memory = new Memory(1 << 20, 1 << 20, 1 << 20, 40_000);

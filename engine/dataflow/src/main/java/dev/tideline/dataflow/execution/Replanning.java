@@ -73,10 +73,16 @@ public final class Replanning {
             return out;
         }
         growing.put(node.id(), node);
-        return Sink.of(node.operation() instanceof Operation.Join ? watchFanOut(node, out) : out::accept, () -> {
+        return Sink.of(isThoughtToGiveLittle(node) ? watchFanOut(node, out) : out::accept, () -> {
             growing.remove(node.id());
             out.finish();
         });
+    }
+
+    private static boolean isThoughtToGiveLittle(PhysicalNode node) {
+        Plan step = node.origin().step().orElse(null);
+        return node.operation() instanceof Operation.Join
+                && node.origin().thoughtSmall().stream().anyMatch(small -> small == step);
     }
 
     /** A join that keeps little may still give far more rows than one thread should handle. */

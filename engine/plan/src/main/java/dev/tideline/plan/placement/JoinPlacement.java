@@ -72,10 +72,10 @@ final class JoinPlacement {
             // Once the left rows are all there, the right ones only pass through.
             return smallLeft && !hasKeys();
         }
-        // A few rows can make very many.
+        // A few rows can make very many. Workers share that out, but none of a task's rows can leave before it ends.
         return smallLeft
                 && !planner.large.contains(join)
-                && planner.estimates.rows(join) <= planner.capacity.mostBroadcastRows();
+                && (step.early() || planner.estimates.rows(join) <= planner.capacity.mostBroadcastRows());
     }
 
     private boolean hasSmallRight() {
@@ -133,7 +133,12 @@ final class JoinPlacement {
                         Method.ON_GATEWAY,
                         planner.nodes.gather(left, OutputForm.Rows.ALL, step.early()),
                         planner.nodes.gather(right, OutputForm.Rows.ALL, rightStreams))
-                .thinkingSmall(planner.recursions.readsFound(join) ? List.of() : join.inputs());
+                .thinkingSmall(planner.recursions.readsFound(join) ? List.of() : hopedSmall());
+    }
+
+    /** Rows that stream to the client pass through the gateway anyway, so there may be any number of them. */
+    private List<Plan> hopedSmall() {
+        return step.early() ? join.inputs() : List.of(join.left(), join.right(), join);
     }
 
     private PhysicalNode broadcast(PhysicalNode left, PhysicalNode right) {
