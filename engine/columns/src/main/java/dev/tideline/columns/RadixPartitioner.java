@@ -22,6 +22,8 @@ public record RadixPartitioner(char[] piles, int[] starts) {
     public Batch deal(List<Batch> batches) {
         List<Vector> columns = new ArrayList<>();
         for (int column = 0; column < batches.getFirst().columns().size(); column++) {
+            // A batch may have a thousand columns, and all are copied.
+            Cancellation.check();
             columns.add(column(Batches.column(batches, column)));
         }
         return new Batch(piles.length, columns);

@@ -21,6 +21,10 @@ final class ReadAhead {
     private static final int MORSELS_PER_CORE = 3;
     private static final int COPIES_WHILE_DECODING = 2;
 
+    /** These threads do not pause when the heap is full, so a larger morsel could use up the heap's reserve. Its scan reads it. */
+    private static final int LARGEST_SHARE = 32;
+
+
     private final Executor readers;
     private final int cores;
     private final SegmentSource segments;
@@ -105,8 +109,12 @@ final class ReadAhead {
     /** Reserves first, since several threads read at once, and a chunk of long texts is tens of megabytes. */
     private SegmentReader load(SplitData.Morsel morsel, List<Integer> wanted) {
         SegmentReader reader = segments.open(morsel.segment(), morsel.checksum());
+        long bytes = reader.storedBytes(morsel.fromRow(), morsel.toRow(), wanted);
+        if (bytes > budget.limitBytes() / LARGEST_SHARE) {
+            return reader;
+        }
         try (MemoryBudget decoding = budget.child()) {
-            decoding.reserve(COPIES_WHILE_DECODING * reader.storedBytes(morsel.fromRow(), morsel.toRow(), wanted));
+            decoding.reserve(COPIES_WHILE_DECODING * bytes);
             return reader.holding(morsel.fromRow(), morsel.toRow(), wanted);
         }
     }
