@@ -1,6 +1,6 @@
 # One query cannot stop the others
 
-2027-01-05
+2027-01-05. In part replaced by [What a busy machine showed](what-a-busy-machine-showed.md): the work itself now looks at what a collection left.
 
 An independent review took every node out of service with `c ~ '((a{1000}){1000}){1000}'`, and its timeout stopped no worker. It also saw a 640 MB node fall silent for two minutes
 under a heavy grouping, and fifteen idle cursors hold all of a gateway's memory for queries. Times below are from a machine that was busy with other work.

@@ -34,7 +34,13 @@ class HeapTest {
 
     /** It exits with 0 only if the greedy work alone was stopped, and without a long run of full collections. */
     @ParameterizedTest
-    @CsvSource({"Serial, fastLeak", "Serial, slowLeak", "Parallel, fastLeak", "Parallel, slowLeak", "Parallel, unwatchedSlowLeak"})
+    @CsvSource({
+        "Serial, fastLeak",
+        "Serial, slowLeak",
+        "Parallel, fastLeak",
+        "Parallel, slowLeak",
+        "Parallel, unwatchedSlowLeak"
+    })
     void theGreedyWorkIsStoppedAndItsNeighbourIsNot(String collector, String greed)
             throws IOException, InterruptedException {
         assertThat(run(collector, greed)).isZero();
@@ -94,8 +100,9 @@ class HeapTest {
         Heap.guard();
         if (arguments[0].startsWith("unwatched")) {
             // As on a busy machine, where the thread that hears of collections gets no processor.
-            ManagementFactory.getGarbageCollectorMXBeans().forEach(collector -> ((NotificationEmitter) collector)
-                    .addNotificationListener((_, _) -> new Semaphore(0).acquireUninterruptibly(), null, null));
+            ManagementFactory.getGarbageCollectorMXBeans()
+                    .forEach(collector -> ((NotificationEmitter) collector)
+                            .addNotificationListener((_, _) -> new Semaphore(0).acquireUninterruptibly(), null, null));
         }
         if (arguments[0].endsWith("Leak")) {
             leakBesideANeighbour(arguments[0].equals("fastLeak") ? 0 : 30);

@@ -89,7 +89,8 @@ class LargeStateTest {
         String union = IntStream.range(0, 60)
                 .mapToObj(branch -> "SELECT x + %d AS x FROM t WHERE x < 60000".formatted(branch * ROWS))
                 .collect(Collectors.joining(" UNION ALL "));
-        assertThat(answer("SELECT count(*), max(n) FROM (SELECT count(*) AS n FROM (%s) u GROUP BY x) g".formatted(union)))
+        assertThat(answer("SELECT count(*), max(n) FROM (SELECT count(*) AS n FROM (%s) u GROUP BY x) g"
+                        .formatted(union)))
                 .containsExactly(List.of(60 * 60_000L, 1L));
     }
 

@@ -85,7 +85,8 @@ class LeavingTheGatewayTest {
     @Test
     void aJoinOfAFewRowsThatStreamsToTheClientStays() {
         Memory memory = new Memory(1 << 20, 1 << 20, 1 << 20, 400_000);
-        Trial trial = new Trial().table("t", 40, 10).on(new Sizes(20, 200, 1000, 100, 2000, 5000, 1000, 1 << 16, memory));
+        Trial trial =
+                new Trial().table("t", 40, 10).on(new Sizes(20, 200, 1000, 100, 2000, 5000, 1000, 1 << 16, memory));
         Client client = trial.run("SELECT a.x FROM t a, t b, t c WHERE a.x + b.x + c.x = 1");
         assertThat(client.rows()).hasSize(3);
         assertThat(client.tactics()).doesNotContain(Tactic.START_OVER, Tactic.BROADCAST);

@@ -107,7 +107,8 @@ public final class SegmentReader {
     /** Fetches these columns for these rows, and keeps them for as long as this reader lives, even if the cache will not. */
     public SegmentReader holding(int fromRow, int toRow, List<Integer> columns) {
         Map<Integer, Chunk> fetched = new HashMap<>();
-        places(fromRow, toRow, columns).forEach(place -> fetched.put(place, chunk(place / columns(), place % columns())));
+        places(fromRow, toRow, columns)
+                .forEach(place -> fetched.put(place, chunk(place / columns(), place % columns())));
         held = fetched;
         return this;
     }

@@ -24,7 +24,6 @@ final class ReadAhead {
     /** These threads do not pause when the heap is full, so a larger morsel could use up the heap's reserve. Its scan reads it. */
     private static final int LARGEST_SHARE = 32;
 
-
     private final Executor readers;
     private final int cores;
     private final SegmentSource segments;

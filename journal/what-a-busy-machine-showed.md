@@ -1,0 +1,33 @@
+# What a busy machine showed
+
+2027-01-05
+
+The whole suite and the long tests of limits were run beside other work, at a load of 45 or more on 32 cores. Every failure was the system's.
+
+## Two races in judging a full heap
+**Was the heap full?** After an `OutOfMemoryError` a node looks at the free bytes, to tell one oversized array from a heap in which other threads may have failed too. If another thread allocates first, the failed
+work's garbage is collected, and the look finds 200 MB free. That happened in 4 runs of 30. Now the node also asks how full the heap was when the last full collection *began*. The price is a needless halt
+if a large array fails just as live data and soft references together come within 4 MB of the heap. The runtime's notifications would have told more, but they come late and can be lost to the same error.
+
+**Is it nearly full?** That was decided on the thread that hears of collections. One run of `HeapTest` failed after 4.2 s, and about 130 more did not, so the cause is an inference: between collections that follow each
+other closely, that thread gets little time. With it blocked, the old code fails in the same way. Now the work itself looks, when a weak reference tells it that there has been a collection.
+
+| full collections before a slow leak is stopped | before | now |
+|---|---|---|
+| 80 runs | 17 to 32 (39 in another batch) | 17 or 18 |
+| the listening thread blocked | 130 | 18 |
+
+## Small things that each job has
+A grouping over a union of 40 scans got 53200. Counting reservations by their callers showed 40 drafts of 6 MB, one for each job, none of which can spill. A draft is now finished at a 64th of its usual size once
+half of the pool cannot be revoked. Lowering the limit whenever the pool is tight was not tried: it would give small pieces to every query that spills.
+
+Reading ahead had the same fault. It read first and reserved afterwards, and a stopped job kept what it had read while it waited for a core: one heap dump had 95 MB of that. It now reserves first, forgets on a stop, and leaves
+very large morsels to their scans.
+
+## A cancel that became an internal error
+`Call.arguments()` checks for a cancel, and a record pattern wraps whatever an accessor throws in a `MatchException`. So a timeout during planning could be reported as an internal error. `Cancellation` now unwraps it.
+
+## A product that filled the disk
+Moving every join with a large result to the workers also moved a product of four small tables, of which a cursor wanted five rows. A task's rows leave only when it ends, so it wrote until the disk was full. A join of small inputs now stays
+on the gateway if its rows stream to the client. This is no cure: such a query still moves if a join's kept rows, or the rows that it has sent, outgrow the gateway. Starting the right input first did not prevent that in the simulation,
+and was dropped. The cure would be to cut a task whose output keeps growing.
