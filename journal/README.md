@@ -29,6 +29,8 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [A few rows joined to very many](a-few-rows-joined-to-many.md): outer joins that move nothing, and the last resort for joins without keys.
 - [Tree or shuffle](tree-or-shuffle.md): how many groups the gateway should merge itself.
 - [Shuffles in two hops](two-hop-shuffles.md): combiners in each district, so that no node talks to all the others.
+- [A shuffle of any size](a-shuffle-of-any-size.md): buckets follow the data, and a reducer cuts its input again on its own disk.
+- [Redo, or a second copy](redo-or-second-copy.md): judging a holder by what it delivers, and why its pieces are not pushed elsewhere.
 - [Naming work by catalog page](naming-work-by-page.md): the gateway neither makes nor sends a list of every morsel.
 - [Tuning the tree on a hundred machines](a-hundred-machines.md): relays that scan nothing, and what two hops are worth.
 - [Spread recursion](spread-recursion.md): over a large graph, the found rows go to the edges.

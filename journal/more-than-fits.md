@@ -1,5 +1,7 @@
 # More than fits
 
+*The shuffle described here was replaced: see [A shuffle of any size](a-shuffle-of-any-size.md).*
+
 *Since 2027-01-05 the operators spill too: see [A pool, and operators that spill](a-pool-and-operators-that-spill.md).*
 
 ## The problem

@@ -1,5 +1,7 @@
 # Shuffles that survive a slow node, and joins that do not wait
 
+*How a slow holder is found was replaced: see [Redo, or a second copy](redo-or-second-copy.md).*
+
 ## The problem
 Grouping by customer gives each node about as many groups as there are in all. Merging those on the gateway is serial work that grows with the
 cluster, so they must go to reducers. But then a slow node matters twice: it holds rows that every reducer needs, and it may be a reducer.
