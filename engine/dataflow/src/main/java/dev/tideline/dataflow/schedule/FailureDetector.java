@@ -26,7 +26,8 @@ public final class FailureDetector {
     /** A node that is merely starved of time still gets a turn this often. */
     private static final long STANDSTILL = 110 * MILLISECOND;
 
-    private static final long INTEREST = 5 * SECOND;
+    private static final long YOUNG_QUERY = 300 * MILLISECOND;
+private static final long INTEREST = 5 * SECOND;
 
     private static final class Opinion {
         boolean down;
@@ -48,7 +49,9 @@ public final class FailureDetector {
 
     private final Map<Integer, Long> unansweredSince = new HashMap<>();
 
-    public FailureDetector(Outbox post) {
+    private final UsualPause usualPause = new UsualPause();
+
+public FailureDetector(Outbox post) {
         this.host = post.host();
         this.post = post;
     }
@@ -71,6 +74,11 @@ public final class FailureDetector {
     /** Whether it has stopped altogether, as in a collector's pause, which says nothing about its speed afterwards. */
     boolean isStandingStill(int node) {
         return silence(node) > STANDSTILL;
+    }
+
+    /** A wait this long is no sign of trouble. In a young query it is zero: there, a redo is quicker than any pause. */
+    long excusedNanos(long queryAgeNanos) {
+        return queryAgeNanos < YOUNG_QUERY ? 0 : usualPause.nanos(host.nanos()) * 5 / 4;
     }
 
     /** Grows with every message from the node. */
@@ -148,6 +156,7 @@ public final class FailureDetector {
     public void answered(int node, Message.Pong pong) {
         latestPingAnswered.merge(node, pong.sentAt(), Math::max);
         unansweredSince.remove(node);
+ usualPause.note(node, host.nanos() - pong.sentAt(), host.nanos());
         Opinion opinion = opinions.get(node);
         if (opinion == null) {
             return;

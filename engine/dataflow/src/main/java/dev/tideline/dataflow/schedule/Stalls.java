@@ -97,7 +97,7 @@ public final class Stalls {
         Starvation before = starvations.getOrDefault(holder, new Starvation(0, now));
         long total = Math.max(0, before.nanos() - (now - before.at()) / TIME_PER_FORGIVEN) + nanos;
         starvations.put(holder, new Starvation(total, now));
-        if (hedging && total > patience) {
+        if (hedging && total > Math.max(patience, suspicion.excusedNanos(now) / 2)) {
             starvations.remove(holder);
             unserved(pieces(piece -> piece.node() == holder), false);
         }
@@ -123,7 +123,7 @@ public final class Stalls {
         }
         // Patience grows with the trouble, or a lossy network would have remade pieces remade without end.
         long now = client.queryAgeNanos();
-        long usual = HEDGE_AFTER + now / 8;
+        long usual = HEDGE_AFTER + Math.max(now / 8, suspicion.excusedNanos(now));
         long patience = hedging ? Math.min(usual + Math.max(0, now - firstSilenceAt), SECOND) : SECOND;
         suspicion.challenge(holder, patience, prompt -> {
             beingAsked.remove(holder);
