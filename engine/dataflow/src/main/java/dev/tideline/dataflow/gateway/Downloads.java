@@ -59,7 +59,7 @@ final class Downloads {
             return;
         }
         unfinished++;
-        download(piece, () -> {
+        download(piece, false, () -> {
             consumer.accept(sent(piece.splits(), List.of()), counted);
             if (--unfinished == 0) {
                 whenAllGiven.run();
@@ -80,8 +80,8 @@ final class Downloads {
         }
     }
 
-    private void download(TaskOutput piece, Runnable whenGiven) {
-        waiting.add(new Download(piece, whenGiven));
+    private void download(TaskOutput piece, boolean remade, Runnable whenGiven) {
+ waiting.add(new Download(piece, remade, whenGiven));
         startMore();
     }
 
@@ -99,13 +99,15 @@ final class Downloads {
     private final class Download implements Fetcher.Client, Stalls.Client {
         private final TaskOutput piece;
         private final Runnable whenGiven;
-        private Stalls stalls;
+        private final boolean remade;
+ private Stalls stalls;
         private TaskInput input;
         private Fetcher fetcher;
         private long givenRows;
         private int remadeToGive;
 
-        Download(TaskOutput piece, Runnable whenGiven) {
+        Download(TaskOutput piece, boolean remade, Runnable whenGiven) {
+ this.remade = remade;
             this.piece = piece;
             this.whenGiven = whenGiven;
         }
@@ -118,8 +120,14 @@ final class Downloads {
                     new Selection.All(),
                     shuffled().keys(),
                     1);
-            fetcher = new Fetcher(query.fetchRequests(), query.id(), input, this);
-            fetcher.need(shuffled().inputs());
+            fetcher = new Fetcher(query.fetchRequests(), query.id(), query.ageNanos(), input, this);
+            int holder = piece.held().node();
+// A piece that was made again on such a node had nowhere else to go.
+if (!remade && givenRows == 0 && (query.suspicion().isDown(holder) || query.failedHolders().nodes().contains(holder))) {
+  unserved(List.of(piece.held().id()), query.suspicion().isDown(holder));
+} else {
+  fetcher.need(shuffled().inputs());
+}
         }
 
         @Override
@@ -163,7 +171,8 @@ final class Downloads {
                                 .formatted(piece.held().node())));
                 return;
             }
-            remadeToGive = 1;
+            query.failedHolders().add(piece.held().node());
+ remadeToGive = 1;
             query.decide(() -> {
                 pass.redo(piece.splits(), piece.held().node(), lost, this::giveRemade, this::gaveRemade);
                 whenUnserved.accept(piece.held().node(), lost);
@@ -236,7 +245,7 @@ final class Downloads {
                 consumer.accept(part, Room.NO_INTS);
             } else {
                 remadeToGive++;
-                download(part, this::gaveRemade);
+                download(part, true, this::gaveRemade);
             }
         }
 

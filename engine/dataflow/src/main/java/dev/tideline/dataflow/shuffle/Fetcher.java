@@ -41,7 +41,8 @@ public final class Fetcher {
     static final long MOST_MESSAGE_BYTES = 1 << 20;
 
     private static final long FIRST_PATIENCE = 8 * MILLISECOND;
-    private static final long GIVE_UP = 3 * SECOND;
+    private static final long LEAST_GIVE_UP = 3 * SECOND;
+private static final long MOST_GIVE_UP = 30 * SECOND;
     private static final int FEW_HOLDERS = 2;
     private static final long ASK_AGAIN = 250 * MILLISECOND;
     private static final int LAGGING_TIMES_USUAL = 3;
@@ -66,7 +67,8 @@ public final class Fetcher {
     private final FetchRequests requests;
     private final Host host;
     private final QueryId query;
-    private final TaskInput input;
+    private final long giveUpNanos;
+ private final TaskInput input;
     private final Client client;
     private final Map<Key, Transfer> transfers = new LinkedHashMap<>();
     private final List<Request> open = new ArrayList<>();
@@ -82,10 +84,12 @@ public final class Fetcher {
     private boolean mustStartOver;
     private boolean over;
 
-    public Fetcher(FetchRequests requests, QueryId query, TaskInput input, Client client) {
+    /** Patience grows with the query, or a holder with a long queue would be given ever more to make again and serve. */
+public Fetcher(FetchRequests requests, QueryId query, long queryAgeNanos, TaskInput input, Client client) {
         this.requests = requests;
         this.host = requests.post().host();
         this.query = query;
+ this.giveUpNanos = Math.clamp(queryAgeNanos / 2, LEAST_GIVE_UP, MOST_GIVE_UP);
         this.input = input;
         this.client = client;
     }
@@ -272,10 +276,10 @@ public final class Fetcher {
                 .toList();
         if (storing
                 || outstanding.stream().allMatch(transfer -> transfer.location.beingRemade())
-                        && waited - lastArrivalAt > GIVE_UP) {
+                        && waited - lastArrivalAt > giveUpNanos) {
             lastArrivalAt = waited;
         }
-        if (waited - lastArrivalAt > GIVE_UP) {
+        if (waited - lastArrivalAt > giveUpNanos) {
             // If the holders are few, perhaps only the gateway can reach them.
             stop();
             if (holdersOf(outstanding) <= FEW_HOLDERS) {
@@ -298,7 +302,7 @@ public final class Fetcher {
         if (!over && delay >= ASK_AGAIN && waited - lastArrivalAt > ASK_AGAIN) {
             open.forEach(this::send);
         }
-        checkAfter(Math.min(waited, ASK_AGAIN));
+        checkAfter(Math.min(waited, ASK_AGAIN * giveUpNanos / LEAST_GIVE_UP));
     }
 
     /** Those whose holders have had time to answer. A long transfer that is making headway is not stalled. */

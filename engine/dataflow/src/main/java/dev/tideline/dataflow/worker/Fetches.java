@@ -99,7 +99,7 @@ final class Fetches {
 
         void start() {
             input = new TaskInput(post.host(), tasks.budget(), buckets.selection(), pieces.keys(), buckets.slices());
-            fetcher = new Fetcher(requests, job.query(), input, this);
+            fetcher = new Fetcher(requests, job.query(), tasks.shuffleStore().ageNanos(), input, this);
             fetching.add(this);
             locate();
         }
