@@ -49,3 +49,5 @@ Hindered, its ratios were 1.06 to 1.38 with a stopped node, 1.14 to 1.33 with on
 ## Still weak
 - The target is 1.35. Two of those eight real runs miss it, at 1.37 and 1.38, as did 6 of 180 simulated ones, at up to 1.42.
 - A large result has one holder, so there are no peers to judge it by. If that node is slow but answers pings, the gateway waits, unless the query has already found it out.
+- If a slow node has the last live copy of some data, its pieces can be made again on it without end (`SpillingOperatorsTest -Dseeds=1 -DfirstSeed=2732`). Refusing to
+  redo, for mere slowness, a piece that had come back to the same node cured that. It was not kept: with it `LittleMemoryTest`'s seed 61 never ended, and a large sort ran out of memory.

@@ -81,7 +81,7 @@ final class Downloads {
     }
 
     private void download(TaskOutput piece, boolean remade, Runnable whenGiven) {
- waiting.add(new Download(piece, remade, whenGiven));
+        waiting.add(new Download(piece, remade, whenGiven));
         startMore();
     }
 
@@ -100,14 +100,14 @@ final class Downloads {
         private final TaskOutput piece;
         private final Runnable whenGiven;
         private final boolean remade;
- private Stalls stalls;
+        private Stalls stalls;
         private TaskInput input;
         private Fetcher fetcher;
         private long givenRows;
         private int remadeToGive;
 
         Download(TaskOutput piece, boolean remade, Runnable whenGiven) {
- this.remade = remade;
+            this.remade = remade;
             this.piece = piece;
             this.whenGiven = whenGiven;
         }
@@ -122,12 +122,15 @@ final class Downloads {
                     1);
             fetcher = new Fetcher(query.fetchRequests(), query.id(), query.ageNanos(), input, this);
             int holder = piece.held().node();
-// A piece that was made again on such a node had nowhere else to go.
-if (!remade && givenRows == 0 && (query.suspicion().isDown(holder) || query.failedHolders().nodes().contains(holder))) {
-  unserved(List.of(piece.held().id()), query.suspicion().isDown(holder));
-} else {
-  fetcher.need(shuffled().inputs());
-}
+            // A piece that was made again on such a node had nowhere else to go.
+            if (!remade
+                    && givenRows == 0
+                    && (query.suspicion().isDown(holder)
+                            || query.failedHolders().nodes().contains(holder))) {
+                unserved(List.of(piece.held().id()), query.suspicion().isDown(holder));
+            } else {
+                fetcher.need(shuffled().inputs());
+            }
         }
 
         @Override
@@ -172,7 +175,7 @@ if (!remade && givenRows == 0 && (query.suspicion().isDown(holder) || query.fail
                 return;
             }
             query.failedHolders().add(piece.held().node());
- remadeToGive = 1;
+            remadeToGive = 1;
             query.decide(() -> {
                 pass.redo(piece.splits(), piece.held().node(), lost, this::giveRemade, this::gaveRemade);
                 whenUnserved.accept(piece.held().node(), lost);

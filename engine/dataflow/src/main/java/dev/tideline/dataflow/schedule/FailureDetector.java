@@ -27,7 +27,7 @@ public final class FailureDetector {
     private static final long STANDSTILL = 110 * MILLISECOND;
 
     private static final long YOUNG_QUERY = 300 * MILLISECOND;
-private static final long INTEREST = 5 * SECOND;
+    private static final long INTEREST = 5 * SECOND;
 
     private static final class Opinion {
         boolean down;
@@ -51,7 +51,7 @@ private static final long INTEREST = 5 * SECOND;
 
     private final UsualPause usualPause = new UsualPause();
 
-public FailureDetector(Outbox post) {
+    public FailureDetector(Outbox post) {
         this.host = post.host();
         this.post = post;
     }
@@ -156,7 +156,7 @@ public FailureDetector(Outbox post) {
     public void answered(int node, Message.Pong pong) {
         latestPingAnswered.merge(node, pong.sentAt(), Math::max);
         unansweredSince.remove(node);
- usualPause.note(node, host.nanos() - pong.sentAt(), host.nanos());
+        usualPause.note(node, host.nanos() - pong.sentAt(), host.nanos());
         Opinion opinion = opinions.get(node);
         if (opinion == null) {
             return;

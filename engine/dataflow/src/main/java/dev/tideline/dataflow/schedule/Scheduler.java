@@ -204,7 +204,9 @@ public final class Scheduler implements StageScheduler {
             NodeProgress replica = assignees.get(node);
             if (replica.straggling && replica.owed.get(split)) {
                 suspicion.overtaken(node);
-                long excused = suspicion.isStandingStill(node) ? LONG_PAUSE : Math.max(LEAST_FAILING_NANOS, suspicion.excusedNanos(client.queryAgeNanos()));
+                long excused = suspicion.isStandingStill(node)
+                        ? LONG_PAUSE
+                        : Math.max(LEAST_FAILING_NANOS, suspicion.excusedNanos(client.queryAgeNanos()));
                 if (clock.now() - replica.wasDueAt > excused + client.queryAgeNanos() / 24) {
                     client.failing(node);
                 }

@@ -1,10 +1,11 @@
 package dev.tideline.dataflow.schedule;
 
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+
 import java.util.Comparator;
 import java.util.HashMap;
-import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import java.util.Map;
-import static dev.tideline.dataflow.host.Durations.SECOND;
 
 /**
  * How long healthy nodes have lately stood still, as their collectors make them do. It takes two nodes to set it, so
@@ -22,12 +23,20 @@ final class UsualPause {
     /** A node has answered a ping after so long. */
     void note(int node, long nanos, long now) {
         if (nanos > LEAST && nanos < MOST) {
-            longest.merge(node, new Pause(nanos, now), (old, latest) -> nanos >= old.nanos() || now - old.endedAt() > MEMORY / 2 ? latest : old);
+            longest.merge(
+                    node,
+                    new Pause(nanos, now),
+                    (old, latest) -> nanos >= old.nanos() || now - old.endedAt() > MEMORY / 2 ? latest : old);
         }
     }
 
     long nanos(long now) {
         longest.values().removeIf(pause -> now - pause.endedAt() > MEMORY);
-        return longest.values().stream().map(Pause::nanos).sorted(Comparator.reverseOrder()).skip(1).findFirst().orElse(0L);
+        return longest.values().stream()
+                .map(Pause::nanos)
+                .sorted(Comparator.reverseOrder())
+                .skip(1)
+                .findFirst()
+                .orElse(0L);
     }
 }

@@ -42,7 +42,7 @@ public final class Fetcher {
 
     private static final long FIRST_PATIENCE = 8 * MILLISECOND;
     private static final long LEAST_GIVE_UP = 3 * SECOND;
-private static final long MOST_GIVE_UP = 30 * SECOND;
+    private static final long MOST_GIVE_UP = 30 * SECOND;
     private static final int FEW_HOLDERS = 2;
     private static final long ASK_AGAIN = 250 * MILLISECOND;
     private static final int LAGGING_TIMES_USUAL = 3;
@@ -68,7 +68,7 @@ private static final long MOST_GIVE_UP = 30 * SECOND;
     private final Host host;
     private final QueryId query;
     private final long giveUpNanos;
- private final TaskInput input;
+    private final TaskInput input;
     private final Client client;
     private final Map<Key, Transfer> transfers = new LinkedHashMap<>();
     private final List<Request> open = new ArrayList<>();
@@ -85,11 +85,11 @@ private static final long MOST_GIVE_UP = 30 * SECOND;
     private boolean over;
 
     /** Patience grows with the query, or a holder with a long queue would be given ever more to make again and serve. */
-public Fetcher(FetchRequests requests, QueryId query, long queryAgeNanos, TaskInput input, Client client) {
+    public Fetcher(FetchRequests requests, QueryId query, long queryAgeNanos, TaskInput input, Client client) {
         this.requests = requests;
         this.host = requests.post().host();
         this.query = query;
- this.giveUpNanos = Math.clamp(queryAgeNanos / 2, LEAST_GIVE_UP, MOST_GIVE_UP);
+        this.giveUpNanos = Math.clamp(queryAgeNanos / 2, LEAST_GIVE_UP, MOST_GIVE_UP);
         this.input = input;
         this.client = client;
     }

@@ -40,7 +40,7 @@ public final class ShuffleStore {
     private final Outbox post;
     private final Host host;
     private final long startedAt;
- private final RunStore runs;
+    private final RunStore runs;
     private final Map<Long, List<Run>> pieces = new ConcurrentHashMap<>();
     private final Set<Long> beingAnswered = ConcurrentHashMap.newKeySet();
 
@@ -48,7 +48,7 @@ public final class ShuffleStore {
     public ShuffleStore(Outbox post, MemoryBudget budget) {
         this.post = post;
         this.host = post.host();
- this.startedAt = host.nanos();
+        this.startedAt = host.nanos();
         this.runs = new RunStore(host, budget, host.sizes().memory().mostShelvedBytes());
     }
 
@@ -64,11 +64,11 @@ public final class ShuffleStore {
     }
 
     /** For how long the query has had work on this node. */
-public long ageNanos() {
- return host.nanos() - startedAt;
-}
+    public long ageNanos() {
+        return host.nanos() - startedAt;
+    }
 
-/** For the runs of an attempt that failed. */
+    /** For the runs of an attempt that failed. */
     public void discard(List<Run> unwanted) {
         unwanted.forEach(runs::drop);
     }
