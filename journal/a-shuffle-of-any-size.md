@@ -27,13 +27,13 @@ Bytes written and read, as multiples of the input.
 | `ShuffleSizeTest`, reducers of 1 MB | 12 | 1.00 | 1.15 |
 | 64 KB | 32 | 1.98 | 2.07 |
 | 4 KB down to 22 bytes | 32 | 2.00 | 2.09 |
-| eight real nodes, 20 million groups, runs of 2 MB and reducers of 1,500 bytes, which mimics 10 TB | 256 | 2.2 | 2.2 |
+| eight real nodes, 20 million groups, runs of 2 MB and reducers of 1,500 bytes, which mimics 10 TB | about 256 | 2.2 | 2.2 |
 
 The real figures are from `/proc/PID/io`, against the bytes that nodes sent, in three runs. A page is never cut below 2 KB, so at the smallest sizes slices are larger
 than was asked: at most 131,072 of them in the real run, not 330,000. With real sizes that floor is never reached.
 
 One node of four cores, on a machine of its own, kept them 91 to 98% busy over three shuffled queries. Eight cores were tried only on a shared machine, where 78 to 90% of the
-threads had work. Fetching one input ahead for each core, not one for the node, raised that from 72 to 85%.
+threads had work. Fetching one input ahead for each core, not one for the node, raised that from a range of 72 to 85%.
 
 ## A large result
 A piece that is made again has the same rows in another order. So the gateway cannot pass rows on as it fetches them: had the holder died halfway, it could not tell which
