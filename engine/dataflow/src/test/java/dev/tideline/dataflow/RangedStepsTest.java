@@ -88,6 +88,11 @@ class RangedStepsTest {
         assertThat(failures.stream().limit(10)).isEmpty();
     }
 
+    @Test
+    void aResultThatIsDamagedOnTheGatewayAndLostOnItsWorkerIsMadeAgain() {
+        play(1995);
+    }
+
     private static void play(long seed) {
         SplittableRandom random = new SplittableRandom(~seed);
         Memory memory = new Memory(

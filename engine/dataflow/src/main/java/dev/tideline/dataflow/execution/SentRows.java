@@ -102,7 +102,7 @@ public final class SentRows {
         return new SqlException(
                 SqlState.UNREACHABLE,
                 "This node's disk lost rows that the query had put there, and it could not start over without repeating "
-                        + "rows, as happens beneath a LIMIT with no ORDER BY. Run the query again, on another node if you can.");
+                        + "rows, as happens with many unsorted rows or beneath a LIMIT with no ORDER BY. Run the query again, on another node if you can.");
     }
 
     private static long digest(Batch rows) {

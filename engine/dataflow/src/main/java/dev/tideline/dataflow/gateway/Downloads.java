@@ -2,8 +2,6 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.dataflow.protocol.Job;
@@ -159,19 +157,12 @@ final class Downloads {
                 return;
             }
             stop();
-            if (givenRows > 0 && pass.isInTurn()) {
-                // Sorted rows come out the same again, so the query can start over and skip those that have left.
+            if (givenRows > 0) {
+                // Made again, its rows could come in another order. Only starting over can tell which have left.
                 query.later(() -> {
                     throw new SpillLostException(
                             new IOException("a part of the result is damaged, and its other copy lost"));
                 });
-                return;
-            }
-            if (givenRows > 0) {
-                query.fail(new SqlException(
-                        SqlState.UNREACHABLE,
-                        "A large part of the result was damaged on the gateway's disk, and its other copy, on node %d, is lost. Rows already delivered are correct, but the result is incomplete. Run the query again."
-                                .formatted(piece.held().node())));
                 return;
             }
             query.failedHolders().add(piece.held().node());

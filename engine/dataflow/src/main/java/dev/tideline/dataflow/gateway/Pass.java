@@ -133,10 +133,6 @@ public final class Pass {
         return rollCall;
     }
 
-    boolean isInTurn() {
-        return job.output().route() instanceof OutputSpec.Route.InTurn;
-    }
-
     Query query() {
         return query;
     }
@@ -190,7 +186,9 @@ public final class Pass {
                 : chooseSplits.get();
         shuffledBytes = holdings().mapToLong(holding -> holding.held().bytes()).sum();
         BiConsumer<TaskOutput, int[]> given = (piece, counted) -> pieces.accept(this, piece, counted);
-        OrderedGather inTurn = isInTurn() ? new OrderedGather(query, this, splits.size(), given) : null;
+        OrderedGather inTurn = job.output().route() instanceof OutputSpec.Route.InTurn
+                ? new OrderedGather(query, this, splits.size(), given)
+                : null;
         downloads = new Downloads(query, this, given, (_, _) -> {});
         BiConsumer<TaskOutput, int[]> onPiece = (piece, counted) -> {
             meter.accepted(piece.readings());
