@@ -62,3 +62,6 @@ Each node computed for 0.7 to 1.1 s in the first. After the second, a filter on 
 
 `./tideline bench large gateway,steps --only stored --scale 0.1 --repeats 1` was right in all ten runs: healthy, with tasks failing, with a slow node and with one killed. The gateway received 39 of 178 MB
 and 23 of 136 MB. Healthy times did not differ clearly from the gateway's own at 0.05 (about a second for both), so at these sizes only the bytes show a gain.
+
+Two drills with workers writing had no violation: `--seconds 0 --seed 15 --faults CRASH,PAUSE,SLOW,EMPTY_DISK,BLACKOUT,AMBUSH,RESTART_ALL`, and `--seed 16` with
+`OLD_DISK,STOP,FLURRY,FLIPPED_BYTES,LOSE_TWO`. None has yet drained a node under such writes.
