@@ -4,8 +4,6 @@ import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.dataflow.host.Memory;
-import dev.tideline.dataflow.simulation.SimulatedDisk;
-import dev.tideline.dataflow.simulation.SimulatedNode;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -101,12 +99,7 @@ class RangedStepsTest {
                 random.nextBoolean() ? 1500 : 20_000,
                 new int[] {300, 3000, 1 << 20}[random.nextInt(3)]);
         Scenario scenario = new Scenario(seed, random.nextInt(3) == 0 ? memory.spillingPast(500) : memory, QUERIES);
-        List<SimulatedNode> nodes = scenario.cluster().nodes();
-        for (int faults = random.nextInt(4); faults > 0; faults--) {
-            SimulatedDisk disk = nodes.get(random.nextInt(nodes.size())).spills();
-            scenario.cluster()
-                    .after(random.nextLong(100 * MILLISECOND), random.nextInt(4) == 0 ? disk::fill : disk::damage);
-        }
+        scenario.planDiskFaults(random, 100 * MILLISECOND);
         scenario.play();
     }
 }

@@ -15,6 +15,7 @@ import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.SimulatedCluster;
 import dev.tideline.dataflow.simulation.SimulatedCluster.Network;
+import dev.tideline.dataflow.simulation.SimulatedDisk;
 import dev.tideline.dataflow.simulation.SimulatedNode;
 import dev.tideline.plan.certificate.Certificate;
 import java.time.Duration;
@@ -120,6 +121,14 @@ final class Scenario {
                 .as("spill files left, seed %d", seed)
                 .allMatch(node -> node.spills().isEmpty());
         return cluster.trace();
+    }
+
+    /** Up to three disks fill, or are damaged, within the given time. The caller's generator decides, and not this scenario's. */
+    void planDiskFaults(SplittableRandom dice, long withinNanos) {
+        for (int faults = dice.nextInt(4); faults > 0; faults--) {
+            SimulatedDisk disk = cluster.node(dice.nextInt(nodeCount)).spills();
+            cluster.after(dice.nextLong(withinNanos), dice.nextInt(4) == 0 ? disk::fill : disk::damage);
+        }
     }
 
     SimulatedCluster cluster() {

@@ -4,7 +4,6 @@ import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.dataflow.host.Memory;
-import dev.tideline.dataflow.simulation.SimulatedDisk;
 import dev.tideline.dataflow.simulation.SimulatedNode;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -50,11 +49,7 @@ class SpillingOperatorsTest {
         Memory memory = Memory.USUAL.spillingPast(64L << random.nextInt(7));
         Scenario scenario = new Scenario(seed, memory, random.nextInt(3) == 0 ? Workload.AWKWARD : Workload.all());
         List<SimulatedNode> nodes = scenario.cluster().nodes();
-        for (int faults = random.nextInt(4); faults > 0; faults--) {
-            SimulatedDisk disk = nodes.get(random.nextInt(nodes.size())).spills();
-            scenario.cluster()
-                    .after(random.nextLong(60 * MILLISECOND), random.nextInt(4) == 0 ? disk::fill : disk::damage);
-        }
+        scenario.planDiskFaults(random, 60 * MILLISECOND);
         long trace = scenario.play();
         if (nodes.stream().anyMatch(node -> node.spills().writtenBytes() > 0)) {
             seedsThatSpilled.incrementAndGet();
