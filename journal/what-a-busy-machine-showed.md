@@ -9,7 +9,7 @@ The whole suite and the long tests of limits were run beside other work, at a lo
 work's garbage is collected, and the look finds 200 MB free. That happened in 4 runs of 30. Now the node also asks how full the heap was when the last full collection *began*. The price is a needless halt
 if a large array fails just as live data and soft references together come within 4 MB of the heap. The runtime's notifications would have told more, but they come late and can be lost to the same error.
 
-**Is it nearly full?** That was decided on the thread that hears of collections. One run of `HeapTest` failed after 4.2 s, and about 130 more did not, so the cause is an inference: between collections that follow each
+**Is it nearly full?** That was decided on the thread that hears of collections. One run of `HeapTest` failed after 4.2 s, and about 140 more did not, so the cause is an inference: between collections that follow each
 other closely, that thread gets little time. With it blocked, the old code fails in the same way. Now the work itself looks, when a weak reference tells it that there has been a collection.
 
 | full collections before a slow leak is stopped | before | now |
@@ -31,3 +31,8 @@ very large morsels to their scans.
 Moving every join with a large result to the workers also moved a product of four small tables, of which a cursor wanted five rows. A task's rows leave only when it ends, so it wrote until the disk was full. A join of small inputs now stays
 on the gateway if its rows stream to the client. This is no cure: such a query still moves if a join's kept rows, or the rows that it has sent, outgrow the gateway. Starting the right input first did not prevent that in the simulation,
 and was dropped. The cure would be to cut a task whose output keeps growing.
+
+## Still failing
+In the long `NoQueryKillsANodeTest.oneAtATimeAndThenAllAtOnce`, twenty greedy clients on five nodes of 512 MB still halt a node. In the two runs since these changes, the allocation that failed was for a chunk of long texts.
+Such a chunk is about 12 MB, is read and then copied, and is charged to no budget, while the heap's reserve is about 20 MB. A check between reading and decoding did not help, and was not kept. Chunks bounded in bytes, or
+a scan that reserves before it reads, are the next things to try.
