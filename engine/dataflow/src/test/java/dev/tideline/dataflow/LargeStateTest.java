@@ -162,9 +162,10 @@ class LargeStateTest {
                 .containsExactly(List.of(ROWS, ROWS - 1));
     }
 
-    @Test
-    void aSortSpills() {
-        sizes = SORTS_STAY;
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSortSpills(boolean onTheGateway) {
+        sizes = onTheGateway ? SORTS_STAY : SIZES;
         List<List<Object>> rows = answer("SELECT x, hot FROM t ORDER BY hot DESC, x OFFSET 10");
         long[] expected = LongStream.concat(
                         LongStream.iterate(ROWS - 1, x -> x > 0, x -> x - 2),
@@ -227,10 +228,11 @@ class LargeStateTest {
                 .isGreaterThanOrEqualTo(damages);
     }
 
-    @Test
-    void aSortByRangesWaitsForASlowClientAndOutlivesAWorker() {
+    @ParameterizedTest
+    @ValueSource(ints = {100, 300})
+    void aSortByRangesWaitsForASlowClientAndOutlivesAWorker(int readEveryMillis) {
         Client client =
-                start("SELECT x, hot FROM t ORDER BY hot", segment -> replicas(segment, NODES), 300 * MILLISECOND);
+                start("SELECT x, hot FROM t ORDER BY hot", segment -> replicas(segment, NODES), readEveryMillis * MILLISECOND);
         cluster.runUntil(() -> !client.rows().isEmpty(), 60 * SECOND);
         cluster.runUntil(() -> false, 2 * SECOND);
         assertThat(client.rows().size()).isLessThan((int) ROWS / 10);
