@@ -231,8 +231,10 @@ class LargeStateTest {
     @ParameterizedTest
     @ValueSource(ints = {100, 300})
     void aSortByRangesWaitsForASlowClientAndOutlivesAWorker(int readEveryMillis) {
-        Client client =
-                start("SELECT x, hot FROM t ORDER BY hot", segment -> replicas(segment, NODES), readEveryMillis * MILLISECOND);
+        Client client = start(
+                "SELECT x, hot FROM t ORDER BY hot",
+                segment -> replicas(segment, NODES),
+                readEveryMillis * MILLISECOND);
         cluster.runUntil(() -> !client.rows().isEmpty(), 60 * SECOND);
         cluster.runUntil(() -> false, 2 * SECOND);
         assertThat(client.rows().size()).isLessThan((int) ROWS / 10);
