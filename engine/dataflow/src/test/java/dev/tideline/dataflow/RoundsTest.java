@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Recursions that outgrow the gateway, and go on with their rows held by the workers. More seeds: {@code -DroundsSeeds=N}. */
 class RoundsTest {
     private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
-    private static final long SEEDS = Long.getLong("roundsSeeds", 6);
+    private static final long SEEDS = Long.getLong("roundsSeeds", 12);
     private static final Graph GRAPH = new Graph();
     private static final int HELD_BACK = 7;
 
@@ -114,7 +114,7 @@ class RoundsTest {
     void shortestPathsSurviveFaults() {
         String sql = SHORTEST.formatted("USING KEY (origin, n, min(total))") + "SELECT origin, n, total FROM r";
         String everyPath = SHORTEST.formatted("") + "SELECT origin, n, min(total) FROM r GROUP BY origin, n";
-        LongStream.range(FIRST_SEED, FIRST_SEED + 2 * SEEDS).parallel().forEach(seed -> play(seed, sql, everyPath));
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> play(seed, sql, everyPath));
     }
 
     /** Most pairs end at one vertex. A join may share a hot key among reducers, but the grouping above this one needs it whole. */
@@ -125,7 +125,7 @@ class RoundsTest {
                   SELECT src * 1000 + dst, src FROM edges WHERE src < 999
                   UNION SELECT origin, CASE WHEN cost < 2 THEN dst ELSE 9999 END FROM r JOIN edges ON src = n)
                 SELECT n, count(*), max(y) FROM r JOIN (VALUES (1), (2)) v(y) ON y < origin GROUP BY n ORDER BY 2""";
-        LongStream.range(FIRST_SEED, FIRST_SEED + 2 * SEEDS).parallel().forEach(seed -> play(seed, sql, sql));
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> play(seed, sql, sql));
     }
 
     /** These seeds once ended in a storm of messages, with 330 rounds that each read all the earlier ones. */

@@ -18,7 +18,9 @@ import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,14 +41,25 @@ class WorkersWriteTest {
 
     @Test
     void everyRowIsStoredOnceWhateverFails() {
-        // As in LittleMemoryTest, not on 200 nodes: there each fetch would bring six bytes.
+        // Every 50th seed has 200 nodes. With little memory, those are in the long test.
+        play(SEEDS, seed -> seed % 3 == 0 && seed % 50 != 0);
+    }
+
+    /** Seeds 300 and 900 still fail: they exceed the simulator's cap on messages. */
+    @Test
+    @Tag("long")
+    void alsoOn200NodesWithLittleMemory() {
+        play(2 * SEEDS, seed -> seed % 3 == 0);
+    }
+
+    private static void play(long seeds, LongPredicate hasLittleMemory) {
         Memory little = new Memory(2_000, 500, 1_000, 4_000).spillingPast(2_000);
-        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+        LongStream.range(FIRST_SEED, FIRST_SEED + seeds)
                 .parallel()
                 .filter(seed -> seed % 200 != 0)
-                .forEach(seed -> assertThatCode(new Scenario(
-                                        seed, seed % 3 == 0 && seed % 50 != 0 ? little : Memory.USUAL, Workload.all())
-                                .storing()::play)
+                .forEach(seed -> assertThatCode(
+                                new Scenario(seed, hasLittleMemory.test(seed) ? little : Memory.USUAL, Workload.all())
+                                        .storing()::play)
                         .as("seed %d", seed)
                         .doesNotThrowAnyException());
     }
