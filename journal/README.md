@@ -103,3 +103,4 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [The third independent review](third-independent-review.md): minus zero, one inserted row that displaced three rules, and a full heap that looked roomy.
 - [Reviewing how data is kept](reviewing-how-data-is-kept.md): load ids, drains, lost receipts, and the drill on 48 nodes.
 - [Attacking restarts and transactions](attacking-restarts-and-transactions.md): an upgrade that lost writes, and one bit that stopped a cluster.
+- [Auditing the new stages](auditing-the-new-stages.md): ties, recursions and writes under power loss, and tests that had been loosened.
