@@ -51,7 +51,7 @@ On those smallest nodes a quarter of the time went to full collections, and a fu
 - That a gateway step's memory shows its size. One that has spilled looks small, so spilling now counts as outgrowing the gateway.
 - That spilling operators would end 53200 for size. The sweep in `CrowdTest` found rows that the gateway keeps for workers, which cannot spill. Their steps now fall back to the gateway.
 
-## Still open
-With every held piece on disk, 3 of 3,000 seeds of `SpillingOperatorsTest` (1154, 1430 and 2732) end in a storm of fetches. None gave a wrong row. A slow holder seems to be
+## A storm of fetches
+With every held piece on disk, 3 of 3,000 seeds of `SpillingOperatorsTest` (1154, 1430 and 2732) ended in a storm of fetches. None gave a wrong row. A slow holder seemed to be
 answering only readers that have given up. Dropping the requests that had not been repeated for a second, with at most three reads for each core, cured two of them,
-but brought storms to 2 of 600 seeds of `LittleMemoryTest`, which had none. It was not kept.
+but brought storms to 2 of 600 seeds of `LittleMemoryTest`, which had none. It was not kept. All three pass now: see [when there is nowhere else](redo-or-second-copy.md#when-there-is-nowhere-else).

@@ -46,8 +46,18 @@ answers, and a gateway learns how long two or more nodes have lately paused (`Us
 The same join then took 3,657 ms healthy, with 27 to 153 hedges. Alternating with hedging off, it was 0 to 22% slower over five warm pairs, so false alarms still cost something.
 Hindered, its ratios were 1.06 to 1.38 with a stopped node, 1.14 to 1.33 with one that shared its core with 19 busy loops, and 1.08 in the one run with a killed node.
 
+## When there is nowhere else
+Seed 2732 of `SpillingOperatorsTest` ended in a storm of messages after 148 simulated seconds. One disk and one node were lost, and the third replica was 20x slow. It starved the
+reducers, so its pieces were made again, on the only node that could: itself. The new pieces had new names, so readers dropped their requests and asked again at the back of a queue
+that still held the old ones. That queue reached about 900 tasks, and the node starved the reducers again.
+
+- Refusing for good to redo, for mere slowness, a piece that had come back to the same node cured that seed. But `LittleMemoryTest`'s seed 61 never ended, and a large sort ran out of memory.
+- **Kept:** such a piece is not redone for slowness until the query is twice as old. So the tries are few, and no refusal is final. A piece that is lost is still redone at once,
+  and the gateway's own fetches are left as they were.
+
+The seed now ends, with under 8,000 messages where it had passed 100,000, and is a test of its own. Seeds 1 to 6,000 pass.
+
 ## Still weak
 - The target is 1.35. Two of those eight real runs miss it, at 1.37 and 1.38, as did 6 of 180 simulated ones, at up to 1.42.
 - A large result has one holder, so there are no peers to judge it by. If that node is slow but answers pings, the gateway waits, unless the query has already found it out.
-- If a slow node has the last live copy of some data, its pieces can be made again on it without end (`SpillingOperatorsTest -Dseeds=1 -DfirstSeed=2732`). Refusing to
-  redo, for mere slowness, a piece that had come back to the same node cured that. It was not kept: with it `LittleMemoryTest`'s seed 61 never ended, and a large sort ran out of memory.
+- A slow node with the last copy of some data still makes its pieces again a few times in vain. And one that leaves a reducer with nothing for half the query's age (3 to 30 s) is still taken to have lost them.

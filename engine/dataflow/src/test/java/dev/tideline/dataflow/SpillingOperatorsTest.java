@@ -37,6 +37,12 @@ class SpillingOperatorsTest {
         assertThat(seedsThatSpilled.get()).isGreaterThanOrEqualTo(SEEDS / 2);
     }
 
+    /** A disk and a node are lost, and the third replica is slow. Its pieces were once made again on it without end. */
+    @Test
+    void aSlowNodeWithTheLastCopyIsLeftToServeItsPieces() {
+        play(2732);
+    }
+
     @Test
     void aSeedReplaysExactly() {
         for (long seed = 1; seed < 10; seed++) {

@@ -22,6 +22,9 @@ final class MapOutput {
     private final List<Runnable> waitingForRemake = new ArrayList<>();
     private List<MapOutput> remade;
 
+    /** The age of the query until which its holder's slowness is put up with. */
+    private long toleratedUntil;
+
     private MapOutput(Pass pass, TaskOutput piece) {
         this.pass = pass;
         this.piece = piece;
@@ -71,6 +74,14 @@ final class MapOutput {
         return remade == null && !waitingForRemake.isEmpty();
     }
 
+    /**
+     * Whether these rows were lately made again and came back to the same node, as they must if it has the last copy of
+     * their input. Doing that once more would only lengthen its queue, and send every reader to the back of it.
+     */
+    boolean hasNowhereElseToGo() {
+        return waitingForRemake.isEmpty() && pass.query().ageNanos() < toleratedUntil;
+    }
+
     /** Returns whether this is news to the caller, who is known by {@code whenDone}. */
     boolean remake(boolean lost, Runnable whenDone) {
         if (waitingForRemake.contains(whenDone)) {
@@ -82,9 +93,17 @@ final class MapOutput {
             pass.redo(
                     piece.splits(), held().node(), lost, part -> of(pass, part).ifPresent(parts::add), () -> {
                         remade = joined(parts);
+                        remade.forEach(this::backOffIfSameHolder);
                         waitingForRemake.forEach(Runnable::run);
                     });
         }
         return true;
+    }
+
+    /** Not for good, since another replica may return. Waiting until the query is twice as old keeps the tries few. */
+    private void backOffIfSameHolder(MapOutput part) {
+        if (part.held().node() == held().node()) {
+            part.toleratedUntil = 2 * pass.query().ageNanos();
+        }
     }
 }

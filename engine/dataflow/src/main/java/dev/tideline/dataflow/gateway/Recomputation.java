@@ -60,7 +60,9 @@ final class Recomputation {
             if (!holding.isBeingRemade()) {
                 query.failedHolders().add(holding.held().node());
             }
-            remake(holding, lost);
+            if (lost || !holding.hasNowhereElseToGo()) {
+                remake(holding, lost);
+            }
         });
     }
 
@@ -97,6 +99,7 @@ final class Recomputation {
                 .collect(Collectors.toSet());
         return holdings.get()
                 .filter(holding -> doomed.contains(holding.held().id()))
+                .filter(holding -> isLost(holding) || !holding.hasNowhereElseToGo())
                 .toList();
     }
 
