@@ -75,13 +75,31 @@ public final class Heap {
 
     /** For work that may have been left half done. The cluster copes better with a dead node than a confused one. */
     public static void haltIfOutOfMemory(Throwable failure) {
-        if (reserve != null && failure instanceof OutOfMemoryError) {
+        if (isGuarded() && failure instanceof OutOfMemoryError) {
             try {
                 failure.printStackTrace();
             } finally {
                 RUNTIME.halt(OUT_OF_MEMORY_EXIT);
             }
         }
+    }
+
+    static boolean isGuarded() {
+        return reserve != null;
+    }
+
+    /** Garbage counts as used. A reserve that has been dropped is not room: it is for the node's other threads. */
+    static boolean hasRoomBesideReserve(long bytes) {
+        return freeBytes() - survivorBytes - (isShort() ? reserveBytes() : 0) >= bytes;
+    }
+
+    static void shrinkCache(long bytes) {
+        cache.accept(bytes);
+    }
+
+    /** Pauses all work at its next check, until there is room or the greediest has given up. */
+    static void raiseAlarm() {
+        reserve.clear();
     }
 
     static boolean isShort() {
@@ -121,7 +139,7 @@ public final class Heap {
     private static void shrinkCacheIfCrowded(FullCollections.Occupancy heap) {
         long excess = heap.usedBytes() - (long) (FULLEST_OLD * heap.oldBytes());
         if (excess > 0) {
-            cache.accept(excess);
+            shrinkCache(excess);
         }
     }
 

@@ -100,8 +100,12 @@ record Directory(int rows, List<Type.Layout> layouts, long[] offsets, long[] che
         return Math.min(Chunk.MAX_ROWS, rows - stripe * Chunk.MAX_ROWS);
     }
 
+    long storedBytes(int chunk) {
+        return offsets[chunk + 1] - offsets[chunk];
+    }
+
     byte[] readBytes(Content content, int chunk) throws IOException {
-        return verified(content.read(offsets[chunk], offsets[chunk + 1] - offsets[chunk]), checksums[chunk]);
+        return verified(content.read(offsets[chunk], storedBytes(chunk)), checksums[chunk]);
     }
 
     Chunk readChunk(Content content, int chunk) throws IOException {

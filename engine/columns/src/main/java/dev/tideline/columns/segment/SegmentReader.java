@@ -2,6 +2,7 @@ package dev.tideline.columns.segment;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.DiskWatch;
+import dev.tideline.columns.Headroom;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
@@ -23,6 +24,9 @@ import java.util.stream.IntStream;
  * damaged or missing. It holds nothing open, and is cheap to open again. Thread-safe.
  */
 public final class SegmentReader {
+    /** A chunk's stored bytes are alive until it has been made from them. */
+    public static final int COPIES_WHILE_DECODING = 2;
+
     private final Content content;
     private final ChunkCache cache;
     private final ChunkCache.Shelf shelf;
@@ -115,9 +119,8 @@ public final class SegmentReader {
 
     /** What {@link #holding} would read if nothing were cached. Only the directory is needed to tell. */
     public long storedBytes(int fromRow, int toRow, List<Integer> columns) {
-        long[] offsets = shelf.directory.offsets();
         return places(fromRow, toRow, columns)
-                .mapToLong(place -> offsets[place + 1] - offsets[place])
+                .mapToLong(shelf.directory::storedBytes)
                 .sum();
     }
 
@@ -185,7 +188,9 @@ public final class SegmentReader {
 
     private Chunk load(int index) {
         try {
-            return shelf.directory.readChunk(content, index);
+            return Headroom.call(
+                    COPIES_WHILE_DECODING * shelf.directory.storedBytes(index),
+                    () -> shelf.directory.readChunk(content, index));
         } catch (IOException | MalformedException failure) {
             throw unavailable(failure);
         }

@@ -19,7 +19,6 @@ import java.util.concurrent.Executor;
  */
 final class ReadAhead {
     private static final int MORSELS_PER_CORE = 3;
-    private static final int COPIES_WHILE_DECODING = 2;
 
     /** These threads do not pause when the heap is full, so a larger morsel could use up the heap's reserve. Its scan reads it. */
     private static final int LARGEST_SHARE = 32;
@@ -113,7 +112,7 @@ final class ReadAhead {
             return reader;
         }
         try (MemoryBudget decoding = budget.child()) {
-            decoding.reserve(COPIES_WHILE_DECODING * bytes);
+            decoding.reserve(SegmentReader.COPIES_WHILE_DECODING * bytes);
             return reader.holding(morsel.fromRow(), morsel.toRow(), wanted);
         }
     }

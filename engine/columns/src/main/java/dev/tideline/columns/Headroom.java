@@ -1,0 +1,90 @@
+package dev.tideline.columns;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Makes a step that allocates megabytes at once wait until the heap has room for it. The {@link Heap}'s reserve covers
+ * only what threads allocate between two checks, and a few such steps together would use it up before any could pause.
+ */
+public final class Headroom {
+    private static final long LARGE_BYTES = 1 << 20;
+    private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    /** Until then others may finish and let go, whereas the alarm pauses them and ends a query. */
+    private static final int COLLECTIONS_BEFORE_ALARM = 5;
+
+    /** For steps under way, whose arrays the heap may not show yet. */
+    private static final AtomicLong CLAIMED = new AtomicLong();
+
+    /** One waiter at a time collects garbage. */
+    private static final ReentrantLock TURN = new ReentrantLock();
+
+    private Headroom() {}
+
+    /** Runs a step that allocates about so many bytes, or throws 53200 if no room can be made. */
+    public static <T, X extends Throwable> T call(long bytes, ScopedValue.CallableOp<T, X> step) throws X {
+        if (bytes < LARGE_BYTES || !Heap.isGuarded()) {
+            return step.call();
+        }
+        claim(bytes);
+        try {
+            return step.call();
+        } finally {
+            CLAIMED.addAndGet(-bytes);
+        }
+    }
+
+    private static void claim(long bytes) {
+        while (!tryClaim(bytes)) {
+            if (TURN.tryLock()) {
+                try {
+                    makeRoomAndClaim(bytes);
+                    return;
+                } finally {
+                    TURN.unlock();
+                }
+            }
+            pause(LOOK_NANOS);
+        }
+    }
+
+    private static void makeRoomAndClaim(long bytes) {
+        for (int collections = 1; ; collections++) {
+            while (CLAIMED.get() > 0) {
+                pause(LOOK_NANOS);
+                if (tryClaim(bytes)) {
+                    return;
+                }
+            }
+            System.gc();
+            if (tryClaim(bytes)) {
+                return;
+            }
+            if (collections > COLLECTIONS_BEFORE_ALARM) {
+                throw Heap.shortage();
+            }
+            Heap.shrinkCache(bytes);
+            if (collections == COLLECTIONS_BEFORE_ALARM) {
+                Heap.raiseAlarm();
+            }
+            pause(RETRY_NANOS);
+        }
+    }
+
+    private static boolean tryClaim(long bytes) {
+        if (Heap.hasRoomBesideReserve(CLAIMED.addAndGet(bytes))) {
+            return true;
+        }
+        CLAIMED.addAndGet(-bytes);
+        return false;
+    }
+
+    private static void pause(long nanos) {
+        LockSupport.parkNanos(nanos);
+        Cancellation.check();
+    }
+}
