@@ -1,14 +1,24 @@
 package dev.tideline.columns;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.columns.segment.EncodedSegment;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.SegmentWriter;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.management.NotificationEmitter;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +54,20 @@ class HeapTest {
     void theGreedyWorkIsStoppedAndItsNeighbourIsNot(String collector, String greed)
             throws IOException, InterruptedException {
         assertThat(run(collector, greed)).isZero();
+    }
+
+    /** It exits with 0 only if every scan got its chunk, though the heap has room for few of them at once. */
+    @ParameterizedTest
+    @CsvSource({"Serial", "Parallel"})
+    void scansOfLargeChunksWaitForRoom(String collector) throws IOException, InterruptedException {
+        assertThat(run(collector, "manyScans")).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Serial", "Parallel"})
+    void aChunkForWhichNoRoomComesIsRefusedAndCanBeReadLater(String collector)
+            throws IOException, InterruptedException {
+        assertThat(run(collector, "scanWithoutRoom")).isZero();
     }
 
     private static int run(String collector, String greed) throws IOException, InterruptedException {
@@ -96,18 +120,71 @@ class HeapTest {
         System.exit(!neighbour.join(Duration.ofMillis(100)) && fullCollections < 80 ? 0 : 1);
     }
 
+    /** One chunk of 12 MB. */
+    private static EncodedSegment longTexts() {
+        List<Type> types = List.of(Type.TEXT);
+        List<List<String>> rows = IntStream.range(0, 12_000)
+                .mapToObj(row -> List.of("%1000d".formatted(row)))
+                .toList();
+        return SegmentWriter.encode(types, List.of(Batch.ofRows(types, rows)));
+    }
+
+    private static void scan(EncodedSegment segment) {
+        Cancellation.run(() -> {}, () -> SegmentReader.of(segment.bytes(), segment.checksum()).chunk(0, 0));
+    }
+
+    private static void fillUntilFree(long megabytes) {
+        System.gc();
+        for (long left = Runtime.getRuntime().freeMemory() - (megabytes << 20); left > 0; left -= 100_000) {
+            kept = new Object[] {kept, new byte[100_000]};
+        }
+    }
+
+    private static void scanAllAtOnce() {
+        EncodedSegment segment = longTexts();
+        fillUntilFree(70);
+        Phaser start = new Phaser(16);
+        Runnable scanner = () -> {
+            start.arriveAndAwaitAdvance();
+            scan(segment);
+        };
+        Executor threads = task -> Thread.ofPlatform().daemon().start(task);
+        Stream.generate(() -> CompletableFuture.runAsync(scanner, threads))
+                .limit(start.getRegisteredParties())
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    private static void scanWithoutRoom() {
+        EncodedSegment segment = longTexts();
+        fillUntilFree(20);
+        // Work that cannot be paused is refused too.
+        assertThatThrownBy(SegmentReader.of(segment.bytes(), segment.checksum())::readAll)
+                .isInstanceOf(SqlException.class);
+        kept = null;
+        scan(segment);
+    }
+
     public static void main(String[] arguments) throws InterruptedException {
         Heap.guard();
-        if (arguments[0].startsWith("unwatched")) {
+        switch (arguments[0]) {
+            case "manyScans" -> scanAllAtOnce();
+            case "scanWithoutRoom" -> scanWithoutRoom();
+            default -> beGreedy(arguments[0]);
+        }
+    }
+
+    private static void beGreedy(String greed) throws InterruptedException {
+        if (greed.startsWith("unwatched")) {
             // As on a busy machine, where the thread that hears of collections gets no processor.
             ManagementFactory.getGarbageCollectorMXBeans()
                     .forEach(collector -> ((NotificationEmitter) collector)
                             .addNotificationListener((_, _) -> new Semaphore(0).acquireUninterruptibly(), null, null));
         }
-        if (arguments[0].endsWith("Leak")) {
-            leakBesideANeighbour(arguments[0].equals("fastLeak") ? 0 : 30);
+        if (greed.endsWith("Leak")) {
+            leakBesideANeighbour(greed.equals("fastLeak") ? 0 : 30);
         }
-        int bytes = arguments[0].equals("oneHugeArray") ? 1 << 30 : 1000;
+        int bytes = greed.equals("oneHugeArray") ? 1 << 30 : 1000;
         // The first error of a node's life loads classes, for which a full heap would have no room.
         Heap.survive(new OutOfMemoryError());
         try {
@@ -117,7 +194,7 @@ class HeapTest {
         } catch (OutOfMemoryError failure) {
             // As when a query's stack unwinds: what it held is garbage now, but has yet to be collected.
             kept = null;
-            if (arguments[0].endsWith("AlreadyCollected")) {
+            if (greed.endsWith("AlreadyCollected")) {
                 // As when another thread allocates first.
                 garbage = new byte[1 << 20];
             }
