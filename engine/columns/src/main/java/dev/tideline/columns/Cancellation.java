@@ -76,6 +76,10 @@ public final class Cancellation {
         }
     }
 
+    static boolean isStoppable() {
+        return CURRENT.isBound();
+    }
+
     private void throwIfStopped() {
         signal.throwIfCancelled();
         // It is remembered, because some callers swallow errors and carry on.

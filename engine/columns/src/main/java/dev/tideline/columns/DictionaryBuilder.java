@@ -89,7 +89,7 @@ public final class DictionaryBuilder {
     void makeRoom(int entries, int length) {
         int end = Math.addExact(offsets[size], length);
         if (end > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(end, bytes.length * 2));
+            bytes = Headroom.copyOf(bytes, Math.max(end, bytes.length * 2));
         }
         if (size + entries >= offsets.length) {
             offsets = Arrays.copyOf(offsets, Math.max(size + entries, 2 * size) + 1);

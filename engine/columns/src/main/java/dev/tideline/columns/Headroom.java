@@ -1,5 +1,6 @@
 package dev.tideline.columns;
 
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -36,6 +37,16 @@ public final class Headroom {
         } finally {
             CLAIMED.addAndGet(-bytes);
         }
+    }
+
+    /**
+     * As {@link Arrays#copyOf}, for a buffer that a query can make large. Work that cannot be stopped, such as the
+     * control thread's, can neither wait nor be refused, and takes its chance.
+     */
+    public static byte[] copyOf(byte[] bytes, int length) {
+        return length >= LARGE_BYTES && Cancellation.isStoppable()
+                ? call(length, () -> Arrays.copyOf(bytes, length))
+                : Arrays.copyOf(bytes, length);
     }
 
     private static void claim(long bytes) {

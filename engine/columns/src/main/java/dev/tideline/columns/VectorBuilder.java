@@ -103,7 +103,7 @@ public final class VectorBuilder {
         makeRoom();
         int end = Math.addExact(offsets[size], length);
         if (end > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(end, bytes.length * 2));
+            bytes = Headroom.copyOf(bytes, Math.max(end, bytes.length * 2));
         }
         System.arraycopy(source, from, bytes, offsets[size], length);
         offsets[++size] = end;

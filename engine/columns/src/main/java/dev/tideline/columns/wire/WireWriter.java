@@ -1,6 +1,7 @@
 package dev.tideline.columns.wire;
 
 import dev.tideline.columns.Dictionary;
+import dev.tideline.columns.Headroom;
 import dev.tideline.columns.LittleEndian;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -19,7 +20,7 @@ public final class WireWriter {
     }
 
     public byte[] toBytes() {
-        return Arrays.copyOf(bytes, size);
+        return Headroom.copyOf(bytes, size);
     }
 
     public void writeByte(int value) {
@@ -167,7 +168,7 @@ public final class WireWriter {
     private void makeRoom(long more) {
         if (size + more > bytes.length) {
             long doubled = Math.min(2L * bytes.length, Integer.MAX_VALUE - 8);
-            bytes = Arrays.copyOf(bytes, Math.toIntExact(Math.max(size + more, doubled)));
+            bytes = Headroom.copyOf(bytes, Math.toIntExact(Math.max(size + more, doubled)));
         }
     }
 }
