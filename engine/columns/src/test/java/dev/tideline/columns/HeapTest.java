@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.wire.WireWriter;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -68,6 +69,13 @@ class HeapTest {
     void aChunkForWhichNoRoomComesIsRefusedAndCanBeReadLater(String collector)
             throws IOException, InterruptedException {
         assertThat(run(collector, "scanWithoutRoom")).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Serial", "Parallel"})
+    void aBufferThatKeepsDoublingIsRefusedBeforeAnAllocationFails(String collector)
+            throws IOException, InterruptedException {
+        assertThat(run(collector, "endlessBuffer")).isZero();
     }
 
     private static int run(String collector, String greed) throws IOException, InterruptedException {
@@ -165,11 +173,22 @@ class HeapTest {
         scan(segment);
     }
 
+    private static void writeEndlessly() {
+        WireWriter out = new WireWriter();
+        assertThatThrownBy(() -> Cancellation.run(() -> {}, () -> {
+                    while (true) {
+                        out.writeFixed(0);
+                    }
+                }))
+                .isInstanceOf(SqlException.class);
+    }
+
     public static void main(String[] arguments) throws InterruptedException {
         Heap.guard();
         switch (arguments[0]) {
             case "manyScans" -> scanAllAtOnce();
             case "scanWithoutRoom" -> scanWithoutRoom();
+            case "endlessBuffer" -> writeEndlessly();
             default -> beGreedy(arguments[0]);
         }
     }
