@@ -87,7 +87,7 @@ public final class Headroom {
     }
 
     private static boolean tryClaim(long bytes) {
-        if (Heap.hasRoomBesideReserve(CLAIMED.addAndGet(bytes))) {
+        if (Heap.hasRoomBesideReserve(bytes, CLAIMED.getAndAdd(bytes))) {
             return true;
         }
         CLAIMED.addAndGet(-bytes);

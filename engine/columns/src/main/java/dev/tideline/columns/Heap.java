@@ -40,14 +40,14 @@ public final class Heap {
     /** The runtime counts a survivor space as free, though nothing can be allocated there. */
     private static volatile long survivorBytes;
 
+    private static volatile long edenBytes;
+
     private Heap() {}
 
     /** For a node's process, once. */
     public static void guard() {
-        survivorBytes = ManagementFactory.getMemoryPoolMXBeans().stream()
-                .filter(pool -> pool.getName().contains("Survivor"))
-                .mapToLong(pool -> pool.getUsage().getCommitted())
-                .sum();
+        survivorBytes = poolBytes("Survivor");
+        edenBytes = poolBytes("Eden");
         threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         fullCollections = new FullCollections();
         fullCollections.watch(() -> fullCollections.afterLast().ifPresent(Heap::shrinkCacheIfCrowded));
@@ -89,8 +89,10 @@ public final class Heap {
     }
 
     /** Garbage counts as used. A reserve that has been dropped is not room: it is for the node's other threads. */
-    static boolean hasRoomBesideReserve(long bytes) {
-        return freeBytes() - survivorBytes - (isShort() ? reserveBytes() : 0) >= bytes;
+    static boolean hasRoomBesideReserve(long bytes, long promisedBytes) {
+        // An array cannot span generations.
+        long unusableBytes = survivorBytes + (bytes > edenBytes ? edenBytes : 0) + (isShort() ? reserveBytes() : 0);
+        return freeBytes() - unusableBytes - promisedBytes >= bytes;
     }
 
     static void shrinkCache(long bytes) {
@@ -178,6 +180,13 @@ public final class Heap {
 
     private static void setReserveAside() {
         reserve = new SoftReference<>(new byte[reserveBytes()]);
+    }
+
+    private static long poolBytes(String name) {
+        return ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getName().contains(name))
+                .mapToLong(pool -> pool.getUsage().getCommitted())
+                .sum();
     }
 
     private static int reserveBytes() {
