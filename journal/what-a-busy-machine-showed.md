@@ -32,7 +32,18 @@ Moving every join with a large result to the workers also moved a product of fou
 on the gateway if its rows stream to the client. This is no cure: such a query still moves if a join's kept rows, or the rows that it has sent, outgrow the gateway. Starting the right input first did not prevent that in the simulation,
 and was dropped. The cure would be to cut a task whose output keeps growing.
 
-## Still failing
-In the long `NoQueryKillsANodeTest.oneAtATimeAndThenAllAtOnce`, twenty greedy clients on five nodes of 512 MB still halt a node. In the two runs since these changes, the allocation that failed was for a chunk of long texts.
-Such a chunk is about 12 MB, is read and then copied, and is charged to no budget, while the heap's reserve is about 20 MB. A check between reading and decoding did not help, and was not kept. Chunks bounded in bytes, or
-a scan that reserves before it reads, are the next things to try.
+## Large allocations wait for room
+In the long `NoQueryKillsANodeTest.oneAtATimeAndThenAllAtOnce`, twenty greedy clients on five nodes of 512 MB still halted a node. In two runs the allocation that failed was for a chunk of long texts.
+Such a chunk is about 12 MB, is read and then copied, and is charged to no budget, while the heap's reserve is about 20 MB. A check between reading and decoding did not help, and was not kept.
+
+The reserve covers what threads allocate between two checks, and a node of one core can have 17 compute threads. So a step that allocates a megabyte or more now first claims that much of the free heap, beside the reserve
+(`Headroom`). If there is none, it waits for steps under way, collects garbage and shrinks the cache. After five collections it raises the usual alarm, so that the greediest query is ended, and if a sixth finds no room it gets 53200 itself.
+
+The guess that chunks were all of it was wrong: with only them waiting, a node still halted. Heap dumps of the first `OutOfMemoryError` on four nodes then showed none in a scan. Three were in a `WireWriter` that doubled while unread
+rows were spilled, and one in a `VectorBuilder`. Those and `DictionaryBuilder` now claim room as they grow, but only in work that can be stopped. A second mistake was caught by `HeapTest`: 128 MB were free, but in two generations, and an
+array cannot span them. So eden does not count for a claim that is larger than it.
+
+Not tried: chunks bounded in bytes, which would change the stored format and do nothing for buffers; and halting less readily, since the reason to halt, that another thread may have failed unseen, still holds.
+The price is that a step which would have fitted only by using the reserve is now refused.
+
+**What remains.** Other arrays claim nothing: those of numbers, copies of one batch, messages from clients and other nodes, and the scrubber's reads. If they use up the reserve before their threads can pause, the node still halts.
