@@ -40,7 +40,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [A pool, and operators that spill](a-pool-and-operators-that-spill.md): grants, revocation, being crowded out, and a window over a partition on disk.
 - [No query kills a node](no-query-kills-a-node.md): four that did, and a reserve for the rest.
 - [One query cannot stop the others](one-query-cannot-stop-the-others.md): cancelling anywhere, blame for a full heap, a collector that thrashes, and idle cursors.
-- [What a busy machine showed](what-a-busy-machine-showed.md): two races in judging a full heap, what each job of a wide union keeps, and a product that filled the disk.
+- [What a busy machine showed](what-a-busy-machine-showed.md): two races in judging a full heap, what each job of a wide union keeps, a product that filled the disk, and why large allocations wait for room.
 - [Failing disks under queries](failing-disks-under-queries.md): resuming a sort, leaving a hung read behind, and sending fewer messages.
 - [One-core nodes](one-core-nodes.md): keeping scans, the network thread and the collector out of each other's way.
 

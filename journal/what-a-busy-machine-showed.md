@@ -46,4 +46,5 @@ array cannot span them. So eden does not count for a claim that is larger than i
 Not tried: chunks bounded in bytes, which would change the stored format and do nothing for buffers; and halting less readily, since the reason to halt, that another thread may have failed unseen, still holds.
 The price is that a step which would have fitted only by using the reserve is now refused.
 
-**What remains.** Other arrays claim nothing: those of numbers, copies of one batch, messages from clients and other nodes, and the scrubber's reads. If they use up the reserve before their threads can pause, the node still halts.
+**What remains.** The long test has passed once since, at a load of 30 to 80, which does not show that it always will. In that run one node twice had no room for a message from another, and lived on.
+Other arrays claim nothing: those of numbers, copies of one batch, messages from clients and other nodes, and the scrubber's reads. If they use up the reserve before their threads can pause, the node still halts.

@@ -138,7 +138,9 @@ class HeapTest {
     }
 
     private static void scan(EncodedSegment segment) {
-        Cancellation.run(() -> {}, () -> SegmentReader.of(segment.bytes(), segment.checksum()).chunk(0, 0));
+        Cancellation.run(
+                () -> {},
+                () -> SegmentReader.of(segment.bytes(), segment.checksum()).chunk(0, 0));
     }
 
     private static void fillUntilFree(long megabytes) {
