@@ -26,6 +26,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Taking over, or duplicating](taking-over-or-duplicating.md): duplicating does most of the good; both are kept.
 - [Shuffles and late rows](shuffles-and-late-rows.md): workers hold and reducers fetch, and a join makes another pass rather than wait.
 - [A physical plan that is data](a-plan-that-is-data.md): distributions, rows that leave the gateway again, and one way to start over.
+- [The field's own names](the-fields-own-names.md): grouping the modules, and what a mechanical rename missed.
 - [A few rows joined to very many](a-few-rows-joined-to-many.md): outer joins that move nothing, and the last resort for joins without keys.
 - [Tree or shuffle](tree-or-shuffle.md): how many groups the gateway should merge itself.
 - [Shuffles in two hops](two-hop-shuffles.md): combiners in each district, so that no node talks to all the others.

@@ -45,7 +45,7 @@ class WorkersWriteTest {
         play(SEEDS, seed -> seed % 3 == 0 && seed % 50 != 0);
     }
 
-    /** Seeds 300 and 900 still fail: they exceed the simulator's cap on messages. */
+    /** Seed 900 still fails: it exceeds the simulator's cap on messages. */
     @Test
     @Tag("long")
     void alsoOn200NodesWithLittleMemory() {

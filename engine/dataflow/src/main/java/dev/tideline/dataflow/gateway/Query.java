@@ -221,7 +221,8 @@ public final class Query {
 
     /** In the whole cluster, if its nodes are like this one. */
     int cores() {
-        return nodeCount() * host().cores();
+        // A node warms up before it knows of any members.
+        return Math.max(1, nodeCount()) * host().cores();
     }
 
     Job.Policy policy() {
