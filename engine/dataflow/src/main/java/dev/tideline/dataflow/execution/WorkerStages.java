@@ -72,13 +72,8 @@ final class WorkerStages {
                         query,
                         analysis.receiving(pipeline.fragment(), each),
                         analysis.receiving(pipeline.fragment(), whenMerged.orElse(_ -> {}))));
-        if (how.form() instanceof OutputForm.Rows && pipelines.size() > Turns.AT_ONCE) {
-            Turns turns = new Turns(query);
-            for (int index = 0; index < stages.size(); index++) {
-                if (pipelines.get(index).scanSplits().size() > query.nodeCount()) {
-                    stages.get(index).takeTurns(turns);
-                }
-            }
+        if (how.form() instanceof OutputForm.Rows) {
+            Turns.ifWide(query, stages);
         }
         return stages;
     }
@@ -230,7 +225,11 @@ final class WorkerStages {
                 && before.to().equals(how.to())) {
             shuffle.keptInPlace();
         }
-        stages(pipelines, output, seal.isPresent(), _ -> shuffle);
+        List<Stage> stages = stages(pipelines, output, seal.isPresent(), _ -> shuffle);
+        // A seal closes only as all its scans advance.
+        if (seal.isEmpty()) {
+            Turns.ifWide(query, stages);
+        }
         if (reader != null && reader.operation() instanceof Operation.Window && !how.eager()) {
             shuffle.watch(new HotKeyWatch(query, () -> replanning.foundHotKey(reader)));
         }

@@ -140,6 +140,7 @@ public final class RangedExchange {
                 new OutputSpec(new OutputForm.Sample(size), new OutputSpec.Route.Send(enough != Plan.Sort.ALL));
         pipelines.forEach(
                 pipeline -> stages.add(new Stage(query, pipeline, output, new Delivery(query, sink, _ -> {}))));
+        Turns.ifWide(query, stages);
     }
 
     /** A sample is kept in memory, on every core. */
@@ -191,6 +192,7 @@ public final class RangedExchange {
             stages.add(
                     new Stage(query, new Pipeline(marking, pipeline.scanSplits(), inputs), shuffle.output(), shuffle));
         }
+        Turns.ifWide(query, stages);
     }
 
     private Side surveyed(Operation survey, Function<List<Batch>, List<SplitData.Ranges>> cut) {

@@ -51,8 +51,11 @@ public final class Stage {
         query.add(this);
     }
 
-    /** Call while wiring. */
-    public void takeTurns(Turns shared) {
+    int scanSplitCount() {
+        return pipeline.scanSplits().size();
+    }
+
+    void takeTurns(Turns shared) {
         turns = shared;
     }
 

@@ -3,13 +3,15 @@ package dev.tideline.dataflow.gateway;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import java.util.ArrayDeque;
+import java.util.List;
 
 /**
  * Lets the branches of a wide union send their rows a few at a time. Every node may send so much for each job before
- * it is asked for more, so many jobs at once would swamp the gateway. Lives on the control thread.
+ * it is asked for more, so many jobs at once would swamp the gateway. Likewise before a shuffle, where each job keeps
+ * a draft of its output on every core. Lives on the control thread.
  */
 public final class Turns {
-    public static final int AT_ONCE = 2;
+    private static final int AT_ONCE = 2;
 
     private static final long STANDSTILL = 400 * MILLISECOND;
     private static final long WATCH_INTERVAL = 50 * MILLISECOND;
@@ -21,8 +23,18 @@ public final class Turns {
     private boolean watching;
     private long quietNanos;
 
-    public Turns(Query query) {
+    private Turns(Query query) {
         this.query = query;
+    }
+
+    /** Has the branches of a union take turns, if they are many. Small ones need not wait. Call while wiring. */
+    public static void ifWide(Query query, List<Stage> branches) {
+        if (branches.size() > AT_ONCE) {
+            Turns turns = new Turns(query);
+            branches.stream()
+                    .filter(stage -> stage.scanSplitCount() > query.nodeCount())
+                    .forEach(stage -> stage.takeTurns(turns));
+        }
     }
 
     void take(Runnable start) {
