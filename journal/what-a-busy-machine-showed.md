@@ -48,3 +48,19 @@ The price is that a step which would have fitted only by using the reserve is no
 
 **What remains.** The long test has passed once since, at a load of 30 to 80, which does not show that it always will. In that run one node twice had no room for a message from another, and lived on.
 Other arrays claim nothing: those of numbers, copies of one batch, messages from clients and other nodes, and the scrubber's reads. If they use up the reserve before their threads can pause, the node still halts.
+
+## Many jobs of one query, and what is still open
+The long `SizeAndSkewTest` then got 53200 for a grouping and a sort over a union of ten scans, and by hand, with six cores on each 512 MB node, the same grouping halted four
+nodes of five. Every branch is a job, and every job keeps a draft of its output on each core. Branches already took turns on their way to the gateway. Now they do before
+a shuffle too (`Turns`), and both cases pass.
+
+That mends the example, not the class. **A node can still halt on a full heap.** Ten large groupings side by side are not branches of one exchange, so they all run at once:
+
+```sql
+CREATE TABLE numbers PARTITION BY HASH (x) PARTITIONS 32 AS SELECT x::bigint AS x FROM generate_series(0, 20999999) x;
+-- Ten of these, with x + 1 up to x + 10 as the key, joined by UNION ALL:
+SELECT sum(s) FROM (SELECT max(x % 1000) + max((x + 1) % 1000) + ... + max((x + 6) % 1000) AS s FROM numbers GROUP BY x + 1) g
+```
+
+On `./tideline up --memory 512m --cores 6`, three runs all got 53200, and one node had halted by the end. Our guess is that a grouping's arrays of numbers grow first and are charged
+afterwards, so enough threads together use up the heap's reserve. The likely cure is for every task that builds a draft to get a grant first, which would bound how many run at once.
