@@ -1,5 +1,6 @@
 package dev.tideline.cli;
 
+import com.ongres.scram.common.exception.ScramInterruptedException;
 import dev.tideline.cli.client.StreamingClient;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -67,8 +68,8 @@ final class Vigil {
                     }
                 }
             }
-        } catch (InterruptedException _) {
-            // The work is over.
+        } catch (InterruptedException | ScramInterruptedException _) {
+            // The work is over. An interrupt may also come in the middle of a login.
         }
     }
 }
