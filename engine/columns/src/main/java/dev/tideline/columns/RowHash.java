@@ -35,6 +35,11 @@ public final class RowHash {
         return (int) Math.unsignedMultiplyHigh(mix(hash), partitions);
     }
 
+    /** Where a key lies within its partition, for {@link KeyRange}. These are the bits that {@link #partition} all but ignores. */
+    public static long position(long hash) {
+        return mix(hash) & KeyRange.POSITIONS - 1;
+    }
+
     public static long ofBytes(byte[] bytes, int from, int to) {
         long hash = to - from;
         int at = from;

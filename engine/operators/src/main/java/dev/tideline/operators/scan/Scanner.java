@@ -1,6 +1,7 @@
 package dev.tideline.operators.scan;
 
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.segment.SegmentReader;
@@ -55,8 +56,16 @@ public final class Scanner {
         sieves.addAll(general);
     }
 
-    /** Scans from a multiple of {@link Chunk#MAX_ROWS}. Sends no empty batch, and does not finish the sink. */
     public void scan(long segmentId, SegmentReader segment, int fromRow, int toRow, Sink sink) {
+        scan(segmentId, segment, fromRow, toRow, KeyRange.ALL, sink);
+    }
+
+    /**
+     * Scans from a multiple of {@link Chunk#MAX_ROWS}. Sends no empty batch, and does not finish the sink.
+     *
+     * @param keys of the table's partition key, whose columns need not be among the scan's
+     */
+    public void scan(long segmentId, SegmentReader segment, int fromRow, int toRow, KeyRange keys, Sink sink) {
         if (fromRow % Chunk.MAX_ROWS != 0 || toRow > segment.rows()) {
             throw new IllegalArgumentException(
                     "Cannot scan rows " + fromRow + " to " + toRow + " of " + segment.rows());
@@ -64,9 +73,9 @@ public final class Scanner {
         for (int number = fromRow / Chunk.MAX_ROWS; number < Math.ceilDiv(toRow, Chunk.MAX_ROWS); number++) {
             Cancellation.checkBetweenBatches();
             stripe.moveTo(segmentId, segment, number, Math.min(Chunk.MAX_ROWS, toRow - number * Chunk.MAX_ROWS));
-            for (int i = 0; i < sieves.size() && stripe.selection.count() > 0; i++) {
-                sieves.get(i).apply(stripe);
-            }
+            apply(sieves.subList(0, infallibleSieves));
+            stripe.keepKeys(keys);
+            apply(sieves.subList(infallibleSieves, sieves.size()));
             for (stripe.slice.rewind(); stripe.slice.next(); ) {
                 Cancellation.checkBetweenBatches();
                 sink.accept(stripe.read(outputColumns, stripe.slice));
@@ -102,6 +111,12 @@ public final class Scanner {
                     recycle();
                 },
                 sink::finish);
+    }
+
+    private void apply(List<PushedPredicate> predicates) {
+        for (int i = 0; i < predicates.size() && stripe.selection.count() > 0; i++) {
+            predicates.get(i).apply(stripe);
+        }
     }
 
     private void promoteSelectiveSieves() {

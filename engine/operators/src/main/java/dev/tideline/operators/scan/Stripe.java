@@ -2,6 +2,7 @@ package dev.tideline.operators.scan;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Vector;
@@ -26,7 +27,10 @@ final class Stripe {
 
     private final Table table;
     private final List<Integer> ordinals;
+
+    /** By the table's ordinals, since a key range needs the partition key whether or not the scan has it. */
     private final Chunk[] chunks;
+
     private final BitSet fetched = new BitSet();
     private final int placeColumn;
     private SegmentReader segment;
@@ -38,7 +42,7 @@ final class Stripe {
         table = scan.table();
         ordinals = scan.ordinals();
         placeColumn = ordinals.indexOf(scan.table().placeOrdinal());
-        chunks = new Chunk[ordinals.size()];
+        chunks = new Chunk[table.columns().size()];
     }
 
     void moveTo(long segmentId, SegmentReader segment, int number, int rows) {
@@ -63,18 +67,30 @@ final class Stripe {
     }
 
     Chunk chunk(int column) {
-        if (chunks[column] == null) {
-            Cancellation.check();
-            fetched.set(column);
-            int ordinal = ordinals.get(column);
-            chunks[column] =
-                    segment.chunk(number, ordinal, table.column(ordinal).type());
-        }
-        return chunks[column];
+        return chunkAt(ordinals.get(column));
     }
 
     List<Integer> fetchedOrdinals() {
-        return fetched.stream().mapToObj(ordinals::get).sorted().toList();
+        return fetched.stream().boxed().toList();
+    }
+
+    /** Drops the rows whose partition keys are outside the range. */
+    void keepKeys(KeyRange range) {
+        if (range.isAll()) {
+            return;
+        }
+        Slice slice = trial();
+        for (slice.rewind(); slice.next(); ) {
+            slice.recycle();
+            List<Vector> keys = table.partitionKey().stream()
+                    .map(ordinal -> chunkAt(ordinal).read(slice))
+                    .toList();
+            long[] positions = KeyRange.positions(keys, slice.size());
+            for (int from = 0; from < positions.length; from += Long.SIZE) {
+                passed[from >>> 6] = inside(range, positions, from, Math.min(positions.length, from + Long.SIZE));
+            }
+            slice.keep(passed);
+        }
     }
 
     /** Decodes the slice's rows. */
@@ -84,6 +100,25 @@ final class Stripe {
             vectors.add(column == placeColumn ? places(slice) : chunk(column).read(slice));
         }
         return new Batch(slice.size(), vectors);
+    }
+
+    private Chunk chunkAt(int ordinal) {
+        if (chunks[ordinal] == null) {
+            Cancellation.check();
+            fetched.set(ordinal);
+            chunks[ordinal] =
+                    segment.chunk(number, ordinal, table.column(ordinal).type());
+        }
+        return chunks[ordinal];
+    }
+
+    /** A bit for each position. It has no branch, since which rows pass cannot be predicted. */
+    private static long inside(KeyRange range, long[] positions, int from, int to) {
+        long bits = 0;
+        for (int row = from; row < to; row++) {
+            bits |= ((positions[row] - range.to() & ~(positions[row] - range.from())) >>> 63) << row;
+        }
+        return bits;
     }
 
     private Vector places(Slice slice) {
