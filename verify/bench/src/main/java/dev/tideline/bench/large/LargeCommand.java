@@ -124,7 +124,7 @@ public final class LargeCommand implements Callable<Integer> {
         try (var _ = Cpus.ALL.avoiding(testbed.cpus()).occupy()) {
             Thread.ofPlatform().daemon().start(reference);
             testbed.start();
-            load(data, testbed);
+            load(data, testbed, options.csv);
             study = new LargeStudy(options, data, testbed, new DuckDbRuns(reference.get(), testbed));
         }
         preparation = "ready in %.0f s".formatted(Runner.secondsSince(start));
@@ -152,12 +152,16 @@ public final class LargeCommand implements Callable<Integer> {
     }
 
     /** Does nothing if the nodes hold the data already, and goes on from where an earlier load was stopped. */
-    static void load(LargeFreight data, Testbed testbed) throws SQLException, InterruptedException {
+    static void load(LargeFreight data, Testbed testbed, boolean csv) throws SQLException, InterruptedException {
         long start = System.nanoTime();
         Loading loading = new Loading(data.mix(), testbed.urls());
         loading.createTables();
         if (!loading.isLoaded()) {
-            loading.load(0, 1);
+            if (csv) {
+                loading.loadAsCsv();
+            } else {
+                loading.load(0, 1);
+            }
         }
         double loaded = Runner.secondsSince(start);
         loading.settle();

@@ -32,6 +32,9 @@ final class LargeOptions {
     @Option(names = "--build", paramLabel = "CHECKOUT", description = "Run the nodes of this checkout.")
     Path build;
 
+    @Option(names = "--csv", description = "Load as CSV, for a build too old to read today's binary batches.")
+    boolean csv;
+
     @Option(
             names = "--baseline",
             paramLabel = "CHECKOUT",

@@ -112,7 +112,7 @@ final class SizeTargets {
             }
         }
         study.testbed().restart(other);
-        LargeCommand.load(study.data(), study.testbed());
+        LargeCommand.load(study.data(), study.testbed(), study.options().csv);
         study.warmUp();
         for (Template.Instance query : queries) {
             LargeStudy.Baseline after = study.repeat(other.nodes() + "x" + other.cores() + " cores", query);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tideline.bench.run.Cpus;
 import dev.tideline.cli.LocalCluster;
 import dev.tideline.cli.client.StreamingClient;
+import dev.tideline.columns.SqlState;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -151,13 +152,17 @@ final class Testbed {
         return firstCpu == LocalCluster.NOT_PINNED ? Cpus.ALL : Cpus.range(firstCpu, layout.nodes() * layout.cores());
     }
 
-    /** One column of {@code system.activity}, by node. */
+    /** One column of {@code system.activity}, by node. All zeros on a build too old to have that table. */
     long[] activity(String column) throws SQLException {
         long[] values = new long[layout.nodes()];
         try (StreamingClient client = new StreamingClient(urls().getFirst())) {
             client.run(
                     "SELECT node, " + column + " FROM system.activity",
                     row -> values[Integer.parseInt(row[0])] = Long.parseLong(row[1]));
+        } catch (SQLException e) {
+            if (!SqlState.UNDEFINED_TABLE.code().equals(e.getSQLState())) {
+                throw e;
+            }
         }
         return values;
     }

@@ -4,6 +4,7 @@ import dev.tideline.bench.workload.GeneratedTable;
 import dev.tideline.bench.workload.Workload;
 import dev.tideline.cli.Loader;
 import dev.tideline.cli.client.StreamingClient;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +14,10 @@ import java.util.concurrent.Callable;
 /** Puts a workload's data into a cluster. Every slice has its own load id, so repeating any of this is harmless. */
 public record Loading(Workload workload, List<String> urls) {
     private static final long LEAST_SLICE_ROWS = 1_000_000;
+
+    private interface Transfer {
+        long load(String url, String table, String loadId, Loader.Source rows) throws SQLException, IOException;
+    }
 
     public void createTables() throws SQLException {
         try (StreamingClient client = new StreamingClient(urls.getFirst())) {
@@ -31,14 +36,23 @@ public record Loading(Workload workload, List<String> urls) {
 
     /** Loads one machine's part of each table, a slice through each of the nodes at once. */
     public void load(int machine, int machines) {
+        load(machine, machines, (url, table, id, rows) -> new Loader(url).load(table, id, rows));
+    }
+
+    /** Loads everything, more slowly, in a form that every build reads. */
+    public void loadAsCsv() {
+        load(0, 1, CsvCopy::load);
+    }
+
+    private void load(int machine, int machines, Transfer transfer) {
         for (GeneratedTable table : workload.tables()) {
             int slices = Math.clamp(table.rows() / LEAST_SLICE_ROWS, 1, machines * urls.size());
             List<Callable<Long>> loads = new ArrayList<>();
             for (int slice = machine; slice < slices; slice += machines) {
                 int number = slice;
-                Loader loader = new Loader(urls.get(loads.size()));
+                String url = urls.get(loads.size());
                 String id = "bench %s %d of %d".formatted(table.name(), slice, slices);
-                loads.add(() -> loader.load(table.name(), id, out -> table.generate(number, slices, out)));
+                loads.add(() -> transfer.load(url, table.name(), id, out -> table.generate(number, slices, out)));
             }
             Parallel.all(loads);
         }
