@@ -29,6 +29,9 @@ public final class Intake {
 
     private static final int RESERVED_PART_OF_DISK = 20;
 
+    /** A large file is synced this often as it arrives, so that its last sync is not a long one. */
+    private static final int BYTES_PER_SYNC = 32 << 20;
+
     private final SegmentStore store;
     private final Path directory;
     private final ExecutorService syncers;
@@ -98,6 +101,19 @@ public final class Intake {
             while (bytes.hasRemaining()) {
                 file.write(bytes, (long) piece.offset() + bytes.position());
             }
+            if (piece.offset() / BYTES_PER_SYNC != (piece.offset() + piece.bytes().length) / BYTES_PER_SYNC) {
+                syncOrDelete(partial);
+            }
+        }
+    }
+
+    /** After a failed sync, a second one may report success for pages that were dropped. */
+    private static void syncOrDelete(Path partial) throws IOException {
+        try {
+            sync(partial);
+        } catch (IOException failure) {
+            Files.deleteIfExists(partial);
+            throw failure;
         }
     }
 

@@ -87,6 +87,11 @@ public final class SegmentStore implements SegmentSource {
         });
     }
 
+    /** As {@link #read}, for a file of any size. It is verified now, and whoever receives the parts must verify it again. */
+    public Optional<FileBytes> readInParts(long id, long checksum) {
+        return goodCopy(id, checksum).filter(this::verify).map(copy -> FileBytes.of(copy.path()));
+    }
+
     /** Gives a copy that a read failed on a second chance, since some faults of a disk pass. */
     public boolean holds(long id, long checksum) {
         ReplicaFile copy = copies.get(id);

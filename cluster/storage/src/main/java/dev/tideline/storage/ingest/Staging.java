@@ -9,6 +9,7 @@ import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.cluster.Uploads;
+import dev.tideline.storage.disk.FileBytes;
 import dev.tideline.storage.placement.Placement;
 import dev.tideline.storage.placement.Shards;
 import dev.tideline.storage.shipping.Replicas;
@@ -110,7 +111,7 @@ public final class Staging implements AutoCloseable {
                         Placement.of(table.partitions(), catalog.local().members());
                 // Maintenance moves it later, if the first shard is not its place.
                 var targets = targets(placement, segment.partition(), 0);
-                enqueue(table, new ReplicationFile(segment, fetch(table, segment), COPIES, targets));
+                enqueue(table, new ReplicationFile(segment, FileBytes.of(fetch(table, segment)), COPIES, targets));
                 lacking.add(segment.id());
             }
         }
@@ -148,8 +149,8 @@ public final class Staging implements AutoCloseable {
     private void enqueue(Table table, ReplicationFile file) {
         waiting.add(file);
         tables.put(file.segment().id(), table);
-        waitingBytes += file.bytes().length;
-        memory.use(file.bytes().length);
+        waitingBytes += file.segment().bytes();
+        memory.use(file.segment().bytes());
         if (waitingBytes >= Replicator.USUAL_BYTES || memory.isTight(waitingBytes)) {
             ship();
         }

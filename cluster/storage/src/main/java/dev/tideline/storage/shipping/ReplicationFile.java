@@ -2,6 +2,7 @@ package dev.tideline.storage.shipping;
 
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.storage.disk.FileBytes;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -11,7 +12,7 @@ import java.util.function.IntPredicate;
  * @param segment its replicas are the nodes that hold it already
  * @param wanted how many nodes should hold it in the end, those included
  */
-public record ReplicationFile(Segment segment, byte[] bytes, int wanted, Targets targets) {
+public record ReplicationFile(Segment segment, FileBytes bytes, int wanted, Targets targets) {
     /** Where a file may go. */
     public interface Targets {
         /** Up to {@code count} usable nodes to join those that hold it, the best first. */
@@ -22,6 +23,6 @@ public record ReplicationFile(Segment segment, byte[] bytes, int wanted, Targets
     public static ReplicationFile of(long id, int partition, EncodedSegment file, int wanted, Targets targets) {
         Segment segment = new Segment(
                 id, file.checksum(), partition, file.rows(), file.bytes().length, file.statistics(), List.of());
-        return new ReplicationFile(segment, file.bytes(), wanted, targets);
+        return new ReplicationFile(segment, FileBytes.of(file.bytes()), wanted, targets);
     }
 }

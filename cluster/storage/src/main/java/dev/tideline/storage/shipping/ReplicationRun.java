@@ -5,10 +5,10 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.disk.FilePart;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +30,9 @@ final class ReplicationRun {
     private static final int PARCEL_BYTES = 1 << 20;
     private static final int PARCEL_FILES = 64;
 
+    /** A file's last parcel makes its receiver read all of it back. */
+    private static final long VERIFYING_NANOS_PER_BYTE = 10;
+
     private static final long RETRY_NANOS = Duration.ofMillis(250).toNanos();
     private static final int MOST_FAILURES = 4;
     private static final long POLL_MILLIS = 100;
@@ -42,13 +45,16 @@ final class ReplicationRun {
         final List<Integer> holders;
         final List<Lane> lanes = new ArrayList<>();
 
+        /** Its source could not be read, so it stays with the holders that it has. */
+        boolean unreadable;
+
         File(ReplicationFile cargo) {
             this.cargo = cargo;
             this.holders = new ArrayList<>(cargo.segment().replicas());
         }
 
         boolean isDone() {
-            return holders.size() >= cargo.wanted();
+            return unreadable || holders.size() >= cargo.wanted();
         }
     }
 
@@ -142,8 +148,8 @@ final class ReplicationRun {
         List<File> completing = new ArrayList<>();
         for (int room = PARCEL_BYTES; room > 0 && pieces.size() < PARCEL_FILES && !lane.waiting.isEmpty(); ) {
             File file = lane.waiting.peek();
-            if (!file.isDone()) {
-                FilePart piece = piece(file.cargo, lane.offset, room);
+            FilePart piece = file.isDone() ? null : piece(file, lane.offset, room);
+            if (piece != null) {
                 pieces.add(piece);
                 room -= piece.bytes().length;
                 lane.offset += piece.bytes().length;
@@ -163,14 +169,18 @@ final class ReplicationRun {
         }
     }
 
-    private static FilePart piece(ReplicationFile cargo, int offset, int mostBytes) {
-        int end = Math.min(cargo.bytes().length, offset + mostBytes);
-        return new FilePart(
-                cargo.segment().id(),
-                cargo.segment().checksum(),
-                offset,
-                Arrays.copyOfRange(cargo.bytes(), offset, end),
-                end == cargo.bytes().length);
+    /** Null if the file cannot be read. */
+    private static FilePart piece(File file, int offset, int mostBytes) {
+        Segment segment = file.cargo.segment();
+        int length = (int) Math.min(segment.bytes() - offset, mostBytes);
+        try {
+            byte[] bytes = file.cargo.bytes().read(offset, length);
+            return new FilePart(segment.id(), segment.checksum(), offset, bytes, offset + length == segment.bytes());
+        } catch (IOException failure) {
+            LOG.debug("Segment {} could not be read for copying: {}", segment.id(), failure.getMessage());
+            file.unreadable = true;
+            return null;
+        }
     }
 
     private void receive(Lane lane, Throwable failure) {
@@ -201,9 +211,14 @@ final class ReplicationRun {
     }
 
     private void checkPace(Lane lane) {
-        if (lane.completing != null
-                && !lane.stalled
-                && System.nanoTime() - lane.sentNanos > transferPace.patienceNanos(peers.areMany())) {
+        if (lane.completing == null || lane.stalled) {
+            return;
+        }
+        long completedBytes = lane.completing.stream()
+                .mapToLong(file -> file.cargo.segment().bytes())
+                .sum();
+        long patience = transferPace.patienceNanos(peers.areMany()) + completedBytes * VERIFYING_NANOS_PER_BYTE;
+        if (System.nanoTime() - lane.sentNanos > patience) {
             lane.stalled = true;
             peers.suspect(lane.node);
         }

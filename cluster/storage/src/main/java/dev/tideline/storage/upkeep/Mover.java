@@ -88,7 +88,7 @@ public final class Mover {
                         holders,
                         usable.and(peers::isUp)
                                 .and(node -> move.urgent() || move.home().contains(node)));
-        return store.read(segment.id(), segment.checksum())
+        return store.readInParts(segment.id(), segment.checksum())
                 .map(bytes -> new ReplicationFile(segment.withReplicas(kept(move)), bytes, COPIES, targets));
     }
 
