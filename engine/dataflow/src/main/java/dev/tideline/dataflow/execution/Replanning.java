@@ -34,6 +34,18 @@ public final class Replanning {
         public static Past none() {
             return new Past(LargeSteps.NONE, new SentRows(), 0, 0);
         }
+
+        public Past knowing(LargeSteps more) {
+            return new Past(more, sent, lostSpills, crowdings);
+        }
+
+        Past afterLostSpill() {
+            return new Past(large, sent, lostSpills + 1, crowdings);
+        }
+
+        Past afterCrowding() {
+            return new Past(large, sent, lostSpills, crowdings + 1);
+        }
     }
 
     /** After this many losses the disk is not trusted again, and the rows must fit in memory. */
@@ -87,12 +99,17 @@ public final class Replanning {
 
     /** A join that keeps little may still give far more rows than one thread should handle. */
     private Consumer<Batch> watchFanOut(PhysicalNode join, Sink out) {
+        return whenTooMuch(() -> startOverIfLarge(join.origin().step().stream().toList()))
+                .andThen(out::accept);
+    }
+
+    /** Adds up the bytes of batches, and reacts to each batch that leaves the total above the gateway's share. */
+    private Consumer<Batch> whenTooMuch(Runnable react) {
         AtomicLong bytes = new AtomicLong();
         return batch -> {
             if (isTooMuch(bytes.addAndGet(Batches.bytes(batch)))) {
-                startOverIfLarge(join.origin().step().stream().toList());
+                react.run();
             }
-            out.accept(batch);
         };
     }
 
@@ -103,7 +120,9 @@ public final class Replanning {
                 : Sink.of(
                         batch -> {
                             input.accept(batch);
-                            check(node, kept.hasSpilled() ? Long.MAX_VALUE : kept.usedBytes());
+                            if (kept.hasSpilled() || isTooMuch(kept.usedBytes())) {
+                                startOverIfNews(Stream.of(node));
+                            }
                         },
                         input::finish);
     }
@@ -112,27 +131,19 @@ public final class Replanning {
     Sink watchRowsToStore(PhysicalNode barrier, Sink held) {
         long mostRows = query.sizes().mostRowsWrittenByGateway();
         AtomicLong rows = new AtomicLong();
-        AtomicLong bytes = new AtomicLong();
-        return Sink.of(
-                batch -> {
-                    if (rows.addAndGet(batch.size()) > mostRows || isTooMuch(bytes.addAndGet(Batches.bytes(batch)))) {
-                        startOverIfNews(Stream.of(barrier));
-                    }
-                    held.accept(batch);
-                },
-                held::finish);
+        Runnable leaveGateway = () -> startOverIfNews(Stream.of(barrier));
+        Consumer<Batch> countRows = batch -> {
+            if (rows.addAndGet(batch.size()) > mostRows) {
+                leaveGateway.run();
+            }
+        };
+        return Sink.of(countRows.andThen(whenTooMuch(leaveGateway)).andThen(held::accept), held::finish);
     }
 
     /** The rows of an exchange that leaves the gateway, all of which are kept there. */
     Sink watchRows(PhysicalNode exchange, Sink workersSide) {
-        AtomicLong bytes = new AtomicLong();
         Sink out = untilFinished(exchange, workersSide);
-        return Sink.of(
-                batch -> {
-                    check(exchange, bytes.addAndGet(Batches.bytes(batch)));
-                    out.accept(batch);
-                },
-                out::finish);
+        return Sink.of(whenTooMuch(() -> startOverIfNews(Stream.of(exchange))).andThen(out::accept), out::finish);
     }
 
     /** Where the node's rows go. If it is the {@link ResumePoint}, those that an earlier run sent are dropped first. */
@@ -166,8 +177,7 @@ public final class Replanning {
     void foundHotKey(PhysicalNode window) {
         Plan step = window.origin().step().orElseThrow();
         if (!past.large().isSkewed(step) && canStartOver()) {
-            query.startOver(() -> runAgain.accept(
-                    new Past(past.large().plusSkewed(step), past.sent(), past.lostSpills(), past.crowdings())));
+            startOver(past.knowing(past.large().plusSkewed(step)));
         }
     }
 
@@ -180,8 +190,7 @@ public final class Replanning {
                 .anyMatch(node -> node.operation() instanceof Operation.Exchange
                         && node.input().isOnGateway());
         if (feedsWorkers && !past.large().overflowedGateway() && canStartOver()) {
-            Past more = new Past(past.large().overflowingGateway(), past.sent(), past.lostSpills(), past.crowdings());
-            query.startOver(() -> runAgain.accept(more));
+            startOver(past.knowing(past.large().overflowingGateway()));
         }
     }
 
@@ -190,12 +199,10 @@ public final class Replanning {
             if (!canStartOver()) {
                 throw SentRows.cannotResume();
             }
-            query.startOver(() ->
-                    runAgain.accept(new Past(past.large(), past.sent(), past.lostSpills() + 1, past.crowdings())));
+            startOver(past.afterLostSpill());
         } else if (canStartOver()) {
-            Past more = new Past(past.large(), past.sent(), past.lostSpills(), past.crowdings() + 1);
             long pause = FIRST_PAUSE << Math.min(past.crowdings(), MOST_DOUBLINGS);
-            query.startOver(() -> query.afterPause(pause, () -> runAgain.accept(more)));
+            query.startOver(() -> query.afterPause(pause, () -> runAgain.accept(past.afterCrowding())));
         }
     }
 
@@ -216,12 +223,6 @@ public final class Replanning {
         }
     }
 
-    private void check(PhysicalNode node, long bytes) {
-        if (isTooMuch(bytes)) {
-            startOverIfNews(Stream.of(node));
-        }
-    }
-
     private boolean isTooMuch(long bytes) {
         return bytes > query.sizes().memory().mostGatewayBytes();
     }
@@ -234,9 +235,12 @@ public final class Replanning {
 
     void startOverIfLarge(List<Plan> steps) {
         if (!steps.stream().allMatch(past.large()::contains) && canStartOver()) {
-            query.startOver(() -> runAgain.accept(
-                    new Past(past.large().plus(steps), past.sent(), past.lostSpills(), past.crowdings())));
+            startOver(past.knowing(past.large().plus(steps)));
         }
+    }
+
+    private void startOver(Past more) {
+        query.startOver(() -> runAgain.accept(more));
     }
 
     private boolean canStartOver() {
