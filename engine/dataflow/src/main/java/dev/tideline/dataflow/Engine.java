@@ -19,11 +19,15 @@ import dev.tideline.dataflow.schedule.FailureDetector;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.worker.Worker;
 import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalPlan;
 import dev.tideline.plan.placement.Capacity;
 import dev.tideline.plan.placement.LargeSteps;
 import dev.tideline.plan.placement.PhysicalPlanner;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -94,6 +98,16 @@ public final class Engine {
     /** How a query would run, unless one of its steps proved larger than was thought. */
     public PhysicalPlan plan(Certificate certificate, Snapshot snapshot, QueryOptions options) {
         return plan(certificate, snapshot, options, Replanning.Past.none());
+    }
+
+    /** How it would go on once its recursions had outgrown the gateway. Empty if it has none that can. */
+    public Optional<PhysicalPlan> planInRounds(Certificate certificate, Snapshot snapshot, QueryOptions options) {
+        List<Plan> recursions = plan(certificate, snapshot, options).root().subtree().stream()
+                .filter(node -> node.operation() instanceof Operation.Recursion)
+                .flatMap(node -> node.origin().thoughtSmall().stream())
+                .toList();
+        Replanning.Past grown = Replanning.Past.none().knowing(LargeSteps.NONE.plus(recursions));
+        return recursions.isEmpty() ? Optional.empty() : Optional.of(plan(certificate, snapshot, options, grown));
     }
 
     private PhysicalPlan plan(Certificate certificate, Snapshot snapshot, QueryOptions options, Replanning.Past past) {

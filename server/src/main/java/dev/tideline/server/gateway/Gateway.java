@@ -155,21 +155,8 @@ public final class Gateway implements Database {
         List<String> hints = Hints.of(plan, certifier);
         List<String> lines = explain.analyze()
                 ? analyze(queries.measure(request.text(), plan, view, caller), hints, explain.json())
-                : lines(unrun(certifier.apply(plan), target, hints, view, caller), Optional.empty(), explain.json());
+                : lines(queries.explain(certifier.apply(plan), target, hints, view, caller), Optional.empty(), explain.json());
         return Rows.of(PLAN_COLUMNS, lines.stream().map(List::of).toList());
-    }
-
-    private Explain unrun(
-            Certificate certificate,
-            Optional<Table> target,
-            List<String> hints,
-            StatementSnapshot view,
-            Caller caller) {
-        return new Explain(
-                certificate,
-                Optional.of(queries.place(certificate, target, view, caller)),
-                hints,
-                _ -> Optional.empty());
     }
 
     private static List<String> analyze(Execution execution, List<String> hints, boolean json) {

@@ -8,7 +8,7 @@ import dev.tideline.plan.PlanSize;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
-import dev.tideline.plan.physical.PhysicalPlan;
+import dev.tideline.plan.explain.Explain;
 import dev.tideline.plan.rewrite.Rewriter;
 import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.queue.QuerySize;
@@ -16,6 +16,7 @@ import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Settings;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.SystemTables;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -44,11 +45,14 @@ final class Queries {
         return certify(plan, view, caller, false);
     }
 
-    PhysicalPlan place(Certificate certificate, Optional<Table> target, StatementSnapshot view, Caller caller) {
-        return engine.plan(
+    /** How a query would run, without running it. */
+    Explain explain(Certificate certificate, Optional<Table> target, List<String> hints, StatementSnapshot view, Caller caller) {
+        QueryOptions options = options(caller.settings(), false, target.map(table -> new QueryOptions.Target(table, 0)));
+        return new Explain(
                 certificate,
-                view.taken(),
-                options(caller.settings(), false, target.map(table -> new QueryOptions.Target(table, 0))));
+                engine.plan(certificate, view.taken(), options),
+                engine.planInRounds(certificate, view.taken(), options),
+                hints);
     }
 
     /** The execution takes over the view, and closes it however the query ends. */

@@ -43,6 +43,11 @@ function stage({ stage, runs, sends, steps }) {
     html('ul', {}, steps.map(line)));
 }
 
+function rounds(stages) {
+  const heading = html('p', { class: 'hint' }, 'If the recursion outgrows the gateway, it starts over in rounds, and sends no row twice:');
+  return stages ? [heading, ...stages.map(stage)] : [];
+}
+
 export function drawPlan(pane, explained) {
   if (!explained) {
     pane.replaceChildren(empty('Each step says here whether it streams, is sealed or is a barrier, and why.'));
@@ -54,5 +59,6 @@ export function drawPlan(pane, explained) {
       html('p', {}, html('b', {}, 'Result')),
       html('p', { class: 'reason' }, html('b', {}, explained.waits), `: ${OUTCOMES[explained.waits]}`)),
     ...rail(explained.plan),
-    ...(explained.stages ?? []).map(stage));
+    ...(explained.stages ?? []).map(stage),
+    ...rounds(explained.stages_in_rounds));
 }

@@ -55,6 +55,21 @@ class ExplainTest extends SharedCluster {
         assertThat(CLUSTER.query(0, "EXPLAIN " + query)).anyMatch(line -> line.startsWith("Stage 2 runs beside"));
     }
 
+    @Test
+    void aRecursionAlsoShowsTheRoundsThatItMovesTo() throws Exception {
+        String reach = "WITH RECURSIVE r(id) AS (SELECT id FROM weighed WHERE id = 1"
+                + " UNION SELECT kilos FROM r JOIN weighed USING (id)) SELECT id FROM r";
+        JsonNode answer = new ObjectMapper()
+                .readTree(CLUSTER.query(0, "EXPLAIN (FORMAT JSON) " + reach).getFirst());
+        assertThat(answer.get("stages").findValuesAsText("sends")).noneMatch(how -> how.contains("round after round"));
+        assertThat(answer.get("stages_in_rounds").findValuesAsText("sends")).anyMatch(how -> how.contains("round after round"));
+        assertThat(String.join("\n", CLUSTER.query(0, "EXPLAIN " + reach)))
+                .containsPattern("(?s)If the recursion outgrows the gateway.*round after round");
+
+        String series = "WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 9) SELECT n FROM s";
+        assertThat(CLUSTER.query(0, "EXPLAIN " + series)).noneMatch(line -> line.contains("outgrows"));
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             SELECT depot, sum(kilos) AS total FROM weighed GROUP BY 1 HAVING sum(kilos) > 9 | Without total in the select list, this query would stream.

@@ -22,6 +22,7 @@ public final class Explain {
 
     private final Certificate certificate;
     private final Optional<PhysicalPlan> physical;
+    private final Optional<PhysicalPlan> inRounds;
     private final List<String> hints;
     private final Function<Plan, Optional<Figures>> figures;
 
@@ -31,8 +32,27 @@ public final class Explain {
             Optional<PhysicalPlan> physical,
             List<String> hints,
             Function<Plan, Optional<Figures>> figures) {
+        this(certificate, physical, Optional.empty(), hints, figures);
+    }
+
+    /**
+     * For a query that has not run.
+     *
+     * @param inRounds the plan that it moves to if a recursion outgrows the gateway
+     */
+    public Explain(Certificate certificate, PhysicalPlan physical, Optional<PhysicalPlan> inRounds, List<String> hints) {
+        this(certificate, Optional.of(physical), inRounds, hints, _ -> Optional.empty());
+    }
+
+    private Explain(
+            Certificate certificate,
+            Optional<PhysicalPlan> physical,
+            Optional<PhysicalPlan> inRounds,
+            List<String> hints,
+            Function<Plan, Optional<Figures>> figures) {
         this.certificate = certificate;
         this.physical = physical;
+        this.inRounds = inRounds;
         this.hints = hints;
         this.figures = figures;
     }
@@ -43,10 +63,6 @@ public final class Explain {
 
     public static List<String> stages(PhysicalPlan plan) {
         return StageText.lines(plan);
-    }
-
-    public static String json(Certificate certificate) {
-        return new Explain(certificate, Optional.empty(), List.of(), _ -> Optional.empty()).json(Optional.empty());
     }
 
     public List<String> text() {
@@ -63,6 +79,10 @@ public final class Explain {
             line.figures().ifPresent(actual -> text.add(line.indent() + "  = " + actual.text()));
         }
         physical.ifPresent(plan -> text.addAll(stages(plan)));
+        inRounds.ifPresent(plan -> {
+            text.add("If the recursion outgrows the gateway, it starts over in rounds, and sends no row twice:");
+            stages(plan).forEach(line -> text.add("  " + line));
+        });
         text.add("Waits: " + certificate.waits().label() + ". Barriers: " + certificate.barriers() + ".");
         hints.forEach(hint -> text.add("Hint: " + hint));
         return text;
@@ -88,12 +108,13 @@ public final class Explain {
                 + ", \"barriers\": " + certificate.barriers()
                 + ", \"hints\": " + hints.stream().map(Explain::quote).toList()
                 + actual.map(run -> ", \"actual\": " + run).orElse("")
-                + physical.map(plan -> ", \"stages\": "
-                                + StageText.of(plan).stream()
-                                        .map(Explain::stage)
-                                        .toList())
-                        .orElse("")
+                + physical.map(plan -> ", \"stages\": " + stagesAsJson(plan)).orElse("")
+                + inRounds.map(plan -> ", \"stages_in_rounds\": " + stagesAsJson(plan)).orElse("")
                 + ", \"plan\": " + step(certificate) + "}";
+    }
+
+    private static List<String> stagesAsJson(PhysicalPlan plan) {
+        return StageText.of(plan).stream().map(Explain::stage).toList();
     }
 
     private static String stage(StageText.Stage stage) {

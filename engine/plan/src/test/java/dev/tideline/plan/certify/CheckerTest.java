@@ -295,7 +295,8 @@ class CheckerTest {
         assertThat(used.waits()).isEqualTo(Wait.BARRIER);
         assertThat(Checker.objection(used, SNAPSHOT)).isEmpty();
         assertThat(Explain.text(used).getFirst()).contains("rejected", "ANTI_JOIN");
-        assertThat(Explain.json(used)).startsWith("{\"waits\": \"barrier\"").contains("rejected");
+        Explain explain = new Explain(used, Optional.empty(), List.of(), _ -> Optional.empty());
+        assertThat(explain.json(Optional.empty())).startsWith("{\"waits\": \"barrier\"").contains("rejected");
     }
 
     @Test
