@@ -25,6 +25,8 @@ final class MapOutput {
     /** The age of the query until which its holder's slowness is put up with. */
     private long toleratedUntil;
 
+    private boolean isRemake;
+
     private MapOutput(Pass pass, TaskOutput piece) {
         this.pass = pass;
         this.piece = piece;
@@ -75,10 +77,11 @@ final class MapOutput {
     }
 
     /**
-     * Whether these rows were lately made again and came back to the same node, as they must if it has the last copy of
-     * their input. Doing that once more would only lengthen its queue, and send every reader to the back of it.
+     * Whether these rows were lately made again to no avail. Either they came back to the same node, as they must if it
+     * has the last copy of their input. Or they have been late on two nodes running, so the network or the reader is
+     * more likely to blame. Moving them once more would add load, and make readers that have spilled begin again.
      */
-    boolean hasNowhereElseToGo() {
+    boolean isNotWorthMoving() {
         return waitingForRemake.isEmpty() && pass.query().ageNanos() < toleratedUntil;
     }
 
@@ -93,7 +96,7 @@ final class MapOutput {
             pass.redo(
                     piece.splits(), held().node(), lost, part -> of(pass, part).ifPresent(parts::add), () -> {
                         remade = joined(parts);
-                        remade.forEach(this::backOffIfSameHolder);
+                        remade.forEach(this::backOffIfFutile);
                         waitingForRemake.forEach(Runnable::run);
                     });
         }
@@ -101,8 +104,9 @@ final class MapOutput {
     }
 
     /** Not for good, since another replica may return. Waiting until the query is twice as old keeps the tries few. */
-    private void backOffIfSameHolder(MapOutput part) {
-        if (part.held().node() == held().node()) {
+    private void backOffIfFutile(MapOutput part) {
+        part.isRemake = true;
+        if (isRemake || part.held().node() == held().node()) {
             part.toleratedUntil = 2 * pass.query().ageNanos();
         }
     }

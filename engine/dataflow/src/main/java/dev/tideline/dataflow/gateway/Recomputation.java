@@ -60,7 +60,7 @@ final class Recomputation {
             if (!holding.isBeingRemade()) {
                 query.failedHolders().add(holding.held().node());
             }
-            if (lost || !holding.hasNowhereElseToGo()) {
+            if (lost || !holding.isNotWorthMoving()) {
                 remake(holding, lost);
             }
         });
@@ -99,7 +99,7 @@ final class Recomputation {
                 .collect(Collectors.toSet());
         return holdings.get()
                 .filter(holding -> doomed.contains(holding.held().id()))
-                .filter(holding -> isLost(holding) || !holding.hasNowhereElseToGo())
+                .filter(holding -> isLost(holding) || !holding.isNotWorthMoving())
                 .toList();
     }
 
