@@ -45,7 +45,6 @@ class WorkersWriteTest {
         play(SEEDS, seed -> seed % 3 == 0 && seed % 50 != 0);
     }
 
-    /** Seed 900 still fails: it exceeds the simulator's cap on messages. */
     @Test
     @Tag("long")
     void alsoOn200NodesWithLittleMemory() {

@@ -49,6 +49,8 @@ public final class Fetcher {
 
     private record Key(int input, long id) {}
 
+    private record Lot(int input, int number) {}
+
     /** How far one location has been read. */
     private static final class Transfer {
         final TaskInput.Source source;
@@ -57,8 +59,15 @@ public final class Fetcher {
         boolean asked;
         boolean dropped;
 
+        /** Its rows were fetched from the pieces that it replaced, and so cannot be taken out of the input alone. */
+        boolean inherited;
+
         Transfer(int input) {
             this.source = new TaskInput.Source(input);
+        }
+
+        Lot lot() {
+            return new Lot(source.input, location.lot());
         }
     }
 
@@ -102,6 +111,7 @@ public final class Fetcher {
         }
         needed = locations;
         Map<Key, Transfer> replaced = new LinkedHashMap<>(transfers);
+        List<Transfer> added = new ArrayList<>();
         transfers.clear();
         locations.forEach((number, all) -> all.forEach(location -> {
             Key key = new Key(number, location.id());
@@ -109,11 +119,11 @@ public final class Fetcher {
             Transfer transfer = known == null ? new Transfer(number) : known;
             transfer.location = location;
             transfers.put(key, transfer);
+            if (known == null) {
+                added.add(transfer);
+            }
         }));
-        for (Transfer transfer : replaced.values()) {
-            transfer.dropped = true;
-            mustStartOver |= !input.remove(transfer.source);
-        }
+        replace(replaced.values(), added);
         for (Request request : List.copyOf(open)) {
             if (request.transfers().stream().allMatch(transfer -> transfer.dropped)) {
                 requests.forget(request.message());
@@ -128,6 +138,27 @@ public final class Fetcher {
         over = true;
         open.forEach(request -> requests.forget(request.message()));
         open.clear();
+    }
+
+    /**
+     * Within a lot, the new pieces hold the same rows as the old. So if the old were read to the end, there is nothing
+     * to fetch. Otherwise a reader that had spilled would begin again whenever any other reader gave up on a holder.
+     */
+    private void replace(Collection<Transfer> old, List<Transfer> added) {
+        Map<Lot, Boolean> wasRead = new HashMap<>();
+        old.forEach(transfer -> wasRead.merge(transfer.lot(), transfer.cursor == Part.END, Boolean::logicalAnd));
+        for (Transfer transfer : old) {
+            transfer.dropped = true;
+            if (!wasRead.get(transfer.lot())) {
+                mustStartOver |= transfer.inherited || !input.remove(transfer.source);
+            }
+        }
+        for (Transfer transfer : added) {
+            if (wasRead.getOrDefault(transfer.lot(), false)) {
+                transfer.cursor = Part.END;
+                transfer.inherited = true;
+            }
+        }
     }
 
     private void advance() {

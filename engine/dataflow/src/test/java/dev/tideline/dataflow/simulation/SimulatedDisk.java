@@ -56,7 +56,7 @@ public final class SimulatedDisk {
         files.clear();
     }
 
-    SpillFile newFile() {
+    public SpillFile newFile() {
         TreeMap<Long, byte[]> writes = new TreeMap<>();
         files.add(writes);
         return new SpillFile() {
