@@ -27,10 +27,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** The catalog's record of a 60 TB shipment_events: 60 MB segments with made-up statistics, and no files. */
+/** The catalog's record of a 60 TB shipment_events: 90 days in equal segments, with made-up statistics, and no files. */
 final class HugeTable {
     static final List<String> QUERIES = List.of(
             "SELECT carrier, SUM(charge) FROM shipment_events GROUP BY carrier",
@@ -43,13 +44,18 @@ final class HugeTable {
     private static final String NAME = "shipment_events";
     private static final long FIRST_MICROS =
             Instant.parse("2026-01-01T00:00:00Z").toEpochMilli() * 1000;
-    private static final long MICROS_PER_LOAD = 6_220_800_000L;
-    private static final long SHIPMENTS_PER_LOAD = 300_000_000;
+    private static final long ALL_MICROS = TimeUnit.DAYS.toMicros(90);
+    private static final long ALL_SHIPMENTS = 375_000_000_000L;
+    private static final long ALL_ROWS = 4_000_000_000_000L;
+    private static final int BYTES_PER_ROW = 15;
     private static final int FIRST_ABSENT_NODE = 100;
     private static final int NODES = 200;
     private static final int WRITERS = 8;
 
     private final Catalog catalog;
+
+    /** How many segments of each partition make up the 60 TB. */
+    private int loads;
 
     HugeTable(Catalog catalog) {
         this.catalog = catalog;
@@ -57,6 +63,7 @@ final class HugeTable {
 
     /** Commits a segment to every partition, over and over. Gives the number of segments. */
     int fill(int segments) {
+        loads = Math.ceilDiv(segments, Members.PARTITIONS);
         var create = (Statement.CreateTable)
                 Statements.parse(Freight.workload(1000, 1).definition(NAME));
         catalog.submit(new Command.CreateTable(NAME, create.columns(), List.of(0), Members.PARTITIONS))
@@ -140,20 +147,22 @@ final class HugeTable {
                 .orThrow();
     }
 
-    private static Segment segment(long id, int partition, long load, RandomGenerator random) {
-        int rows = random.nextInt(2_900_000, 3_100_000);
-        long shipment = load * SHIPMENTS_PER_LOAD;
-        long time = FIRST_MICROS + load * MICROS_PER_LOAD;
+    private Segment segment(long id, int partition, long load, RandomGenerator random) {
+        int rows = Math.toIntExact(ALL_ROWS / Members.PARTITIONS / loads + random.nextInt(-100_000, 100_000));
+        long shipmentsPerLoad = ALL_SHIPMENTS / loads;
+        long microsPerLoad = ALL_MICROS / loads;
+        long shipment = load * shipmentsPerLoad;
+        long time = FIRST_MICROS + load * microsPerLoad;
         List<ColumnStatistics> statistics = List.of(
                 new ColumnStatistics(
                         shipment + random.nextLong(9999),
-                        shipment + 3 * SHIPMENTS_PER_LOAD - random.nextLong(9999),
+                        shipment + 3 * shipmentsPerLoad - random.nextLong(9999),
                         rows,
                         0,
                         random.nextInt(350_000, 400_000)),
                 new ColumnStatistics(
                         time + random.nextLong(999_999),
-                        time + MICROS_PER_LOAD - random.nextLong(999_999),
+                        time + microsPerLoad - random.nextLong(999_999),
                         rows,
                         0,
                         random.nextInt(6000, 6300)),
@@ -183,6 +192,6 @@ final class HugeTable {
                         random.nextInt(2000, 3000)));
         int home = FIRST_ABSENT_NODE + partition % 198;
         return new Segment(
-                id, random.nextLong(), partition, rows, 20L * rows, statistics, List.of(home, home + 1, home + 2));
+                id, random.nextLong(), partition, rows, (long) BYTES_PER_ROW * rows, statistics, List.of(home, home + 1, home + 2));
     }
 }

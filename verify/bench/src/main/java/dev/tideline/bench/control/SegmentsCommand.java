@@ -19,7 +19,7 @@ public final class SegmentsCommand implements Callable<Integer> {
     private static final int WORKER = 6;
 
     @Option(names = "--segments")
-    private int segments = 1_000_000;
+    private int segments = 360_000;
 
     @Option(names = "--port", description = "The first of seven.")
     private int port = 14_000;
