@@ -27,6 +27,7 @@ import dev.tideline.storage.upkeep.Mover;
 import dev.tideline.storage.upkeep.Preloader;
 import dev.tideline.storage.upkeep.Reconciler;
 import dev.tideline.storage.upkeep.Scrubber;
+import dev.tideline.storage.upkeep.SpareCapacity;
 import dev.tideline.storage.upkeep.Survey;
 import dev.tideline.storage.upkeep.Sweeper;
 import dev.tideline.transport.Transport;
@@ -75,17 +76,19 @@ public final class Storage implements SegmentSource, AutoCloseable {
         replicator = new Replicator(replicas, peers);
         workerUploads =
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
-        scrubber = new Scrubber(store, cache);
+        SpareCapacity spare = SpareCapacity.ofThisNode();
+        scrubber = new Scrubber(store, spare, peers);
         reconciler = new Reconciler(catalog, peers, uploads, store);
         Sweeper sweeper = new Sweeper(catalog, peers, pins, store, intake);
         Maintenance maintenance = new Maintenance(
                 catalog,
                 peers,
-                new Mover(catalog, peers, uploads, store, replicator),
+                new Mover(catalog, peers, uploads, store, replicator, spare),
                 new Compactor(catalog, uploads, store, replicator, memory),
                 options.segmentBytes());
 
-        background.everyBeat("watch", peers::beat, scrubber::scrub);
+        background.everyBeat("watch", peers::beat, spare::sample);
+        background.everyBeat("scrub", scrubber::scrub);
         background.everyBeat("preload", new Preloader(store, cache)::preload);
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
         background.everyBeat("sweep", whenServing(sweeper::sweep), pins::pollIfWanted);
@@ -104,7 +107,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
      * that a restarted node takes clients. Blocks; fails with 58000 or 40003, after which it happens in the background.
      */
     public void reconcile() {
-        scrubber.scrub();
+        scrubber.checkAtStart();
         reconciler.reconcile();
     }
 

@@ -37,6 +37,8 @@ public final class DiskWatch {
     private static final Executor THREADS = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("disk").daemon().factory());
 
+    private static final BusyTime BUSY = new BusyTime();
+
     private record LateAnswer(long tookNanos, long at) {}
 
     private final long patienceNanos;
@@ -54,7 +56,7 @@ public final class DiskWatch {
             throw new HungException();
         }
         long startedAt = System.nanoTime();
-        CompletableFuture<T> answer = start(call);
+        CompletableFuture<T> answer = start(() -> countedAsBusy(call));
         if (!await(answer, Math.max(patienceNanos >> overdue, earnedPatience(startedAt)))) {
             fileOfOverdueCall.put(answer, file);
             answer.whenComplete((_, _) -> {
@@ -84,6 +86,20 @@ public final class DiskWatch {
             }
         });
         return answer;
+    }
+
+    /** For how long so far some watched call of this process has been waiting for a disk. */
+    public static long busyNanos() {
+        return BUSY.nanosUntil(System.nanoTime());
+    }
+
+    private static <T> T countedAsBusy(Call<T> call) throws IOException {
+        BUSY.begin(System.nanoTime());
+        try {
+            return call.run();
+        } finally {
+            BUSY.end(System.nanoTime());
+        }
     }
 
     private long earnedPatience(long now) {

@@ -155,7 +155,10 @@ public final class Gateway implements Database {
         List<String> hints = Hints.of(plan, certifier);
         List<String> lines = explain.analyze()
                 ? analyze(queries.measure(request.text(), plan, view, caller), hints, explain.json())
-                : lines(queries.explain(certifier.apply(plan), target, hints, view, caller), Optional.empty(), explain.json());
+                : lines(
+                        queries.explain(certifier.apply(plan), target, hints, view, caller),
+                        Optional.empty(),
+                        explain.json());
         return Rows.of(PLAN_COLUMNS, lines.stream().map(List::of).toList());
     }
 

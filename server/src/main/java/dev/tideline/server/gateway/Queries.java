@@ -46,8 +46,14 @@ final class Queries {
     }
 
     /** How a query would run, without running it. */
-    Explain explain(Certificate certificate, Optional<Table> target, List<String> hints, StatementSnapshot view, Caller caller) {
-        QueryOptions options = options(caller.settings(), false, target.map(table -> new QueryOptions.Target(table, 0)));
+    Explain explain(
+            Certificate certificate,
+            Optional<Table> target,
+            List<String> hints,
+            StatementSnapshot view,
+            Caller caller) {
+        QueryOptions options =
+                options(caller.settings(), false, target.map(table -> new QueryOptions.Target(table, 0)));
         return new Explain(
                 certificate,
                 engine.plan(certificate, view.taken(), options),

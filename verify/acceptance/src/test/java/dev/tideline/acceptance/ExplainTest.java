@@ -62,7 +62,8 @@ class ExplainTest extends SharedCluster {
         JsonNode answer = new ObjectMapper()
                 .readTree(CLUSTER.query(0, "EXPLAIN (FORMAT JSON) " + reach).getFirst());
         assertThat(answer.get("stages").findValuesAsText("sends")).noneMatch(how -> how.contains("round after round"));
-        assertThat(answer.get("stages_in_rounds").findValuesAsText("sends")).anyMatch(how -> how.contains("round after round"));
+        assertThat(answer.get("stages_in_rounds").findValuesAsText("sends"))
+                .anyMatch(how -> how.contains("round after round"));
         assertThat(String.join("\n", CLUSTER.query(0, "EXPLAIN " + reach)))
                 .containsPattern("(?s)If the recursion outgrows the gateway.*round after round");
 

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -88,8 +89,12 @@ public final class SegmentStore implements SegmentSource {
     }
 
     /** As {@link #read}, for a file of any size. It is verified now, and whoever receives the parts must verify it again. */
-    public Optional<FileBytes> readInParts(long id, long checksum) {
-        return goodCopy(id, checksum).filter(this::verify).map(copy -> FileBytes.of(copy.path()));
+    public Optional<FileBytes> readInParts(long id, long checksum, LongConsumer afterRead) {
+        return goodCopy(id, checksum).filter(copy -> verify(copy, afterRead)).map(copy -> (offset, length) -> {
+            byte[] part = FileBytes.of(copy.path()).read(offset, length);
+            afterRead.accept(length);
+            return part;
+        });
     }
 
     /** Gives a copy that a read failed on a second chance, since some faults of a disk pass. */
@@ -100,9 +105,14 @@ public final class SegmentStore implements SegmentSource {
 
     /** Reads the whole file and records the verdict. False, with nothing recorded, if it cannot be read now. */
     public boolean verify(ReplicaFile copy) {
+        return verify(copy, _ -> {});
+    }
+
+    /** @param afterRead hears the size of each read, and may rest */
+    public boolean verify(ReplicaFile copy, LongConsumer afterRead) {
         boolean sound;
         try {
-            sound = SegmentReader.verify(copy.path(), copy.checksum());
+            sound = SegmentReader.verify(copy.path(), copy.checksum(), afterRead);
         } catch (NotReadException failure) {
             warn(copy, failure);
             return false;

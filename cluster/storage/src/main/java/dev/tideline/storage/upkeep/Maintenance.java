@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 
 /**
  * Does this node's share of repair, compaction and moving, in that order and a batch at a time. A
@@ -30,7 +29,9 @@ public final class Maintenance {
     private static final int RETRY_BEATS = 10;
     private static final int BATCH_FILES = 2048;
     private static final long BATCH_ROWS = 4 << 20;
-    private static final long COPIED_BYTES_PER_SECOND = 32 << 20;
+
+    /** Each batch costs a survey and two commits, which must not be what limits a repair. */
+    private static final long BATCH_COPIED_BYTES = 256 << 20;
 
     /** Surveying a huge table that keeps changing may take at most one part in this many of a thread. */
     private static final int SURVEY_SHARE = 20;
@@ -105,7 +106,11 @@ public final class Maintenance {
         boolean progressed = move(moves, true) || merge(content.table(), merges) || move(moves, false);
         if (surveyTime.toMillis() > 20) {
             // The time may have gone to a pause or to cold code, and a repair must not wait twenty times as long.
-            Thread.sleep(Math.min(surveyTime.toMillis() * SURVEY_SHARE, MOST_REST_MILLIS));
+            long periodMillis = Math.min(surveyTime.toMillis() * SURVEY_SHARE, MOST_REST_MILLIS);
+            Thread.sleep(Math.max(
+                    0,
+                    periodMillis
+                            - Duration.ofNanos(System.nanoTime() - startNanos).toMillis()));
         }
         return progressed;
     }
@@ -122,22 +127,19 @@ public final class Maintenance {
                 : CompactionPolicy.WHILE_LOADING;
     }
 
-    private boolean move(List<Survey.Move> moves, boolean urgent) throws InterruptedException {
-        List<Survey.Move> batch = firstBatch(
-                moves.stream()
-                        .filter(move -> move.urgent() == urgent && mover.canStart(move))
-                        .sorted(Comparator.comparingLong(move -> move.segment().replicas().stream()
-                                .filter(peers::isUp)
-                                .count()))
-                        .toList(),
-                move -> List.of(move.segment()));
-        if (batch.isEmpty()) {
-            return false;
+    /** Those with the fewest copies go first. */
+    private boolean move(List<Survey.Move> moves, boolean urgent) {
+        List<Survey.Move> ready = moves.stream()
+                .filter(move -> move.urgent() == urgent && mover.canStart(move))
+                .sorted(Comparator.comparingLong(move ->
+                        move.segment().replicas().stream().filter(peers::isUp).count()))
+                .limit(BATCH_FILES)
+                .toList();
+        int count = 0;
+        for (long bytes = 0; count < ready.size() && bytes < BATCH_COPIED_BYTES; count++) {
+            bytes += ready.get(count).segment().bytes();
         }
-        boolean progressed = mover.move(batch);
-        long bytes = batch.stream().mapToLong(move -> move.segment().bytes()).sum();
-        Thread.sleep(bytes * 1000 / COPIED_BYTES_PER_SECOND);
-        return progressed;
+        return mover.move(ready.subList(0, count));
     }
 
     /** Rests for half as long as it worked, which leaves queries a good part of a single core. */
@@ -146,22 +148,22 @@ public final class Maintenance {
             return false;
         }
         long startNanos = System.nanoTime();
-        boolean progressed = compactor.merge(table, firstBatch(merges, Survey.Merge::segments));
+        boolean progressed = compactor.merge(table, firstBatch(merges));
         Thread.sleep(Duration.ofNanos(Math.min((System.nanoTime() - startNanos) / 2, 1_000_000_000)));
         return progressed;
     }
 
-    private static <T> List<T> firstBatch(List<T> jobs, Function<T, List<Segment>> segmentsOf) {
-        List<T> batch = new ArrayList<>();
+    private static List<Survey.Merge> firstBatch(List<Survey.Merge> merges) {
+        List<Survey.Merge> batch = new ArrayList<>();
         long bytes = 0;
         long rows = 0;
         int files = 0;
-        for (T job : jobs) {
+        for (Survey.Merge merge : merges) {
             if (bytes >= Replicator.USUAL_BYTES || rows >= BATCH_ROWS || files >= BATCH_FILES) {
                 break;
             }
-            batch.add(job);
-            for (Segment segment : segmentsOf.apply(job)) {
+            batch.add(merge);
+            for (Segment segment : merge.segments()) {
                 bytes += segment.bytes();
                 rows += segment.rows();
                 files++;

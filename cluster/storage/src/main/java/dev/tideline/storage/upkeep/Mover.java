@@ -30,13 +30,21 @@ public final class Mover {
     private final Uploads uploads;
     private final SegmentStore store;
     private final Replicator replicator;
+    private final SpareCapacity spare;
 
-    public Mover(Catalog catalog, PeerHealth peers, Uploads uploads, SegmentStore store, Replicator replicator) {
+    public Mover(
+            Catalog catalog,
+            PeerHealth peers,
+            Uploads uploads,
+            SegmentStore store,
+            Replicator replicator,
+            SpareCapacity spare) {
         this.catalog = catalog;
         this.peers = peers;
         this.uploads = uploads;
         this.store = store;
         this.replicator = replicator;
+        this.spare = spare;
     }
 
     /** Whether there is a node to copy to, or nothing to copy. */
@@ -51,8 +59,9 @@ public final class Mover {
     boolean move(List<Survey.Move> moves) {
         List<Survey.Move> started = new ArrayList<>();
         List<ReplicationFile> cargo = new ArrayList<>();
+        Pacer pacer = new Pacer(Throttle.COPYING, spare);
         for (Survey.Move move : moves) {
-            cargo(move).ifPresent(file -> {
+            cargo(move, pacer).ifPresent(file -> {
                 started.add(move);
                 cargo.add(file);
             });
@@ -80,7 +89,7 @@ public final class Mover {
                 .toList();
     }
 
-    private Optional<ReplicationFile> cargo(Survey.Move move) {
+    private Optional<ReplicationFile> cargo(Survey.Move move, Pacer pacer) {
         Segment segment = move.segment();
         ReplicationFile.Targets targets = (count, holders, usable) -> move.targets()
                 .choose(
@@ -88,7 +97,8 @@ public final class Mover {
                         holders,
                         usable.and(peers::isUp)
                                 .and(node -> move.urgent() || move.home().contains(node)));
-        return store.readInParts(segment.id(), segment.checksum())
+        // Each byte is read twice, to verify it and to send it.
+        return store.readInParts(segment.id(), segment.checksum(), bytes -> pacer.handled(bytes / 2))
                 .map(bytes -> new ReplicationFile(segment.withReplicas(kept(move)), bytes, COPIES, targets));
     }
 

@@ -120,11 +120,6 @@ public final class ChunkCache {
         return usedBytes;
     }
 
-    /** Rises whenever something had to be read. */
-    public long misses() {
-        return clock;
-    }
-
     /** Whether there is room for chunks that nobody has asked for yet. */
     public synchronized boolean hasRoomToSpare() {
         return usedBytes < roomBytes() * 3 / 4;

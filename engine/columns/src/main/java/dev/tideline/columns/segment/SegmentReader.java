@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -65,7 +66,12 @@ public final class SegmentReader {
 
     /** Whether every byte of the file is right, whatever is cached. */
     public static boolean verify(Path file, long checksum) throws NotReadException {
-        Exception flaw = findFlaw(new Content.InFile(file), checksum);
+        return verify(file, checksum, _ -> {});
+    }
+
+    /** @param afterRead hears the size of each read */
+    public static boolean verify(Path file, long checksum, LongConsumer afterRead) throws NotReadException {
+        Exception flaw = findFlaw(new Content.InFile(file), checksum, afterRead);
         if (flaw instanceof NotReadException notRead) {
             throw notRead;
         }
@@ -79,7 +85,7 @@ public final class SegmentReader {
     }
 
     public static boolean verify(byte[] bytes, long checksum) {
-        return findFlaw(new Content.InMemory(bytes), checksum) == null;
+        return findFlaw(new Content.InMemory(bytes), checksum, _ -> {}) == null;
     }
 
     public int rows() {
@@ -174,11 +180,12 @@ public final class SegmentReader {
         return shelf.directory.layouts().size();
     }
 
-    private static Exception findFlaw(Content content, long checksum) {
+    private static Exception findFlaw(Content content, long checksum, LongConsumer afterRead) {
         try {
             Directory directory = Directory.read(content, checksum);
             for (int chunk = 0; chunk < directory.chunks(); chunk++) {
                 directory.readBytes(content, chunk);
+                afterRead.accept(directory.storedBytes(chunk));
             }
             return null;
         } catch (IOException | MalformedException flaw) {

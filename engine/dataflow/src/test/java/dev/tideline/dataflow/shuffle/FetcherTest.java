@@ -26,9 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
 
 /** What a reader does when pieces are made again while it fetches. Node n holds the piece with id n. */
 @ParameterizedClass(name = "buffering {0} bytes")
@@ -111,7 +111,8 @@ class FetcherTest {
 
         void hear(int holder, long cursor, long... values) {
             Batch rows = Batch.ofRows(
-                    List.of(Type.BIGINT), LongStream.of(values).mapToObj(List::<Object>of).toList());
+                    List.of(Type.BIGINT),
+                    LongStream.of(values).mapToObj(List::<Object>of).toList());
             Part part = new Part(List.of(new Page.Plain(rows)), cursor);
             requests.receive(new Message.Fetched(lastRequest.remove(holder).request(), List.of(part)));
             settle();
@@ -121,7 +122,8 @@ class FetcherTest {
             assertThat(fetched).isTrue();
             List<Object> rows = new ArrayList<>();
             for (Batch batch : input.whole().get(0)) {
-                IntStream.range(0, batch.size()).forEach(row -> rows.add(batch.column(0).get(row)));
+                IntStream.range(0, batch.size())
+                        .forEach(row -> rows.add(batch.column(0).get(row)));
             }
             return rows;
         }

@@ -40,7 +40,8 @@ public final class Explain {
      *
      * @param inRounds the plan that it moves to if a recursion outgrows the gateway
      */
-    public Explain(Certificate certificate, PhysicalPlan physical, Optional<PhysicalPlan> inRounds, List<String> hints) {
+    public Explain(
+            Certificate certificate, PhysicalPlan physical, Optional<PhysicalPlan> inRounds, List<String> hints) {
         this(certificate, Optional.of(physical), inRounds, hints, _ -> Optional.empty());
     }
 
@@ -109,7 +110,8 @@ public final class Explain {
                 + ", \"hints\": " + hints.stream().map(Explain::quote).toList()
                 + actual.map(run -> ", \"actual\": " + run).orElse("")
                 + physical.map(plan -> ", \"stages\": " + stagesAsJson(plan)).orElse("")
-                + inRounds.map(plan -> ", \"stages_in_rounds\": " + stagesAsJson(plan)).orElse("")
+                + inRounds.map(plan -> ", \"stages_in_rounds\": " + stagesAsJson(plan))
+                        .orElse("")
                 + ", \"plan\": " + step(certificate) + "}";
     }
 

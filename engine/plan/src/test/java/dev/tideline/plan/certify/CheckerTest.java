@@ -296,7 +296,9 @@ class CheckerTest {
         assertThat(Checker.objection(used, SNAPSHOT)).isEmpty();
         assertThat(Explain.text(used).getFirst()).contains("rejected", "ANTI_JOIN");
         Explain explain = new Explain(used, Optional.empty(), List.of(), _ -> Optional.empty());
-        assertThat(explain.json(Optional.empty())).startsWith("{\"waits\": \"barrier\"").contains("rejected");
+        assertThat(explain.json(Optional.empty()))
+                .startsWith("{\"waits\": \"barrier\"")
+                .contains("rejected");
     }
 
     @Test

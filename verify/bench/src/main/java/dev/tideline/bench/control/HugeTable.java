@@ -192,6 +192,12 @@ final class HugeTable {
                         random.nextInt(2000, 3000)));
         int home = FIRST_ABSENT_NODE + partition % 198;
         return new Segment(
-                id, random.nextLong(), partition, rows, (long) BYTES_PER_ROW * rows, statistics, List.of(home, home + 1, home + 2));
+                id,
+                random.nextLong(),
+                partition,
+                rows,
+                (long) BYTES_PER_ROW * rows,
+                statistics,
+                List.of(home, home + 1, home + 2));
     }
 }
