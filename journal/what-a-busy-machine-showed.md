@@ -50,6 +50,8 @@ The price is that a step which would have fitted only by using the reserve is no
 Other arrays claim nothing: those of numbers, copies of one batch, messages from clients and other nodes, and the scrubber's reads. If they use up the reserve before their threads can pause, the node still halts.
 
 ## Many jobs of one query, and what is still open
+*Mended since: see [Every task waits for a grant](every-task-waits-for-a-grant.md).*
+
 The long `SizeAndSkewTest` then got 53200 for a grouping and a sort over a union of ten scans, and by hand, with six cores on each 512 MB node, the same grouping halted four
 nodes of five. Every branch is a job, and every job keeps a draft of its output on each core. Branches already took turns on their way to the gateway. Now they do before
 a shuffle too (`Turns`), and both cases pass.

@@ -198,8 +198,7 @@ public final class Heap {
     }
 
     static SqlException shortage() {
-        return new SqlException(
-                SqlState.RESOURCE_LIMIT,
+        return new MemoryShortageException(
                 "A node ran short of memory, and this query was using the most. Simplify it, or give the nodes more memory.");
     }
 }

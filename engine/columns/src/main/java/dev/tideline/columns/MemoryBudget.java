@@ -19,22 +19,26 @@ public final class MemoryBudget implements AutoCloseable {
      * What a budget passes on to its children.
      *
      * @param query stands for the query whose memory this is; null above the queries
+     * @param job likewise for one of its jobs on a worker; null outside them
      * @param givesWay whether the work is cheap to start again
      */
-    record Terms(SpillSpace space, long mostStateBytes, Object query, boolean givesWay) {}
+    record Terms(SpillSpace space, long mostStateBytes, Object query, Object job, boolean givesWay) {}
 
     private final MemoryPool pool;
     private final MemoryBudget parent;
     private final Terms terms;
 
-    /** Counted as used from the start, so that it is there when the work needs it. */
-    private final long grantedBytes;
+    private final boolean isTask;
 
     private volatile boolean closed;
     private volatile boolean hasSpilled;
 
     // Guarded by the pool.
     private long usedBytes;
+
+    /** Counted as used from the start, so that it is there when the work needs it. */
+    private long grantedBytes;
+
     /** What must be let go when this budget is closed, in the order of its coming. Null until there is something. */
     private Map<Object, Runnable> dependents;
 
@@ -45,36 +49,43 @@ public final class MemoryBudget implements AutoCloseable {
 
     /** @param cache lives in what queries leave of the pool, and is told how much that is; it must not call back */
     public MemoryBudget(long limitBytes, LongConsumer cache) {
-        this(new MemoryPool(limitBytes, cache), null, new Terms(SpillSpace.NONE, limitBytes, null, false), 0);
+        this(new MemoryPool(limitBytes, cache), null, new Terms(SpillSpace.NONE, limitBytes, null, null, false), false);
     }
 
-    private MemoryBudget(MemoryPool pool, MemoryBudget parent, Terms terms, long grantedBytes) {
+    private MemoryBudget(MemoryPool pool, MemoryBudget parent, Terms terms, boolean isTask) {
         this.pool = pool;
         this.parent = parent;
         this.terms = terms;
-        this.grantedBytes = grantedBytes;
+        this.isTask = isTask;
     }
 
     /** A share whose reservations count here too, until it is closed. */
     public MemoryBudget child() {
-        return new MemoryBudget(pool, this, terms, 0);
+        return child(terms);
     }
 
     /** A child for one query's work. The pool counts all those with an equal name together. It must be closed. */
     public MemoryBudget forQuery(Object name) {
-        MemoryBudget child = child(new Terms(terms.space, terms.mostStateBytes, name, terms.givesWay));
+        MemoryBudget child = child(new Terms(terms.space, terms.mostStateBytes, name, null, terms.givesWay));
         pool.enter(child);
         return child;
     }
 
     /** A child for work that is cheap to start again, which is crowded out before the pool is quite full. */
     public MemoryBudget givingWay() {
-        return child(new Terms(terms.space, terms.mostStateBytes, terms.query, true));
+        return child(new Terms(terms.space, terms.mostStateBytes, terms.query, terms.job, true));
+    }
+
+    /** Likewise for a worker's job, which is crowded out by its query's other jobs too. It must be closed. */
+    public MemoryBudget forJob(Object name) {
+        MemoryBudget child = child(new Terms(terms.space, terms.mostStateBytes, terms.query, name, true));
+        pool.enter(child);
+        return child;
     }
 
     /** A child with a disk. No one holder of revocable memory beneath it gets more than {@code mostStateBytes}. */
     public MemoryBudget spillingTo(SpillSpace disk, long mostStateBytes) {
-        return child(new Terms(disk, mostStateBytes, terms.query, terms.givesWay));
+        return child(new Terms(disk, mostStateBytes, terms.query, terms.job, terms.givesWay));
     }
 
     /** A child in which no one holder of revocable memory gets more than this. */
@@ -115,11 +126,13 @@ public final class MemoryBudget implements AutoCloseable {
      * Waits in line, without blocking, for a child that is sure of this many bytes until it is closed. One grant is
      * always given, however full the pool is, so there is no deadlock unless the holder of one waits for another.
      *
+     * @param isSmall whether the work may instead start at once, sure of nothing. One piece of each query's may at a time.
      * @param whenGranted runs at once if there is room, and otherwise on the thread that makes room, so it should only
      *     schedule the work. It never runs if this budget is closed first.
      */
-    public void grant(long bytes, Consumer<MemoryBudget> whenGranted) {
-        pool.request(new MemoryBudget(pool, this, terms, pool.grantable(bytes)), whenGranted);
+    public void grant(long bytes, boolean isSmall, Consumer<MemoryBudget> whenGranted) {
+        MemoryBudget task = new MemoryBudget(pool, this, terms, true);
+        pool.request(new GrantLine.Request(task, pool.grantable(bytes), isSmall, whenGranted));
     }
 
     /** An empty file, which is deleted when this budget is closed. It may wait for the disk. */
@@ -202,7 +215,7 @@ public final class MemoryBudget implements AutoCloseable {
     }
 
     private MemoryBudget child(Terms other) {
-        return new MemoryBudget(pool, this, other, 0);
+        return new MemoryBudget(pool, this, other, false);
     }
 
     Terms terms() {
@@ -214,8 +227,18 @@ public final class MemoryBudget implements AutoCloseable {
         return isClosed() ? 0 : Math.max(0, grantedBytes - usedBytes);
     }
 
+    boolean isTask() {
+        return isTask;
+    }
+
     long grantedBytes() {
         return grantedBytes;
+    }
+
+    /** Call with the pool locked, before anything is charged here. */
+    void setAside(long bytes) {
+        grantedBytes = bytes;
+        parent.charge(bytes);
     }
 
     MemoryBudget parent() {

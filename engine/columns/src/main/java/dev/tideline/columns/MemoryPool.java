@@ -2,14 +2,11 @@ package dev.tideline.columns;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
@@ -29,9 +26,13 @@ final class MemoryPool {
 
     // Guarded by this. The collections keep their order, so that a simulation replays exactly.
     private final Set<RevocableMemory> holders = new LinkedHashSet<>();
-    private final Map<MemoryBudget, Consumer<MemoryBudget>> waiting = new LinkedHashMap<>();
+    private final GrantLine line = new GrantLine();
+    /** Those that may start, and have not been told yet. */
+    private final List<GrantLine.Request> started = new ArrayList<>();
+
     private final Set<MemoryBudget> grants = new LinkedHashSet<>();
     private final Set<MemoryBudget> queries = new LinkedHashSet<>();
+    private final Set<MemoryBudget> jobs = new LinkedHashSet<>();
     private long revocableBytes;
     private long grantedBytes;
     private long occupiedWhenCacheWasTold;
@@ -107,26 +108,28 @@ final class MemoryPool {
         return true;
     }
 
-    void request(MemoryBudget grant, Consumer<MemoryBudget> whenGranted) {
+    void request(GrantLine.Request request) {
+        MemoryBudget grant = request.grant();
         synchronized (this) {
             if (grant.parent().remember(grant, grant::close)) {
-                waiting.put(grant, whenGranted);
+                line.add(request, started);
                 anyWaiting = true;
             }
         }
         settle();
     }
 
-    synchronized void enter(MemoryBudget query) {
-        queries.add(query);
+    synchronized void enter(MemoryBudget budget) {
+        (budget.terms().job() == null ? queries : jobs).add(budget);
     }
 
     /** Forgets a budget that has been closed, and ends its grant or its wait for one. Call with this locked. */
     void withdraw(MemoryBudget budget) {
         queries.remove(budget);
-        if (budget.grantedBytes() > 0) {
+        jobs.remove(budget);
+        if (budget.isTask()) {
             budget.parent().forget(budget);
-            waiting.remove(budget);
+            line.remove(budget, started);
             if (grants.remove(budget)) {
                 grantedBytes -= budget.grantedBytes();
                 budget.parent().charge(-budget.grantedBytes());
@@ -163,10 +166,7 @@ final class MemoryPool {
     private void checkRoom(MemoryBudget.Terms terms, long bytes) {
         // Revoked memory takes a while to come back, and a sort that is giving its rows keeps it to the end.
         boolean isOverdrawn = occupiedBytes - limitBytes > limitBytes / 16 - bytes;
-        if (isOverdrawn
-                && terms.givesWay()
-                && terms.query() != null
-                && heldBy(terms.query()) + bytes <= limitBytes / 4 * 3) {
+        if (isOverdrawn && terms.givesWay() && terms.query() != null && heldBy(terms) + bytes <= limitBytes / 4 * 3) {
             throw new CrowdedOutException();
         }
         long reserved = occupiedBytes - revocableBytes;
@@ -174,12 +174,11 @@ final class MemoryPool {
             return;
         }
         // Some of the rest belongs to no query, so a query that needs nearly all might wait for ever.
-        if (terms.query() != null && reservedBy(terms.query()) + bytes <= limitBytes / 4 * 3) {
+        if (terms.query() != null && reservedBy(terms) + bytes <= limitBytes / 4 * 3) {
             throw new CrowdedOutException();
         }
         if (reserved > limitBytes - bytes) {
-            throw new SqlException(
-                    SqlState.RESOURCE_LIMIT,
+            throw new MemoryShortageException(
                     "%sThe query needs more than the %d MB that a node has for queries. Filter earlier, or give the nodes more memory."
                             .formatted(
                                     refusal == null ? "" : "Rows could not be spilled, since " + refusal + ". ",
@@ -187,20 +186,30 @@ final class MemoryPool {
         }
     }
 
-    private long heldBy(Object query) {
-        return sum(queries, budget -> budget, query, MemoryBudget::usedBytes)
-                - sum(grants, budget -> budget, query, MemoryBudget::idleBytes);
+    /** What would still be held if the work ran alone: by its query, but not by that query's other jobs. */
+    private long heldBy(MemoryBudget.Terms work) {
+        Predicate<MemoryBudget> isOfQuery = budget -> isOfQuery(work, budget);
+        Predicate<MemoryBudget> isOwn = budget -> isOwn(work, budget);
+        return sum(queries, isOfQuery, MemoryBudget::usedBytes)
+                - sum(jobs, isOfQuery.and(isOwn.negate()), MemoryBudget::usedBytes)
+                - sum(grants, isOwn, MemoryBudget::idleBytes);
     }
 
-    private long reservedBy(Object query) {
-        return heldBy(query) - sum(holders, holder -> holder.budget, query, RevocableMemory::bytes);
+    private long reservedBy(MemoryBudget.Terms work) {
+        return heldBy(work) - sum(holders, holder -> isOwn(work, holder.budget), RevocableMemory::bytes);
     }
 
-    private static <T> long sum(Set<T> all, Function<T, MemoryBudget> budgetOf, Object query, ToLongFunction<T> bytes) {
-        return all.stream()
-                .filter(each -> query.equals(budgetOf.apply(each).terms().query()))
-                .mapToLong(bytes)
-                .sum();
+    private static boolean isOfQuery(MemoryBudget.Terms work, MemoryBudget budget) {
+        return work.query().equals(budget.terms().query());
+    }
+
+    private static boolean isOwn(MemoryBudget.Terms work, MemoryBudget budget) {
+        Object job = budget.terms().job();
+        return isOfQuery(work, budget) && (job == null || work.job() == null || job.equals(work.job()));
+    }
+
+    private static <T> long sum(Set<T> all, Predicate<T> counts, ToLongFunction<T> bytes) {
+        return all.stream().filter(counts).mapToLong(bytes).sum();
     }
 
     private boolean allows(RevocableMemory holder, long bytes) {
@@ -227,22 +236,26 @@ final class MemoryPool {
     }
 
     private void admit(List<Runnable> callbacks) {
-        while (!waiting.isEmpty()) {
-            MemoryBudget next = waiting.keySet().iterator().next();
-            long bytes = next.grantedBytes();
-            if (grantedBytes > 0
-                    && (grantedBytes + bytes > limitBytes / 2 || usedBytes - revocableBytes + bytes > highWaterBytes)) {
-                break;
-            }
-            Consumer<MemoryBudget> whenGranted = waiting.remove(next);
-            grants.add(next);
-            grantedBytes += bytes;
-            next.parent().charge(bytes);
-            if (!next.isClosed()) {
-                callbacks.add(() -> whenGranted.accept(next));
+        while (!line.isEmpty() && canGrant(line.peek().bytes())) {
+            GrantLine.Request next = line.peek();
+            line.advance();
+            grants.add(next.grant());
+            grantedBytes += next.bytes();
+            next.grant().setAside(next.bytes());
+            started.add(next);
+        }
+        for (GrantLine.Request request : started) {
+            if (!request.grant().isClosed()) {
+                callbacks.add(() -> request.whenGranted().accept(request.grant()));
             }
         }
-        anyWaiting = !waiting.isEmpty();
+        started.clear();
+        anyWaiting = !line.isEmpty();
+    }
+
+    private boolean canGrant(long bytes) {
+        return grantedBytes == 0
+                || grantedBytes + bytes <= limitBytes / 2 && usedBytes - revocableBytes + bytes <= highWaterBytes;
     }
 
     private void revoke(List<Runnable> callbacks) {

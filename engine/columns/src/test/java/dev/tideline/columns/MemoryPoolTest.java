@@ -54,7 +54,7 @@ class MemoryPoolTest {
         MemoryBudget work = node.forQuery("this");
         assertThatThrownBy(() -> work.givingWay().reserve(20_000)).isInstanceOf(CrowdedOutException.class);
         assertThatThrownBy(() -> work.reserve(30_000)).isInstanceOf(CrowdedOutException.class);
-        assertThatThrownBy(() -> work.reserve(100_000)).isExactlyInstanceOf(SqlException.class);
+        assertThatThrownBy(() -> work.reserve(100_000)).isExactlyInstanceOf(MemoryShortageException.class);
         work.reserve(20_000);
     }
 
@@ -73,10 +73,10 @@ class MemoryPoolTest {
     void grantsComeInTurnAndCannotBeRevoked() {
         List<MemoryBudget> granted = new ArrayList<>();
         MemoryBudget cancelled = node.child();
-        node.grant(40_000, granted::add);
-        cancelled.grant(40_000, granted::add);
-        node.grant(40_000, granted::add);
-        node.grant(1, granted::add);
+        node.grant(40_000, false, granted::add);
+        cancelled.grant(40_000, false, granted::add);
+        node.grant(40_000, false, granted::add);
+        node.grant(1, false, granted::add);
         cancelled.close();
         assertThat(granted).hasSize(1);
 
@@ -93,6 +93,35 @@ class MemoryPoolTest {
     }
 
     @Test
+    void queriesTakeTurnsAndEachMayAlwaysRunOneSmallTask() {
+        List<String> order = new ArrayList<>();
+        List<MemoryBudget> running = new ArrayList<>();
+        for (String task : List.of("a1", "a2", "a3", "b1", "small1", "small2")) {
+            node.forQuery(task.charAt(0)).grant(LIMIT, task.startsWith("small"), grant -> {
+                order.add(task);
+                running.add(grant);
+            });
+        }
+        assertThat(order).containsExactly("a1", "small1");
+        running.remove(1).close();
+        assertThat(order).endsWith("small2");
+        while (!running.isEmpty()) {
+            running.removeFirst().close();
+        }
+        assertThat(order).containsExactly("a1", "small1", "small2", "a2", "b1", "a3");
+    }
+
+    @Test
+    void aJobThatWouldFitWithoutItsQuerysOtherJobsIsOnlyCrowdedOut() {
+        MemoryBudget query = node.forQuery("this");
+        query.forJob(1).reserve(70_000);
+        MemoryBudget second = query.forJob(2);
+        assertThatThrownBy(() -> second.reserve(70_000)).isInstanceOf(CrowdedOutException.class);
+        query.reserve(40_000);
+        assertThatThrownBy(() -> second.reserve(70_000)).isInstanceOf(MemoryShortageException.class);
+    }
+
+    @Test
     void whateverHappensEveryGrantComesAndEveryByteGoesBack() {
         for (int seed = 0; seed < 300; seed++) {
             Random random = new Random(seed);
@@ -103,7 +132,7 @@ class MemoryPoolTest {
                 MemoryBudget budget = budgets.get(random.nextInt(budgets.size()));
                 switch (random.nextInt(8)) {
                     case 0 -> budgets.add(budget.child());
-                    case 1 -> budget.grant(random.nextInt(50_000), budgets::add);
+                    case 1 -> budget.grant(random.nextInt(50_000), random.nextBoolean(), budgets::add);
                     case 2 -> holders.add(budget.revocable());
                     case 3 -> budget.reserve(random.nextInt(500));
                     case 4 ->
@@ -117,8 +146,8 @@ class MemoryPoolTest {
 
             List<MemoryBudget> granted = new ArrayList<>();
             try (MemoryBudget next = node.child()) {
-                next.grant(LIMIT / 4, granted::add);
-                next.grant(LIMIT / 4, granted::add);
+                next.grant(LIMIT / 4, false, granted::add);
+                next.grant(LIMIT / 4, false, granted::add);
                 assertThat(granted).hasSize(2);
                 next.reserve(LIMIT);
                 assertThatThrownBy(() -> next.reserve(1)).isInstanceOf(SqlException.class);

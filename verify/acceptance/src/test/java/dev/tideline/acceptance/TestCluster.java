@@ -43,12 +43,12 @@ public final class TestCluster implements AutoCloseable {
     private final LocalCluster cluster;
     private final Thread cleanUpOnExit = new Thread(this::destroy);
 
-    private TestCluster(int nodes, String memory, ServerSocket reservation) throws IOException {
+    private TestCluster(int nodes, String memory, int cores, ServerSocket reservation) throws IOException {
         directory = Files.createTempDirectory("tideline-test");
         this.reservation = reservation;
         int port = reservation.getLocalPort() + 1;
         cluster = LocalCluster.create(
-                directory, new LocalCluster.Settings(nodes, port, memory, 1, LocalCluster.NOT_PINNED));
+                directory, new LocalCluster.Settings(nodes, port, memory, cores, LocalCluster.NOT_PINNED));
         Runtime.getRuntime().addShutdownHook(cleanUpOnExit);
     }
 
@@ -68,6 +68,10 @@ public final class TestCluster implements AutoCloseable {
         return started(create(nodes, memory));
     }
 
+    public static TestCluster start(int nodes, String memory, int cores) throws IOException {
+        return started(new TestCluster(nodes, memory, cores, reservePorts(nodes)));
+    }
+
     private static TestCluster started(TestCluster test) {
         try {
             test.cluster.start();
@@ -82,7 +86,7 @@ public final class TestCluster implements AutoCloseable {
     /** Ports and a folder, with nothing started. */
     public static TestCluster create(int nodes, String memory) {
         try {
-            return new TestCluster(nodes, memory, reservePorts(nodes));
+            return new TestCluster(nodes, memory, 1, reservePorts(nodes));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -93,7 +97,7 @@ public final class TestCluster implements AutoCloseable {
         for (int seconds = 0; seconds < 300 && !LocalCluster.isFree(port - 1); seconds++) {
             Thread.sleep(1000);
         }
-        return new TestCluster(nodes, memory, new ServerSocket(port - 1, 1, InetAddress.getLoopbackAddress()));
+        return new TestCluster(nodes, memory, 1, new ServerSocket(port - 1, 1, InetAddress.getLoopbackAddress()));
     }
 
     public LocalCluster local() {

@@ -52,10 +52,10 @@ final class Driver {
     /** First rows leave at once. Later pieces wait ever longer, since larger ones merge more before they travel. */
     private long earlyInterval;
 
-    Driver(TaskQueue taskQueue, Host host) {
+    Driver(TaskQueue taskQueue, Host host, boolean alone) {
         this.taskQueue = taskQueue;
         this.host = host;
-        this.grant = new TaskGrant(taskQueue.budget(), host.cores());
+        this.grant = new TaskGrant(taskQueue.budget(), host.cores(), alone);
         this.scannerMemory = new Reservation(taskQueue.budget());
     }
 

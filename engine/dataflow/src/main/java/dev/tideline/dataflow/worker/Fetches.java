@@ -28,6 +28,7 @@ final class Fetches {
     private final Outbox post;
     private final JobId job;
     private final TaskQueue tasks;
+    private final Siblings siblings;
     private final ArrayDeque<Fetch> waiting = new ArrayDeque<>();
     private final List<Fetch> fetching = new ArrayList<>();
     private final Map<Integer, Long> unreportedStarvation = new HashMap<>();
@@ -35,7 +36,8 @@ final class Fetches {
     private int ready;
     private long blamedUntil = Long.MIN_VALUE;
 
-    Fetches(FetchRequests requests, JobId job, TaskQueue tasks) {
+    Fetches(FetchRequests requests, JobId job, TaskQueue tasks, Siblings siblings) {
+        this.siblings = siblings;
         this.requests = requests;
         this.post = requests.post();
         this.job = job;
@@ -67,17 +69,23 @@ final class Fetches {
         return waiting.isEmpty() && fetching.isEmpty();
     }
 
+    int inHand() {
+        return fetching.size() + ready;
+    }
+
     void stop() {
         waiting.clear();
         fetching.forEach(fetch -> fetch.fetcher.stop());
         fetching.clear();
     }
 
-    /** Two for each core, so that its next input travels while this one is in use. If memory is short, one. */
+    /**
+     * A query has two for each core, so that its next input travels while this one is in use. If memory is short, one.
+     * Each job may always have one, since another job's may be waiting for this one's output.
+     */
     private void startMore() {
-        while (!waiting.isEmpty()
-                && fetching.size() + ready
-                        < (tasks.budget().isTight() ? 1 : 2) * post.host().cores()) {
+        int most = (tasks.budget().isTight() ? 1 : 2) * post.host().cores();
+        while (!waiting.isEmpty() && (inHand() == 0 || siblings.inputsInHand() < most)) {
             waiting.poll().start();
         }
     }

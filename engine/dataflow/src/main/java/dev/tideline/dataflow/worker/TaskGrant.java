@@ -4,32 +4,39 @@ import dev.tideline.columns.MemoryBudget;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The memory for a driver's next task. A large task waits in line for a grant, so that a few run with room enough and
- * not many with little. It waits on no thread, and its driver still counts as busy when the scheduler asks. A task
- * that holds a grant waits for no other, so the line always moves.
+ * The memory for a driver's next task. Every task waits in line for a grant, so that a few run with room enough and
+ * not many with little, however many jobs and threads there are. It waits on no thread, and its driver still counts as
+ * busy when the scheduler asks. A task that holds a grant waits for no other, so the line always moves.
  */
 final class TaskGrant {
-    /** Half the pool is for grants, so at most two large tasks run on each core. */
+    /** Half the pool is for grants, so at most two granted tasks run on each core. */
     private static final int GRANTS_IN_POOL_PER_CORE = 4;
 
+    /** About what one morsel's groups take, with their copies. A node that has less for each core leaves some idle. */
+    private static final long LEAST_BYTES = 12 << 20;
+
     private final MemoryBudget job;
+    private final boolean alone;
     private final long bytes;
 
     /** Null unless a grant has been asked for, and not yet taken. */
     private CompletableFuture<MemoryBudget> asked;
 
-    TaskGrant(MemoryBudget job, int cores) {
+    /** @param alone asks for all that can be granted, so that no other such task runs beside it */
+    TaskGrant(MemoryBudget job, int cores, boolean alone) {
+        long pool = job.limitBytes();
         this.job = job;
-        this.bytes = job.limitBytes() / GRANTS_IN_POOL_PER_CORE / cores;
+        this.alone = alone;
+        this.bytes = alone ? pool : Math.max(pool / GRANTS_IN_POOL_PER_CORE / cores, Math.min(LEAST_BYTES, pool / 8));
     }
 
     /** Whether the task may start. If not, it has joined the line. */
     boolean isGranted(boolean isLarge) {
-        if (isLarge && asked == null) {
+        if (asked == null) {
             asked = new CompletableFuture<>();
-            job.grant(bytes, asked::complete);
+            job.grant(bytes, !isLarge && !alone, asked::complete);
         }
-        return asked == null || asked.isDone();
+        return asked.isDone();
     }
 
     void whenGranted(Runnable schedule) {
@@ -38,7 +45,7 @@ final class TaskGrant {
 
     /** The task's own budget. Closing it lets the next in line start. */
     MemoryBudget take() {
-        MemoryBudget budget = asked == null ? job.child() : asked.join();
+        MemoryBudget budget = asked.join();
         asked = null;
         return budget;
     }

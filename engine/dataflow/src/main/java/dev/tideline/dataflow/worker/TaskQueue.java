@@ -2,7 +2,9 @@ package dev.tideline.dataflow.worker;
 
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.CrowdedOutException;
+import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.MemoryShortageException;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -43,7 +45,8 @@ final class TaskQueue {
     private final ShuffleStore shuffleStore;
     private final Fetches fetches;
     private final WriteBehind writeBehind;
-    private final Runnable whenDropped;
+    private final Siblings siblings;
+    private final boolean alone;
     private final long startedAt;
 
     /** Consecutive, so that the gateway can name all that this node holds for the job as one range. */
@@ -72,8 +75,9 @@ final class TaskQueue {
             SegmentSink sink,
             MemoryBudget budget,
             ShuffleStore shuffleStore,
-            Runnable whenDropped) {
-        this.whenDropped = whenDropped;
+            Siblings siblings) {
+        this.siblings = siblings;
+        this.alone = siblings.runAlone();
         this.post = requests.post();
         this.host = post.host();
         this.id = id;
@@ -82,12 +86,12 @@ final class TaskQueue {
         this.budget = budget;
         this.shuffleStore = shuffleStore;
         this.writeBehind = new WriteBehind(host, sink, budget);
-        this.fetches = new Fetches(requests, id, this);
+        this.fetches = new Fetches(requests, id, this, siblings);
         this.startedAt = host.nanos();
         this.idleSince = startedAt;
         this.nextPieceId = new AtomicLong(host.random() >>> 1);
         for (int core = 0; core < host.cores(); core++) {
-            idleDrivers.add(new Driver(this, host));
+            idleDrivers.add(new Driver(this, host, alone));
         }
     }
 
@@ -142,6 +146,10 @@ final class TaskQueue {
 
     synchronized boolean isIdle() {
         return fetches.isIdle() && writeBehind.isIdle() && idleDrivers.size() == host.cores();
+    }
+
+    int inputsInHand() {
+        return fetches.inHand();
     }
 
     /** If the report of its error was lost, the job is started afresh and meets it again. */
@@ -272,22 +280,18 @@ final class TaskQueue {
                     stored.thenRun(() -> host.compute(() -> step(driver)));
                     return;
                 }
-                if (!driver.grant().isGranted(isLarge(peek()))) {
-                    // Finished splits should not wait with it, nor hold memory meanwhile.
-                    driver.deliverDue(null);
+                boolean isLarge = isLarge(peek());
+                if (!driver.grant().isGranted(isLarge)) {
+                    if (isLarge) {
+                        // The wait may be long. Finished splits should not share it, nor hold memory meanwhile.
+                        driver.deliverDue(null);
+                    }
                     driver.grant().whenGranted(() -> host.compute(() -> step(driver)));
                     return;
                 }
-                Task task = take();
-                try (MemoryBudget scratch = driver.grant().take()) {
-                    if (task != null) {
-                        Cancellation.run(Cancellation.when(() -> stopped), () -> driver.run(task, scratch));
-                        fetches.release(task);
-                        readAhead.release(task);
-                    }
+                try (MemoryBudget grant = driver.grant().take()) {
+                    next = Cancellation.call(Cancellation.when(() -> stopped), () -> runOne(driver, grant));
                 }
-                next = peek();
-                driver.deliverDue(next);
             } while (next != null && !stopped && !host.isTurnOver(startedAt));
             if (next != null || !retire(driver)) {
                 host.compute(() -> step(driver));
@@ -297,7 +301,21 @@ final class TaskQueue {
         }
     }
 
-    /** Small tasks need no grant, and so never wait behind large ones. */
+    /** Returns the task that comes next. Delivering a draft copies it, and so is done under the grant too. */
+    private Task runOne(Driver driver, MemoryBudget grant) {
+        if (take() instanceof Task task) {
+            try (MemoryBudget scratch = grant.child()) {
+                driver.run(task, scratch);
+            }
+            fetches.release(task);
+            readAhead.release(task);
+        }
+        Task next = peek();
+        driver.deliverDue(next);
+        return next;
+    }
+
+    /** A query may always run one small task, so those never wait behind other queries' large ones. */
     private boolean isLarge(Task task) {
         return task != null
                 && !rollCall
@@ -307,13 +325,17 @@ final class TaskQueue {
 
     void fail(Throwable failure) {
         // Work that was told to stop may give up with an error, which is no news to the gateway.
-        if (!stopped && (failure instanceof CrowdedOutException || failure instanceof SpillLostException)) {
+        if (stopped) {
+            return;
+        }
+        stopped = true;
+        Throwable error = failure instanceof OutOfMemoryError fullHeap ? Heap.survive(fullHeap) : failure;
+        boolean ranShort = error instanceof MemoryShortageException && !alone;
+        if (ranShort || error instanceof CrowdedOutException || error instanceof SpillLostException) {
             // To its scheduler this is a node that lost the job, and so the splits are handed out again.
-            stopped = true;
-            host.control(whenDropped);
-        } else if (!stopped) {
-            stopped = true;
-            post.reply(Errors.report(id, failure));
+            host.control(() -> siblings.dropped(ranShort));
+        } else {
+            post.reply(Errors.report(id, error));
         }
     }
 

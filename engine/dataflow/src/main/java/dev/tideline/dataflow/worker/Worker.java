@@ -23,17 +23,36 @@ public final class Worker {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
     private static final int MOST_UNANSWERED = 5;
 
-    private final class Visit {
+    private final class Visit implements Siblings {
         final MemoryBudget budget;
         final ShuffleStore shuffleStore;
         final Map<JobId, TaskQueue> assignments = new LinkedHashMap<>();
         final Map<JobId, Relay> relays = new LinkedHashMap<>();
         long vouchedAt = Long.MIN_VALUE;
         int unanswered;
+        boolean hasRunShort;
 
         Visit(QueryId query) {
             budget = nodeBudget.forQuery(query);
             shuffleStore = new ShuffleStore(post, budget.child());
+        }
+
+        @Override
+        public int inputsInHand() {
+            return assignments.values().stream()
+                    .mapToInt(TaskQueue::inputsInHand)
+                    .sum();
+        }
+
+        @Override
+        public boolean runAlone() {
+            return hasRunShort;
+        }
+
+        @Override
+        public void dropped(boolean ranShort) {
+            hasRunShort |= ranShort;
+            makeRoom();
         }
     }
 
@@ -134,9 +153,9 @@ public final class Worker {
                     definition,
                     segments,
                     sink,
-                    visit.budget.givingWay(),
+                    visit.budget.forJob(job),
                     visit.shuffleStore,
-                    this::makeRoom);
+                    visit);
             visit.assignments.put(job, assignment);
         }
         return assignment;

@@ -1,0 +1,13 @@
+package dev.tideline.dataflow.worker;
+
+/** What a job knows of its query's other jobs on this node. For the control thread. */
+interface Siblings {
+    /** How many reduce splits of all those jobs are being fetched, or wait with their input in memory. */
+    int inputsInHand();
+
+    /** Whether the query has run short of memory here, so that its tasks run one at a time. */
+    boolean runAlone();
+
+    /** A job has stopped, and must be forgotten so that it can be handed out again. */
+    void dropped(boolean ranShort);
+}
