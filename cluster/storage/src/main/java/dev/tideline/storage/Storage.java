@@ -2,7 +2,6 @@ package dev.tideline.storage;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
-import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSink;
@@ -30,6 +29,8 @@ import dev.tideline.storage.upkeep.Scrubber;
 import dev.tideline.storage.upkeep.SpareCapacity;
 import dev.tideline.storage.upkeep.Survey;
 import dev.tideline.storage.upkeep.Sweeper;
+import dev.tideline.storage.upkeep.Tiler;
+import dev.tideline.storage.upkeep.TilingPolicy;
 import dev.tideline.transport.Transport;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -38,7 +39,7 @@ import java.util.List;
 /**
  * One node's part in keeping the cluster's rows. Queries {@link #pinSnapshot pin a snapshot} and
  * {@link #open open} its segments; a {@link WriteSet} adds rows. In the background, the {@link Scrubber}
- * finds damage, the {@link Reconciler} reports it, the {@link Maintenance} repairs and compacts, and the
+ * finds damage, the {@link Reconciler} reports it, the {@link Maintenance} repairs and compacts, the {@link Tiler} merges large partitions further, and the
  * {@link Sweeper} deletes what nothing can need again.
  */
 public final class Storage implements SegmentSource, AutoCloseable {
@@ -58,6 +59,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final Replicas replicas;
     private final Replicator replicator;
     private final WorkerUploads workerUploads;
+    private final TilingPolicy tiling;
     private final Scrubber scrubber;
     private final Reconciler reconciler;
 
@@ -78,6 +80,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
         SpareCapacity spare = SpareCapacity.ofThisNode();
         scrubber = new Scrubber(store, spare, peers);
+        tiling = new TilingPolicy(options.fewestStretches(), options.segmentBytes());
+        Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch);
         reconciler = new Reconciler(catalog, peers, uploads, store);
         Sweeper sweeper = new Sweeper(catalog, peers, pins, store, intake);
         Maintenance maintenance = new Maintenance(
@@ -94,6 +98,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("sweep", whenServing(sweeper::sweep), pins::pollIfWanted);
         background.everyBeat("drains", whenServing(new Drains(catalog, pins)::finish));
         background.everyBeat("steward", whenServing(maintenance::tend));
+        background.everyBeat("tiler", whenServing(tiler::tend));
     }
 
     /** Whether there are segment files in a folder, before a storage is started on it. */
@@ -145,7 +150,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
 
     public List<TableHealth> health(CatalogState state) {
         return state.snapshot().tables().values().stream()
-                .map(table -> health(table, state.members()))
+                .map(table -> health(table, state))
                 .sorted(Comparator.comparing(TableHealth::table))
                 .toList();
     }
@@ -155,8 +160,12 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.close();
     }
 
-    private TableHealth health(TableSnapshot table, List<Member> members) {
-        Survey survey = new Survey(table, members, peers, CompactionPolicy.AT_REST, memory.segmentBytes(), _ -> true);
+    private TableHealth health(TableSnapshot table, CatalogState state) {
+        Survey survey =
+                new Survey(table, state.members(), peers, CompactionPolicy.AT_REST, memory.segmentBytes(), _ -> true);
+        int toTile = tiling.merges(table, state, peers::isUp, _ -> true)
+                .mapToInt(List::size)
+                .sum();
         long underReplicated = table.pages()
                 .flatMap(page -> page.segments().stream())
                 .filter(segment ->
@@ -166,8 +175,9 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 table.table().name(),
                 table.segmentCount(),
                 survey.merges().stream()
-                        .mapToInt(merge -> merge.segments().size())
-                        .sum(),
+                                .mapToInt(merge -> merge.segments().size())
+                                .sum()
+                        + toTile,
                 survey.moves().size(),
                 (int) underReplicated);
     }

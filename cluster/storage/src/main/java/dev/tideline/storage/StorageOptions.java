@@ -7,11 +7,22 @@ import java.time.Duration;
  *
  * @param bufferBytes the memory that all writes together may fill with rows before they spill
  * @param segmentBytes the most that a segment's rows may take in memory
+ * @param fewestStretches a tiled segment holds at most one part in this many of its partition. A filter on time reads all of
+ *     its tiles or none, so only tests have reason to lower this.
  * @param beat how often background work looks around; its waits are counted in beats, not read from a clock
  */
-public record StorageOptions(long bufferBytes, long segmentBytes, Duration beat) {
+public record StorageOptions(long bufferBytes, long segmentBytes, int fewestStretches, Duration beat) {
+    private static final int FEWEST_STRETCHES = 32;
+
+    public StorageOptions(long bufferBytes, long segmentBytes, Duration beat) {
+        this(bufferBytes, segmentBytes, FEWEST_STRETCHES, beat);
+    }
+
     public static StorageOptions forHeap(long heapBytes) {
         return new StorageOptions(
-                Math.min(heapBytes / 6, 1L << 30), Math.min(heapBytes / 14, 128L << 20), Duration.ofMillis(500));
+                Math.min(heapBytes / 6, 1L << 30),
+                Math.min(heapBytes / 14, 128L << 20),
+                Integer.getInteger("tideline.stretches", FEWEST_STRETCHES),
+                Duration.ofMillis(500));
     }
 }

@@ -8,6 +8,12 @@ import java.util.function.Supplier;
 
 /** The memory that all of a node's writes and its compaction share. */
 public final class LoadMemory {
+    /** Memory that is held until this is closed, once. */
+    public interface Room extends AutoCloseable {
+        @Override
+        void close();
+    }
+
     /** A write may always keep this fraction of the buffer, so that idle ones cannot starve it. */
     private static final int SMALLEST_SHARE = 64;
 
@@ -33,6 +39,12 @@ public final class LoadMemory {
 
     /** Waits for room, and then runs work that holds a whole segment's rows in memory. */
     public <T> T withSegmentRoom(long bytes, Supplier<T> work) {
+        try (Room _ = awaitSegmentRoom(bytes)) {
+            return work.get();
+        }
+    }
+
+    public Room awaitSegmentRoom(long bytes) {
         int room = kilobytes(Math.min(bytes, segmentBytes));
         try {
             segmentKilobytes.acquire(room);
@@ -40,11 +52,7 @@ public final class LoadMemory {
             Thread.currentThread().interrupt();
             throw new SqlException(SqlState.CANCELLED, "The write was cancelled. Nothing was saved.");
         }
-        try {
-            return work.get();
-        } finally {
-            segmentKilobytes.release(room);
-        }
+        return () -> segmentKilobytes.release(room);
     }
 
     void use(long bytes) {

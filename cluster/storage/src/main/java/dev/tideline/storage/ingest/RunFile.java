@@ -5,30 +5,26 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.segment.EncodedSegment;
-import dev.tideline.columns.segment.SegmentReader;
-import dev.tideline.columns.segment.SegmentUnavailableException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.UUID;
+import java.util.zip.CRC32C;
 
-/** Encoded runs of rows on the gateway's own disk. Never synced: if the gateway dies, so does its write. */
-final class RunFile implements AutoCloseable {
-    record Run(long offset, int length, long checksum) {}
+/** Encoded runs of rows on this node's own disk. Never synced: if the node dies, so does the work that needs them. */
+public final class RunFile implements AutoCloseable {
+    public record Run(long offset, int length, long checksum) {}
 
     private final Path directory;
     private FileChannel channel;
     private long size;
 
-    RunFile(Path directory) {
+    public RunFile(Path directory) {
         this.directory = directory;
     }
 
@@ -36,21 +32,21 @@ final class RunFile implements AutoCloseable {
         return size;
     }
 
-    Run append(EncodedSegment rows) throws IOException {
+    public Run append(byte[] rows) throws IOException {
         if (channel == null) {
             Path path = Files.createDirectories(directory).resolve(UUID.randomUUID() + ".spill");
             channel = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
         }
-        ByteBuffer bytes = ByteBuffer.wrap(rows.bytes());
+        ByteBuffer bytes = ByteBuffer.wrap(rows);
         while (bytes.hasRemaining()) {
             channel.write(bytes, size + bytes.position());
         }
-        Run run = new Run(size, rows.bytes().length, rows.checksum());
+        Run run = new Run(size, rows.length, checksum(rows));
         size += run.length();
         return run;
     }
 
-    List<Batch> read(Run run) {
+    public byte[] read(Run run) {
         try {
             ByteBuffer bytes = ByteBuffer.allocate(run.length());
             while (bytes.hasRemaining()) {
@@ -58,8 +54,11 @@ final class RunFile implements AutoCloseable {
                     throw new EOFException();
                 }
             }
-            return SegmentReader.of(bytes.array(), run.checksum()).readAll();
-        } catch (IOException | SegmentUnavailableException failure) {
+            if (checksum(bytes.array()) != run.checksum()) {
+                throw new IOException("a checksum differs");
+            }
+            return bytes.array();
+        } catch (IOException failure) {
             throw new SqlException(
                     SqlState.UNREACHABLE,
                     "This node's disk lost rows that were waiting to be saved. Nothing was saved; repeat the write.",
@@ -76,5 +75,11 @@ final class RunFile implements AutoCloseable {
         } catch (IOException _) {
             // Nothing in it is needed any more.
         }
+    }
+
+    private static long checksum(byte[] bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return crc.getValue();
     }
 }

@@ -8,6 +8,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
 import dev.tideline.columns.segment.EncodedSegment;
+import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.placement.Shards;
@@ -29,10 +30,13 @@ public final class SegmentCutter implements AutoCloseable {
 
     private static final long MOST_SPILLED_BYTES = 4L << 30;
 
+    /** Rows on the local disk, encoded as a segment with this checksum. */
+    private record Spilled(RunFile.Run run, long checksum) {}
+
     /** The rows of one partition that are not yet in a segment: first those spilled, then those buffered. */
     private static final class Pending {
         final int partition;
-        final List<RunFile.Run> spilled = new ArrayList<>();
+        final List<Spilled> spilled = new ArrayList<>();
         final List<Batch> buffered = new ArrayList<>();
         long bufferedBytes;
         int rows;
@@ -129,7 +133,8 @@ public final class SegmentCutter implements AutoCloseable {
     private boolean trySpill(Pending pending) {
         try {
             if (!pending.buffered.isEmpty()) {
-                pending.spilled.add(spill.append(SegmentWriter.encode(types, pending.buffered)));
+                EncodedSegment rows = SegmentWriter.encode(types, pending.buffered);
+                pending.spilled.add(new Spilled(spill.append(rows.bytes()), rows.checksum()));
                 dropBuffer(pending);
             }
             return true;
@@ -148,7 +153,10 @@ public final class SegmentCutter implements AutoCloseable {
 
     private EncodedSegment encode(Pending pending) {
         List<Batch> batches = new ArrayList<>();
-        pending.spilled.forEach(run -> batches.addAll(spill.read(run)));
+        for (Spilled rows : pending.spilled) {
+            batches.addAll(
+                    SegmentReader.of(spill.read(rows.run()), rows.checksum()).readAll());
+        }
         batches.addAll(pending.buffered);
         dropBuffer(pending);
         pending.spilled.clear();

@@ -4,8 +4,8 @@ import dev.tideline.columns.table.Segment;
 
 /** Deals out the rows of a partition that would keep three nodes busy long after the others are done. */
 public final class Shards {
-    /** Rows are dealt in stretches as long as the largest segment, so that compaction rarely moves any. */
-    public static final int STRETCH_ROWS = Segment.MOST_ROWS;
+    /** Rows are dealt in stretches as long as the largest untiled segment, so that compaction rarely moves any. */
+    public static final int STRETCH_ROWS = Segment.MOST_UNTILED_ROWS;
 
     /** Three replicas share a partition's work, so up to this many fair shares still leave them slack. */
     private static final int FAIR_SHARES_PER_SHARD = 2;
@@ -24,6 +24,6 @@ public final class Shards {
 
     /** The shard of a segment of {@code rows} rows that follows {@code rowsBefore} in its partition. */
     public static int of(long rowsBefore, int rows, int shards) {
-        return (int) ((rowsBefore + rows / 2) / STRETCH_ROWS % shards);
+        return (int) ((rowsBefore + rows / 2) / Math.max(STRETCH_ROWS, rows) % shards);
     }
 }

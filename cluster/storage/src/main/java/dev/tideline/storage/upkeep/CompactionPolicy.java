@@ -68,7 +68,7 @@ public enum CompactionPolicy {
         return longest;
     }
 
-    private static long decodedBytes(Segment segment) {
+    static long decodedBytes(Segment segment) {
         return segment.bytes() + (long) segment.rows() * segment.statistics().size() * Long.BYTES;
     }
 }

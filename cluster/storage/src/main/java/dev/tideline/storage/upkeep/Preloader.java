@@ -1,6 +1,7 @@
 package dev.tideline.storage.upkeep;
 
 import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.storage.disk.ReplicaFile;
 import dev.tideline.storage.disk.SegmentStore;
@@ -22,6 +23,7 @@ public final class Preloader {
     private final Deque<ReplicaFile> unread = new ArrayDeque<>();
     private long changesSeen = -1;
     private int quietBeats;
+    private int nextStripe;
 
     public Preloader(SegmentStore store, ChunkCache cache) {
         this.store = store;
@@ -33,17 +35,31 @@ public final class Preloader {
             changesSeen = store.changes();
             quietBeats = 0;
             unread.clear();
+            nextStripe = 0;
         } else if (++quietBeats == QUIET_BEATS && cache.hasRoomToSpare()) {
             unread.addAll(store.copies());
         }
         long enough = cache.usedBytes() + BYTES_PER_BEAT;
         while (!unread.isEmpty() && cache.hasRoomToSpare() && cache.usedBytes() < enough) {
-            ReplicaFile copy = unread.remove();
-            try {
-                store.open(copy.segment(), copy.checksum()).preload();
-            } catch (SegmentUnavailableException _) {
-                // It was deleted, or the store now knows that it is damaged.
+            if (!preloadStripe(unread.peek())) {
+                unread.remove();
+                nextStripe = 0;
             }
+        }
+    }
+
+    /** A stripe at a time, since one segment may be as large as the cache. False if it has no more. */
+    private boolean preloadStripe(ReplicaFile copy) {
+        try {
+            SegmentReader segment = store.open(copy.segment(), copy.checksum());
+            if (nextStripe >= segment.stripes()) {
+                return false;
+            }
+            segment.preload(nextStripe++);
+            return true;
+        } catch (SegmentUnavailableException _) {
+            // It was deleted, or the store now knows that it is damaged.
+            return false;
         }
     }
 }

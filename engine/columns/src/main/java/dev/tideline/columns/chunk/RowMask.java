@@ -30,6 +30,17 @@ public final class RowMask {
         }
     }
 
+    /** Drops the rows before this one. */
+    public void dropFirst(int rows) {
+        for (int block = 0; block < Math.min(blocks, Math.ceilDiv(rows, Chunk.BLOCK_ROWS)); block++) {
+            for (int i = 0; i < WORDS_PER_BLOCK; i++) {
+                int dropped = Math.max(0, rows - (block * WORDS_PER_BLOCK + i) * Long.SIZE);
+                verdicts[i] = dropped >= Long.SIZE || count(block) == 0 ? 0 : -1L << dropped;
+            }
+            keepVerdicts(block);
+        }
+    }
+
     public int count() {
         return count;
     }

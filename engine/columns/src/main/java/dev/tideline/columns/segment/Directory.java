@@ -16,7 +16,8 @@ import java.util.zip.CRC32C;
  *
  * <pre>
  * file      = directory, then the chunks of each stripe of 65,536 rows, column by column
- * directory = "TIDESEG", version byte, directory's length, rows, column layouts, each chunk's length and checksum
+ * directory = "TIDESEG", version byte, directory's length, rows, column layouts, each chunk's length and checksum,
+ *             and if there are several tiles, "T" and the rows of each
  * </pre>
  *
  * <p>Columns are in the order of their {@linkplain dev.tideline.columns.table.Table ids}. A later format keeps the first
@@ -24,21 +25,29 @@ import java.util.zip.CRC32C;
  *
  * @param offsets where each chunk starts, and then where the file ends
  */
-record Directory(int rows, List<Type.Layout> layouts, long[] offsets, long[] checksums) {
+record Directory(int rows, List<Type.Layout> layouts, long[] offsets, long[] checksums, TileIndex tiles) {
+    record Entry(int length, long checksum) {}
+
+    private static final int NO_SECTION = -1;
+    private static final int TILES_SECTION = 'T';
     private static final long MAGIC = 0x47_45_53_45_44_49_54L;
     private static final long VERSION = 1;
     private static final int PREFIX_BYTES = 2 * Long.BYTES;
 
-    static byte[] encode(int rows, List<Type> types, List<byte[]> chunks) {
+    static byte[] encode(List<Type> types, List<Entry> chunks, TileIndex tiles) {
         WireWriter out = new WireWriter();
         out.writeFixed(VERSION << 56 | MAGIC);
         out.writeFixed(0);
-        out.writeUnsigned(rows);
+        out.writeUnsigned(tiles.rows());
         out.writeUnsigned(types.size());
         types.forEach(type -> out.writeByte(type.layout().ordinal()));
-        for (byte[] chunk : chunks) {
-            out.writeUnsigned(chunk.length);
-            out.writeFixed(checksum(chunk));
+        for (Entry chunk : chunks) {
+            out.writeUnsigned(chunk.length());
+            out.writeFixed(chunk.checksum());
+        }
+        if (tiles.tiles() > 1) {
+            out.writeByte(TILES_SECTION);
+            tiles.write(out);
         }
         byte[] bytes = out.toBytes();
         LittleEndian.putLong(bytes, Long.BYTES, bytes.length);
@@ -74,13 +83,15 @@ record Directory(int rows, List<Type.Layout> layouts, long[] offsets, long[] che
             offsets[chunk + 1] = offsets[chunk] + in.readUnsigned();
             checksums[chunk] = in.readFixed();
         }
-        if (in.remaining() > 0) {
+        int section = in.remaining() > 0 ? in.readByte() & 0xFF : NO_SECTION;
+        TileIndex tiles = section == TILES_SECTION ? TileIndex.read(in, rows) : new TileIndex(rows);
+        if (in.remaining() > 0 || section != NO_SECTION && section != TILES_SECTION) {
             throw new NotReadException("its directory has more in it than this build knows");
         }
         if (offsets[checksums.length] != content.length()) {
             throw new IOException("it has the wrong length");
         }
-        return new Directory(rows, List.of(layouts), offsets, checksums);
+        return new Directory(rows, List.of(layouts), offsets, checksums, tiles);
     }
 
     /** Two CRCs with different polynomials: 64 bits, both computed by the processor. */

@@ -12,6 +12,7 @@ import dev.tideline.columns.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -92,6 +93,14 @@ public final class SegmentReader {
         return shelf.directory.rows();
     }
 
+    public int stripes() {
+        return Math.ceilDiv(rows(), Chunk.MAX_ROWS);
+    }
+
+    public TileIndex tiles() {
+        return shelf.directory.tiles();
+    }
+
     /** As {@link #chunk(int, int)}, but all NULL if the column was added to the table after this was written. */
     public Chunk chunk(int stripe, int column, Type type) {
         if (column < columns()) {
@@ -139,32 +148,35 @@ public final class SegmentReader {
         return readDisk;
     }
 
-    /** Reads all of it into the cache. */
-    public void preload() {
-        int columns = columns();
-        for (int index = 0; index < shelf.slots.length; index++) {
-            chunk(index / columns, index % columns);
+    /** Reads one stripe into the cache. */
+    public void preload(int stripe) {
+        for (int column = 0; column < columns(); column++) {
+            chunk(stripe, column);
         }
     }
 
-    /** Every row, in order. This is for rewriting a segment, so it leaves the cache alone. */
+    /** Every row, in order. */
     public List<Batch> readAll() {
-        Chunk[] chunks = new Chunk[columns()];
+        return IntStream.range(0, stripes())
+                .boxed()
+                .flatMap(stripe -> readStripe(stripe).stream())
+                .toList();
+    }
+
+    /** This is for rewriting a segment, so it leaves the cache alone. */
+    public List<Batch> readStripe(int stripe) {
         RowMask selection = new RowMask();
         Slice slice = new Slice(selection);
+        Chunk[] chunks = new Chunk[columns()];
+        Arrays.setAll(chunks, column -> load(stripe * chunks.length + column));
+        selection.selectFirst(shelf.directory.stripeRows(stripe));
         List<Batch> batches = new ArrayList<>();
-        for (int stripe = 0; stripe < Math.ceilDiv(rows(), Chunk.MAX_ROWS); stripe++) {
-            for (int column = 0; column < chunks.length; column++) {
-                chunks[column] = load(stripe * chunks.length + column);
+        for (slice.rewind(); slice.next(); ) {
+            List<Vector> columns = new ArrayList<>(chunks.length);
+            for (Chunk chunk : chunks) {
+                columns.add(chunk.read(slice));
             }
-            selection.selectFirst(shelf.directory.stripeRows(stripe));
-            for (slice.rewind(); slice.next(); ) {
-                List<Vector> columns = new ArrayList<>(chunks.length);
-                for (Chunk chunk : chunks) {
-                    columns.add(chunk.read(slice));
-                }
-                batches.add(new Batch(slice.size(), columns));
-            }
+            batches.add(new Batch(slice.size(), columns));
         }
         return batches;
     }

@@ -4,59 +4,93 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.table.ColumnStatistics;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** Encodes rows as a segment. {@link Directory} describes the file. */
+/** Encodes rows as a segment, holding one stripe at a time. {@link Directory} describes the file. */
 public final class SegmentWriter {
-    private final List<byte[]> chunks = new ArrayList<>();
-    private final List<StatisticsCollector> collectors;
+    /** The bytes that go before the chunks in the file, and what the catalog records of it. */
+    public record Head(byte[] directory, long checksum, List<ColumnStatistics> statistics) {}
 
-    private SegmentWriter(List<Type> types, int rows) {
-        collectors = types.stream().map(_ -> new StatisticsCollector(rows)).toList();
+    private final List<Type> types;
+    private final TileIndex tiles;
+    private final Consumer<byte[]> out;
+    private final List<StatisticsCollector> collectors;
+    private final List<Directory.Entry> entries = new ArrayList<>();
+    private final List<Batch> stripe = new ArrayList<>();
+    private long stripeBytes;
+    private int written;
+
+    /**
+     * @param tiles says how many rows will come, tile after tile
+     * @param out takes the chunks in the order of the file
+     */
+    public SegmentWriter(List<Type> types, TileIndex tiles, Consumer<byte[]> out) {
+        this.types = types;
+        this.tiles = tiles;
+        this.out = out;
+        collectors =
+                types.stream().map(_ -> new StatisticsCollector(tiles.rows())).toList();
     }
 
+    /** A whole segment in memory, as one tile. */
     public static EncodedSegment encode(List<Type> types, List<Batch> batches) {
         int rows = Math.toIntExact(batches.stream().mapToLong(Batch::size).sum());
-        SegmentWriter writer = new SegmentWriter(types, rows);
-        List<Batch> stripe = new ArrayList<>();
-        int written = 0;
-        for (Batch batch : batches) {
-            for (int from = 0; from < batch.size(); ) {
-                int count = Math.min(batch.size() - from, Chunk.MAX_ROWS - written % Chunk.MAX_ROWS);
-                stripe.add(Batches.slice(batch, from, count));
-                from += count;
-                written += count;
-                if (written % Chunk.MAX_ROWS == 0 || written == rows) {
-                    writer.addStripe(types, Batches.concatenate(stripe));
-                    stripe.clear();
-                }
-            }
-        }
-        return writer.finish(types, rows);
+        List<byte[]> chunks = new ArrayList<>();
+        SegmentWriter writer = new SegmentWriter(types, new TileIndex(rows), chunks::add);
+        batches.forEach(writer::add);
+        Head head = writer.finish();
+        long length = head.directory().length
+                + chunks.stream().mapToLong(chunk -> chunk.length).sum();
+        ByteBuffer file = ByteBuffer.allocate(Math.toIntExact(length)).put(head.directory());
+        chunks.forEach(file::put);
+        return new EncodedSegment(file.array(), head.checksum(), rows, head.statistics());
     }
 
-    private void addStripe(List<Type> types, Batch stripe) {
+    public void add(Batch batch) {
+        for (int from = 0; from < batch.size(); ) {
+            int count = Math.min(batch.size() - from, Chunk.MAX_ROWS - written % Chunk.MAX_ROWS);
+            stripe.add(Batches.slice(batch, from, count));
+            stripeBytes += Batches.bytes(stripe.getLast());
+            from += count;
+            written += count;
+            if (written % Chunk.MAX_ROWS == 0 || written == tiles.rows()) {
+                encodeStripe();
+            }
+        }
+    }
+
+    /** Roughly the memory of the rows that wait for their stripe to fill. */
+    public long heldBytes() {
+        return stripeBytes;
+    }
+
+    public Head finish() {
+        if (written != tiles.rows()) {
+            throw new IllegalStateException(written + " rows came for a segment of " + tiles.rows());
+        }
+        byte[] directory = Directory.encode(types, entries, tiles);
+        return new Head(
+                directory,
+                Directory.checksum(directory),
+                collectors.stream().map(StatisticsCollector::finish).toList());
+    }
+
+    private void encodeStripe() {
+        Batch rows = Batches.concatenate(stripe);
+        stripe.clear();
+        stripeBytes = 0;
         for (int column = 0; column < types.size(); column++) {
-            if (stripe.column(column).layout() != types.get(column).layout()) {
+            if (rows.column(column).layout() != types.get(column).layout()) {
                 throw new IllegalArgumentException("Column " + column + " does not hold " + types.get(column));
             }
-            chunks.add(Chunk.encode(stripe.column(column)));
-            collectors.get(column).add(stripe.column(column));
+            byte[] chunk = Chunk.encode(rows.column(column));
+            entries.add(new Directory.Entry(chunk.length, Directory.checksum(chunk)));
+            out.accept(chunk);
+            collectors.get(column).add(rows.column(column));
         }
-    }
-
-    private EncodedSegment finish(List<Type> types, int rows) {
-        byte[] directory = Directory.encode(rows, types, chunks);
-        long length = directory.length
-                + chunks.stream().mapToLong(chunk -> chunk.length).sum();
-        ByteBuffer file = ByteBuffer.allocate(Math.toIntExact(length)).put(directory);
-        chunks.forEach(file::put);
-        return new EncodedSegment(
-                file.array(),
-                Directory.checksum(directory),
-                rows,
-                collectors.stream().map(StatisticsCollector::finish).toList());
     }
 }

@@ -8,6 +8,7 @@ import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
 import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Segment;
 import java.util.List;
 
 /** Gathers the statistics of one column of a segment. */
@@ -21,7 +22,9 @@ final class StatisticsCollector {
     private ColumnStatistics total = ColumnStatistics.EMPTY;
 
     StatisticsCollector(int rows) {
-        seen = new long[Integer.highestOneBit(rows / Long.SIZE + 4) * 2];
+        // The estimate stays good with several values for each bit, which keeps a large segment's bitmaps small.
+        int bits = Math.max(Math.min(rows, Segment.MOST_UNTILED_ROWS), rows / 8);
+        seen = new long[Integer.highestOneBit(bits / Long.SIZE + 4) * 2];
     }
 
     void add(Vector vector) {

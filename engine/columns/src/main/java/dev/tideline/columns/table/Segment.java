@@ -16,7 +16,8 @@ public record Segment(
         long bytes,
         List<ColumnStatistics> statistics,
         List<Integer> replicas) {
-    public static final int MOST_ROWS = 1 << 20;
+    /** Writes make no larger segment. A larger one is the work of compaction, and has tiles if its table has a key. */
+    public static final int MOST_UNTILED_ROWS = 1 << 20;
 
     public Segment withReplicas(List<Integer> changed) {
         return new Segment(id, checksum, partition, rows, bytes, statistics, changed);

@@ -5,6 +5,7 @@ import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.TileIndex;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
@@ -70,11 +71,17 @@ public final class Scanner {
             throw new IllegalArgumentException(
                     "Cannot scan rows " + fromRow + " to " + toRow + " of " + segment.rows());
         }
-        for (int number = fromRow / Chunk.MAX_ROWS; number < Math.ceilDiv(toRow, Chunk.MAX_ROWS); number++) {
+        TileIndex.Span tiles = segment.tiles().span(keys);
+        int from = Math.max(fromRow, tiles.fromRow());
+        int to = Math.min(toRow, tiles.toRow());
+        for (int number = from / Chunk.MAX_ROWS; from < to && number < Math.ceilDiv(to, Chunk.MAX_ROWS); number++) {
             Cancellation.checkBetweenBatches();
-            stripe.moveTo(segmentId, segment, number, Math.min(Chunk.MAX_ROWS, toRow - number * Chunk.MAX_ROWS));
+            stripe.moveTo(segmentId, segment, number, Math.min(Chunk.MAX_ROWS, to - number * Chunk.MAX_ROWS));
+            stripe.selection.dropFirst(from - number * Chunk.MAX_ROWS);
             apply(sieves.subList(0, infallibleSieves));
-            stripe.keepKeys(keys);
+            if (!tiles.exact()) {
+                stripe.keepKeys(keys);
+            }
             apply(sieves.subList(infallibleSieves, sieves.size()));
             for (stripe.slice.rewind(); stripe.slice.next(); ) {
                 Cancellation.checkBetweenBatches();

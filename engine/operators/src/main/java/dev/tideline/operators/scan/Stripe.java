@@ -76,9 +76,6 @@ final class Stripe {
 
     /** Drops the rows whose partition keys are outside the range. */
     void keepKeys(KeyRange range) {
-        if (range.isAll()) {
-            return;
-        }
         Slice slice = trial();
         for (slice.rewind(); slice.next(); ) {
             slice.recycle();

@@ -24,6 +24,6 @@ public record Capacity(
         long mostRowsWrittenByGateway) {
 
     int mostSegmentRows() {
-        return Math.clamp(mostSplitRows, 1, Segment.MOST_ROWS);
+        return Math.clamp(mostSplitRows, 1, Segment.MOST_UNTILED_ROWS);
     }
 }

@@ -15,7 +15,10 @@ public record Forgery(byte[] bytes, long checksum) {
     }
 
     public static Forgery ofChunk(Type type, int rows, byte[] chunk) {
-        byte[] directory = Directory.encode(rows, List.of(type), List.of(chunk));
+        byte[] directory = Directory.encode(
+                List.of(type),
+                List.of(new Directory.Entry(chunk.length, Directory.checksum(chunk))),
+                new TileIndex(rows));
         return ofFile(ByteBuffer.allocate(directory.length + chunk.length)
                 .put(directory)
                 .put(chunk)
