@@ -36,6 +36,16 @@ public record KeyRange(long from, long to) {
         return to - from;
     }
 
+    /** Its part of an amount that is spread evenly over all keys. The parts of ranges that make up all keys add up exactly. */
+    public long shareOf(long amount) {
+        return before(to, amount) - before(from, amount);
+    }
+
+    /** The least range that contains both. */
+    public KeyRange span(KeyRange other) {
+        return new KeyRange(Math.min(from, other.from), Math.max(to, other.to));
+    }
+
     public boolean isAll() {
         return width() == POSITIONS;
     }
@@ -50,5 +60,9 @@ public record KeyRange(long from, long to) {
 
     public boolean overlaps(KeyRange other) {
         return from < other.to && other.from < to;
+    }
+
+    private static long before(long position, long amount) {
+        return (long) ((double) position / POSITIONS * amount);
     }
 }

@@ -5,6 +5,7 @@ import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitListing;
 import dev.tideline.dataflow.roster.ScanSplits;
+import dev.tideline.dataflow.roster.ScannedPartition;
 import dev.tideline.dataflow.seal.ScannedSplits;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
@@ -49,13 +50,21 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
         if (scan.cut() instanceof Operation.Scan.Stretches(long mostRows)) {
             return joined(rowRanges(source.id(), scan), mostRows);
         }
-        if (!(scan.cut() instanceof Operation.Scan.WholePartitions)) {
+        if (!(scan.cut() instanceof Operation.Scan.ByKey)) {
             return rowRanges(source.id(), scan);
         }
         List<PlanFragment> scans = fragment.subtree().stream()
                 .filter(node -> node.operation() instanceof Operation.Scan)
                 .toList();
-        return scans.size() == 1 ? partitions(source.id()) : partitionsOfAll(scans);
+        if (scan.cut() instanceof Operation.Scan.KeyRanges(int count)) {
+            return ScanSplits.byKeyRange(partitionsOfAll(scans), count);
+        }
+        return scans.size() == 1
+                ? partitions(source.id())
+                : partitionsOfAll(scans).stream()
+                        .map(ScannedPartition::whole)
+                        .sorted(Comparator.comparingLong(split -> -split.work().weight()))
+                        .toList();
     }
 
     ScannedSplits scanned(PhysicalNode node) {
@@ -111,26 +120,16 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
         return ScanSplits.byPartition(List.copyOf(partitions.values()));
     }
 
-    /** One split for each partition, with what every scan reads of it. The largest come first. */
-    private List<Split> partitionsOfAll(List<PlanFragment> scans) {
-        Map<Integer, Split> whole = new TreeMap<>();
+    /** What every scan reads of each partition. */
+    private List<ScannedPartition> partitionsOfAll(List<PlanFragment> scans) {
+        Map<Integer, ScannedPartition> partitions = new TreeMap<>();
         for (PlanFragment scan : scans) {
-            for (Split part : rowRanges(scan.id(), (Operation.Scan) scan.operation())) {
-                SplitData.Scan more = (SplitData.Scan) part.work();
-                Split split = whole.computeIfAbsent(
-                        more.partition(),
-                        partition -> new Split(
-                                new SplitData.Scan(partition, new ArrayList<>(), List.of(), new TreeMap<>()),
-                                part.replicas()));
-                SplitData.Scan all = (SplitData.Scan) split.work();
-                (scan == scans.getFirst()
-                                ? all.morsels()
-                                : all.neighbours().computeIfAbsent(scan.id(), _ -> new ArrayList<>()))
-                        .addAll(more.morsels());
+            for (SegmentList.Slice slice : segments(scan.id()).slices()) {
+                partitions
+                        .computeIfAbsent(slice.page().partition(), ScannedPartition::new)
+                        .add(scan == scans.getFirst() ? SplitListing.NamedPage.SOURCE : scan.id(), slice);
             }
         }
-        return whole.values().stream()
-                .sorted(Comparator.comparingLong(split -> -split.work().weight()))
-                .toList();
+        return List.copyOf(partitions.values());
     }
 }

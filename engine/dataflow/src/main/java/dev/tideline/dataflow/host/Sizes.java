@@ -10,7 +10,7 @@ import java.util.Optional;
  *
  * @param leastPortionRows less work than this is not worth a message
  * @param mostPortionRows the most work that one core is given at a time
- * @param mostSplitRows a larger partition is not one split, since redoing it would take too long
+ * @param mostSplitRows a larger partition is cut into key ranges, since redoing it would take too long
  * @param mostGatewayGroups more groups are merged by reducers
  * @param mostGatewayJoinRows a larger left side is joined where it lies
  * @param mostBroadcastRows a larger right side is shuffled

@@ -19,7 +19,7 @@ public final class Gauges {
      */
     record Place(int node, boolean stored) {}
 
-    private static final Gauges OFF = new Gauges(List.of(), () -> 0);
+    public static final Gauges OFF = new Gauges(List.of(), () -> 0);
 
     private final List<Place> places;
     private final long[] rows;
@@ -79,6 +79,15 @@ public final class Gauges {
             int place = places.indexOf(new Place(node.id(), true));
             rows[place] += rowsRead;
             stopwatch.charge(place, scan);
+        }
+    }
+
+    /** For a scan that was made before the attempt began. */
+    public void scanned(PlanFragment node, long rowsRead, long nanos) {
+        if (this != OFF) {
+            int place = places.indexOf(new Place(node.id(), true));
+            rows[place] += rowsRead;
+            stopwatch.add(place, nanos);
         }
     }
 

@@ -30,6 +30,10 @@ final class Stopwatch {
         return Sink.of(batch -> charge(account, () -> sink.accept(batch)), () -> charge(account, sink::finish));
     }
 
+    void add(int account, long more) {
+        nanos[account] += more;
+    }
+
     long nanos(int account) {
         return nanos[account];
     }

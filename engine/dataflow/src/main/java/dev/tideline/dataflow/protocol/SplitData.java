@@ -1,8 +1,10 @@
 package dev.tideline.dataflow.protocol;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.plan.source.SourceSplit;
 import java.util.Arrays;
 import java.util.List;
@@ -28,12 +30,18 @@ public sealed interface SplitData {
     record Morsel(long segment, long checksum, int fromRow, int toRow) {}
 
     /**
-     * One morsel, or all those of a partition whose groups are finalized where they lie.
+     * One morsel, or all those of a partition whose keys are finished where they lie.
      *
      * @param partners rows of a recursion that only this split needs, if there are any
      * @param neighbours the same partition of each of the fragment's other scans, by their ids
+     * @param keys which of the morsels' rows it has, if their partition is cut into key ranges
      */
-    record Scan(int partition, List<Morsel> morsels, List<Batch> partners, Map<Integer, List<Morsel>> neighbours)
+    record Scan(
+            int partition,
+            List<Morsel> morsels,
+            List<Batch> partners,
+            Map<Integer, List<Morsel>> neighbours,
+            Optional<Keys> keys)
             implements SplitData {
         /** A partner is sent, hashed and matched, and its matches are sent back. */
         private static final int PARTNER_WEIGHT = 50;
@@ -43,7 +51,32 @@ public sealed interface SplitData {
         }
 
         public Scan(int partition, List<Morsel> morsels, List<Batch> partners) {
-            this(partition, morsels, partners, Map.of());
+            this(partition, morsels, partners, Map.of(), Optional.empty());
+        }
+
+        public Scan with(Keys some) {
+            return new Scan(partition, morsels, partners, neighbours, Optional.of(some));
+        }
+
+        public KeyRange range() {
+            return keys.isPresent() ? keys.get().own() : KeyRange.ALL;
+        }
+
+        /** The rows that must be looked at to find any key range, given that its morsels are whole segments. */
+        public long untiledRows() {
+            return allMorsels().stream()
+                    .mapToLong(Morsel::toRow)
+                    .filter(rows -> rows <= Segment.MOST_UNTILED_ROWS)
+                    .sum();
+        }
+
+        /** The rows of its morsels, whatever their keys. */
+        public long storedRows() {
+            long rows = 0;
+            for (Morsel morsel : allMorsels()) {
+                rows += morsel.toRow() - morsel.fromRow();
+            }
+            return rows;
         }
 
         /** Its own morsels, and its neighbours'. */
@@ -58,14 +91,23 @@ public sealed interface SplitData {
 
         @Override
         public long weight() {
-            long rows = 0;
-            for (Morsel morsel : allMorsels()) {
-                rows += morsel.toRow() - morsel.fromRow();
-            }
+            long rows = range().shareOf(storedRows());
             for (Batch batch : partners) {
                 rows += (long) PARTNER_WEIGHT * batch.size();
             }
             return rows;
+        }
+    }
+
+    /**
+     * A split's key range.
+     *
+     * @param expected includes it, and the partition's other ranges that the same node is likely to be given. That node
+     *     reads them all in one pass. It is only advice, and no part of what names the split.
+     */
+    record Keys(KeyRange own, KeyRange expected) {
+        public Keys(KeyRange own) {
+            this(own, own);
         }
     }
 

@@ -18,6 +18,9 @@ public record SplitListing(Cut cut, List<Entry> entries, byte[] counted) {
         public static final int AS_ARRIVED = -1;
         public static final int LARGEST_FIRST = -2;
         public static final int AS_LISTED = -3;
+
+        /** For key ranges. Each partition's stay together, and in their order. */
+        public static final int LARGEST_PARTITION_FIRST = -4;
     }
 
     /** Splits with consecutive numbers. */
@@ -30,4 +33,12 @@ public record SplitListing(Cut cut, List<Entry> entries, byte[] counted) {
      * @param whole they make one split together
      */
     public record Named(int first, int partition, long digest, long[] chosen, boolean whole) implements Entry {}
+
+    /** All the key ranges of a partition. */
+    public record Divided(int first, int partition, int ranges, List<NamedPage> pages) implements Entry {}
+
+    /** @param scan the id of the scan that reads it, or {@link #SOURCE} for the one that is cut into splits */
+    public record NamedPage(int scan, long digest, long[] chosen) {
+        public static final int SOURCE = 0;
+    }
 }

@@ -6,8 +6,8 @@ import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitListing;
 import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,7 @@ public final class ScanSplits extends AbstractList<Split> {
 
     final SplitListing.Cut cut;
     final List<SplitRange> bundles = new ArrayList<>();
-    private final int[] firsts;
+    private final List<Integer> firsts = new ArrayList<>();
     private int size;
     private volatile SplitQueue agenda;
 
@@ -38,7 +38,6 @@ public final class ScanSplits extends AbstractList<Split> {
         parts.sort(Comparator.comparingInt(part -> SplitRange.lead(part.getKey())));
         parts.forEach(part -> add(new SplitRange(size, part.getValue(), part.getKey(), whole, cut.splitRows())));
         others.forEach(split -> add(new SplitRange(size, List.of(split))));
-        this.firsts = bundles.stream().mapToInt(splitRange -> splitRange.first).toArray();
     }
 
     /** A split for each morsel, or for a few if there are very many. */
@@ -68,6 +67,16 @@ public final class ScanSplits extends AbstractList<Split> {
         return new ScanSplits(new SplitListing.Cut(0, SplitListing.Cut.LARGEST_FIRST), single, true, several);
     }
 
+    /** So many splits for each partition, which are done one after another. */
+    public static ScanSplits byKeyRange(List<ScannedPartition> partitions, int ranges) {
+        ScanSplits splits = new ScanSplits(
+                new SplitListing.Cut(0, SplitListing.Cut.LARGEST_PARTITION_FIRST), List.of(), false, List.of());
+        partitions.stream()
+                .sorted(Comparator.comparingInt(partition -> SplitRange.lead(partition.replicas())))
+                .forEach(partition -> splits.add(new SplitRange(splits.size, partition, ranges)));
+        return splits;
+    }
+
     public List<Segment> segmentOfEachSplit() {
         List<Segment> segments = new ArrayList<>(size);
         bundles.forEach(splitRange -> segments.addAll(splitRange.segmentOfEachSplit()));
@@ -76,7 +85,7 @@ public final class ScanSplits extends AbstractList<Split> {
 
     @Override
     public Split get(int number) {
-        int found = Arrays.binarySearch(firsts, number);
+        int found = Collections.binarySearch(firsts, number);
         SplitRange splitRange = bundles.get(found < 0 ? -found - 2 : found);
         return splitRange.splits().get(number - splitRange.first);
     }
@@ -97,6 +106,7 @@ public final class ScanSplits extends AbstractList<Split> {
     private void add(SplitRange splitRange) {
         if (splitRange.size > 0) {
             bundles.add(splitRange);
+            firsts.add(splitRange.first);
             size += splitRange.size;
         }
     }

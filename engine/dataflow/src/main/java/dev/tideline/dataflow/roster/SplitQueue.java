@@ -17,7 +17,8 @@ public record SplitQueue(List<Split> splits, int[] numbers) {
     static SplitQueue of(List<SplitRange> bundles, BitSet counted, int order) {
         boolean byColumn = order >= 0 && bundles.stream().allMatch(SplitRange::isStored);
         List<Item> items = new ArrayList<>();
-        for (SplitRange splitRange : bundles) {
+        for (SplitRange splitRange :
+                order == SplitListing.Cut.LARGEST_PARTITION_FIRST ? largestFirst(bundles) : bundles) {
             List<Split> splits = splitRange.splits();
             List<Segment> segments = byColumn ? splitRange.segmentOfEachSplit() : null;
             for (int index = 0; index < splitRange.size; index++) {
@@ -35,11 +36,18 @@ public record SplitQueue(List<Split> splits, int[] numbers) {
                     .thenComparingDouble(Item::progress));
         } else if (order == SplitListing.Cut.LARGEST_FIRST) {
             items.sort(Comparator.comparingLong(item -> -item.split().work().weight()));
-        } else if (order != SplitListing.Cut.AS_LISTED) {
+        } else if (order != SplitListing.Cut.AS_LISTED && order != SplitListing.Cut.LARGEST_PARTITION_FIRST) {
             items.sort(Comparator.comparingDouble(Item::progress));
         }
         return new SplitQueue(
                 items.stream().map(Item::split).toList(),
                 items.stream().mapToInt(Item::number).toArray());
+    }
+
+    private static List<SplitRange> largestFirst(List<SplitRange> partitions) {
+        return partitions.stream()
+                .sorted(Comparator.comparingLong(
+                        ranges -> -ranges.splits().getFirst().work().weight()))
+                .toList();
     }
 }

@@ -17,8 +17,11 @@ final class SplitRange {
     /** A node that can do them, which tells their cell. */
     final int lead;
 
-    /** Null if the splits were given as they are. */
+    /** Null if the splits were given as they are, or are key ranges. */
     private final Slice slice;
+
+    /** Null unless they are key ranges. */
+    private final ScannedPartition divided;
 
     private final boolean whole;
     private final int splitRows;
@@ -30,6 +33,7 @@ final class SplitRange {
         List<Integer> replicas = splits.getFirst().replicas();
         this.lead = replicas.isEmpty() ? 0 : replicas.getFirst();
         this.slice = null;
+        this.divided = null;
         this.whole = false;
         this.splitRows = 0;
         this.splits = splits;
@@ -40,8 +44,19 @@ final class SplitRange {
         this.size = whole ? 1 : slice.pieces(splitRows);
         this.lead = lead(replicas);
         this.slice = slice;
+        this.divided = null;
         this.whole = whole;
         this.splitRows = splitRows;
+    }
+
+    SplitRange(int first, ScannedPartition divided, int ranges) {
+        this.first = first;
+        this.size = ranges;
+        this.lead = lead(divided.replicas());
+        this.slice = null;
+        this.divided = divided;
+        this.whole = false;
+        this.splitRows = 0;
     }
 
     /** Of replicas in rising order the middle one, since either of the others may be a distant stand-in. */
@@ -50,19 +65,22 @@ final class SplitRange {
     }
 
     int partition() {
-        if (isStored()) {
+        if (divided != null) {
+            return divided.number();
+        }
+        if (slice != null) {
             return slice.page().partition();
         }
         return splits.getFirst().work() instanceof SplitData.Scan scan ? scan.partition() : 0;
     }
 
     boolean isStored() {
-        return slice != null;
+        return slice != null || divided != null;
     }
 
     List<Split> splits() {
         if (splits == null) {
-            splits = cut();
+            splits = divided == null ? cut() : divided.divided(size);
         }
         return splits;
     }
@@ -80,6 +98,9 @@ final class SplitRange {
     }
 
     SplitListing.Entry listed(boolean spelled) {
+        if (divided != null && !spelled) {
+            return new SplitListing.Divided(first, divided.number(), size, divided.pages());
+        }
         if (spelled || slice == null) {
             return new SplitListing.Spelled(first, splits());
         }

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -55,16 +56,25 @@ public final class SplitSource {
     /**
      * Empty if this node lacks some of the pages.
      *
-     * @param table this node's copy, if it has any, of the table that is scanned
+     * @param tableOfScan this node's copy, if it has any, of the table that a {@link SplitListing.NamedPage}'s scan reads
      * @param lacking is told the first split of each entry that must be spelled out
      */
-    public static Optional<SplitSource> read(SplitListing listing, Optional<TableSnapshot> table, IntConsumer lacking) {
+    public static Optional<SplitSource> read(
+            SplitListing listing, IntFunction<Optional<TableSnapshot>> tableOfScan, IntConsumer lacking) {
         List<SplitRange> bundles = new ArrayList<>();
         for (SplitListing.Entry entry : listing.entries()) {
             switch (entry) {
                 case SplitListing.Spelled(int first, List<Split> splits) -> bundles.add(new SplitRange(first, splits));
+                case SplitListing.Divided ranges ->
+                    ScannedPartition.read(ranges, tableOfScan)
+                            .ifPresentOrElse(
+                                    partition ->
+                                            bundles.add(new SplitRange(ranges.first(), partition, ranges.ranges())),
+                                    () -> lacking.accept(ranges.first()));
                 case SplitListing.Named named ->
-                    table.flatMap(own -> own.page(named.partition(), named.digest()))
+                    tableOfScan
+                            .apply(SplitListing.NamedPage.SOURCE)
+                            .flatMap(own -> own.page(named.partition(), named.digest()))
                             .ifPresentOrElse(
                                     page -> bundles.add(bundle(named, page, listing.cut())),
                                     () -> lacking.accept(named.first()));

@@ -6,6 +6,7 @@ import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Split;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -27,9 +28,13 @@ final class Backlog {
     private static final class Share {
         final ArrayDeque<Integer> splits = new ArrayDeque<>();
         long weight;
+
+        /** The last split that its node took, if any. */
+        Integer latest;
     }
 
     private final List<Split> splits;
+    private final RangeAffinity affinity;
     private final long[] weights;
     private final long leastNanos;
     private final long leastPortion;
@@ -39,6 +44,7 @@ final class Backlog {
 
     Backlog(List<Split> splits, long[] weights, Host host) {
         this.splits = splits;
+        this.affinity = new RangeAffinity(splits);
         this.weights = weights;
         this.leastNanos = Cells.count(host.nodeCount()) > 1 ? LEAST_DISTANT_PORTION_NANOS : LEAST_PORTION_NANOS;
         this.leastPortion = host.sizes().leastPortionRows();
@@ -55,7 +61,7 @@ final class Backlog {
                 continue;
             }
             Share share = shares.computeIfAbsent(node, _ -> new Share());
-            if (nodeRank < bestRank || share.weight < lightest.weight) {
+            if (nodeRank < bestRank || suitsBetter(split, share, lightest)) {
                 lightest = share;
                 bestRank = nodeRank;
             }
@@ -67,6 +73,26 @@ final class Backlog {
         lightest.weight += weights[split];
         size++;
         return true;
+    }
+
+    /** A key range goes where the one before it went. */
+    private boolean suitsBetter(int split, Share share, Share other) {
+        return !affinity.areKin(split, other.splits.peekLast())
+                && (affinity.areKin(split, share.splits.peekLast()) || share.weight < other.weight);
+    }
+
+    /** Makes these the next splits of the node's share. */
+    void putFirst(int node, List<Integer> more) {
+        Share share = shares.computeIfAbsent(node, _ -> new Share());
+        for (int split : more.reversed()) {
+            share.splits.addFirst(split);
+            share.weight += weights[split];
+        }
+        size += more.size();
+    }
+
+    Collection<Integer> shareOf(int node) {
+        return shares.containsKey(node) ? shares.get(node).splits : List.of();
     }
 
     boolean isEmpty() {
@@ -96,6 +122,9 @@ final class Backlog {
     List<Integer> takeOver(NodeProgress taker) {
         List<Share> heaviestFirst = new ArrayList<>(shares.values());
         heaviestFirst.sort(Comparator.comparingLong(share -> -share.weight));
+        if (affinity.applies()) {
+            return taker.crawling ? List.of() : takeOverRanges(taker, heaviestFirst);
+        }
         List<Integer> taken = new ArrayList<>();
         long wanted = taker.crawling ? 1 : Math.clamp(heaviestFirst.getFirst().weight / 8, least(taker), mostPortion);
         for (Share share : heaviestFirst) {
@@ -113,6 +142,35 @@ final class Backlog {
         return taken;
     }
 
+    /** Moves the last ranges of one partition to the taker's share, as many as let it finish together with their owner. */
+    private List<Integer> takeOverRanges(NodeProgress taker, List<Share> heaviestFirst) {
+        for (Share share : heaviestFirst) {
+            List<Integer> run = new ArrayList<>();
+            long wanted = 0;
+            for (int split : share.splits.reversed()) {
+                if (run.isEmpty() && splits.get(split).replicas().contains(taker.node)) {
+                    // An owner that has yet to read the partition has no lead.
+                    wanted = (share.weight - (affinity.areKin(split, share.latest) ? affinity.passWeight(split) : 0))
+                            / 2;
+                }
+                if (wanted > 0 && (run.isEmpty() || affinity.areKin(split, run.getFirst()))) {
+                    run.add(split);
+                    wanted -= weights[split];
+                } else if (!run.isEmpty()) {
+                    break;
+                }
+            }
+            if (!run.isEmpty()) {
+                share.splits.removeAll(run);
+                run.forEach(split -> share.weight -= weights[split]);
+                size -= run.size();
+                putFirst(taker.node, run.reversed());
+                return takePortion(taker);
+            }
+        }
+        return List.of();
+    }
+
     /** A portion must outlast the round trip for the next, or the node would run dry and deliver in scraps. */
     private long least(NodeProgress taker) {
         return Math.clamp((long) (leastNanos / taker.nanosPerWeight()), leastPortion, mostPortion);
@@ -122,6 +180,7 @@ final class Backlog {
         List<Integer> taken = new ArrayList<>();
         for (long wanted = weight; wanted > 0 && !share.splits.isEmpty(); ) {
             int split = share.splits.poll();
+            share.latest = split;
             share.weight -= weights[split];
             wanted -= weights[split];
             taken.add(split);

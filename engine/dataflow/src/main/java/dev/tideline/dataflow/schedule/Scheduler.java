@@ -50,6 +50,7 @@ public final class Scheduler implements StageScheduler {
     private final Client client;
     private final Ledger ledger;
     private final Backlog backlog;
+    private final RangeAffinity affinity;
     private final Reachability reachability;
     private final Stragglers stragglers;
 
@@ -84,6 +85,7 @@ public final class Scheduler implements StageScheduler {
         this.client = client;
         this.ledger = new Ledger(splits.size(), job.idempotent());
         this.backlog = new Backlog(this.splits, weights, jobRegistry.host());
+        this.affinity = new RangeAffinity(this.splits);
         this.reachability = new Reachability(jobRegistry, job);
         this.stragglers = new Stragglers(jobRegistry, weights);
         this.sparesCoordinators = id.coordinator() != query.gateway()
@@ -168,8 +170,10 @@ public final class Scheduler implements StageScheduler {
         encodedDefine = null;
         stalls.stop();
         jobRegistry.unregister(id);
-        // A shuffle's query goes on, and should not have to carry this job's join tables.
-        boolean freeTables = !job.broadcasts().isEmpty() && job.output().route() instanceof OutputSpec.Route.Hold;
+        // The query may go on, and should not have to carry this job's join tables, or the rows piled for its key
+        // ranges.
+        boolean freeTables = !job.broadcasts().isEmpty() && job.output().route() instanceof OutputSpec.Route.Hold
+                || affinity.applies();
         for (NodeProgress nodeProgress : assignees.values()) {
             if (!nodeProgress.owed.isEmpty() || (freeTables || job.policy().brief()) && nodeProgress.sequence > 0) {
                 jobRegistry.post().send(nodeProgress.node, new Message.Withdraw(id));
@@ -215,13 +219,22 @@ public final class Scheduler implements StageScheduler {
     }
 
     private void takeBack(NodeProgress sender, Message.Returned returned) {
+        // It has read the partition of a key range, which any other node would have to do again.
+        boolean staysBest = affinity.applies() && rank(sender) == Rank.GOOD;
+        List<Integer> unstarted = new ArrayList<>();
         for (int split : returned.splits()) {
             if (!sender.owed.get(split)) {
                 continue;
             }
             sender.owed.clear(split);
             switch (returned.reason()) {
-                case NOT_STARTED -> deal(split);
+                case NOT_STARTED -> {
+                    if (staysBest) {
+                        unstarted.add(split);
+                    } else {
+                        deal(split);
+                    }
+                }
                 case NO_COPY -> {
                     reachability.refused(split, sender.node, clock.now());
                     uncovered.set(split);
@@ -231,10 +244,14 @@ public final class Scheduler implements StageScheduler {
                     uncovered.set(split);
                     if (++failures[split] > MOST_FAILURES) {
                         fail(reachability.error(List.of(splits.get(split))));
+                    } else if (staysBest && failures[split] == 1 && !ledger.isCounted(split)) {
+                        client.attempted(new Counts(0, 1, 0, 0));
+                        assign(sender, List.of(split), true);
                     }
                 }
             }
         }
+        backlog.putFirst(sender.node, unstarted);
         feedIfSettled(sender);
     }
 
@@ -285,7 +302,7 @@ public final class Scheduler implements StageScheduler {
         }
         List<Integer> portion = new ArrayList<>(backlog.takePortion(nodeProgress));
         if (portion.isEmpty() && mayTakeOver && rank(nodeProgress) == Rank.GOOD) {
-            portion = backlog.takeOver(nodeProgress);
+            portion.addAll(backlog.takeOver(nodeProgress));
         }
         // A returned split may meanwhile have been hedged, or even counted.
         portion.removeIf(split -> ledger.isCounted(split) || nodeProgress.owed.get(split));
@@ -314,12 +331,16 @@ public final class Scheduler implements StageScheduler {
     }
 
     private void assign(NodeProgress nodeProgress, List<Integer> portion, boolean apart) {
-        int[] places = new int[portion.size()];
-        List<SplitData> work = new ArrayList<>(portion.size());
+        int[] places = portion.stream().mapToInt(Integer::intValue).toArray();
+        List<SplitData> work = affinity.work(
+                portion,
+                apart ? List.of() : backlog.shareOf(nodeProgress.node),
+                !apart
+                        && nodeProgress.sequence == 0
+                        && job.output().route() instanceof OutputSpec.Route.Send(boolean early)
+                        && early);
         long weight = 0;
         for (int split : portion) {
-            places[work.size()] = split;
-            work.add(splits.get(split).work());
             weight += weights[split];
             nodeProgress.owed.set(split);
             nodeProgress.given.set(split);

@@ -4,6 +4,7 @@ import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.segment.SegmentReader;
@@ -20,6 +21,8 @@ import dev.tideline.dataflow.write.UnsentSegments;
 import dev.tideline.operators.scan.Scanner;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.plan.physical.OutputForm;
+import dev.tideline.plan.physical.PlanFragment;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -78,6 +81,24 @@ final class Driver {
             taskQueue.giveBack(task.split(), Reason.FAILED);
         } catch (SegmentUnavailableException missing) {
             taskQueue.lacksCopy(task.split(), missing.getMessage());
+        }
+    }
+
+    /** Takes one step of a pass over a partition. */
+    void pile(Task step, PartitionPass pass, MemoryBudget scratch) {
+        long startedAt = host.nanos();
+        Fragment fragment = taskQueue.fragment();
+        SplitData.Scan morsels = (SplitData.Scan) step.work();
+        PassInput input = fragment.passInputOf(morsels);
+        try {
+            new FragmentRun(fragment, morsels, Map.of(), scratch, Gauges.OFF, new Reading(InjectedFailure.NOWHERE))
+                    .run(
+                            input.steps(),
+                            input.grouping().isEmpty(),
+                            new PassOutput(input, pass.pilesOf(input), scratch));
+            pass.finishStep(host.nanos() - startedAt);
+        } catch (SegmentUnavailableException missing) {
+            pass.fail(missing, taskQueue.readAhead());
         }
     }
 
@@ -177,7 +198,7 @@ final class Driver {
                 };
     }
 
-    /** Finishes the sink after each slice. Returns false if a roll call has cut the attempt short. */
+    /** Finishes the sink after each slice of a shuffle. Returns false if a roll call has cut the attempt short. */
     private boolean attempt(
             Task task, InjectedFailure injectedFailure, MemoryBudget scratch, Gauges gauges, Sink result) {
         injectedFailure.failAt(InjectedFailure.BEFORE_READING);
@@ -186,26 +207,32 @@ final class Driver {
             scanner.recycle();
         }
 
+        PartitionPass pass = taskQueue.isRollCall() ? null : taskQueue.passes().of(task);
         Sink out = Sink.of(
                 batch -> {
                     result.accept(batch);
                     injectedFailure.failAt(InjectedFailure.MIDWAY);
                 },
-                result::finish);
+                pass == null ? result::finish : () -> {});
         Fragment fragment = taskQueue.fragment();
         if (task.work() instanceof SplitData.Scan scan && !scan.partners().isEmpty()) {
             fragment = fragment.with(scan.partners(), scratch);
         }
-        if (task.work() instanceof SplitData.Scan scan && !scan.neighbours().isEmpty()) {
+        if (task.work() instanceof SplitData.Scan scan && !scan.neighbours().isEmpty() && pass == null) {
             // A join may skip one side, but a split counts only where all its data is.
             scan.allMorsels().forEach(taskQueue.readAhead()::open);
         }
-        for (Map<Integer, Iterable<Batch>> slice : task.slices()) {
+        for (Map<Integer, Iterable<Batch>> slice : pass == null ? task.slices() : slices(task, pass, gauges)) {
             Map<Integer, Iterable<Batch>> inputs = new TreeMap<>(slice);
             inputs.replaceAll((_, rows) -> host.asArrived(rows));
             try (MemoryBudget operators = scratch.child()) {
                 new FragmentRun(fragment, task.work(), inputs, operators, gauges, new Reading(injectedFailure))
                         .run(gauges.leaving(out));
+            } catch (SpillLostException lost) {
+                if (pass != null) {
+                    pass.fail(lost, taskQueue.readAhead());
+                }
+                throw lost;
             }
             if (taskQueue.isRollCall()) {
                 return false;
@@ -213,6 +240,21 @@ final class Driver {
         }
         injectedFailure.failAt(InjectedFailure.BEFORE_DELIVERY);
         return true;
+    }
+
+    /** A key range's rows, and its part of the readings of the pass that piled them. */
+    private List<Map<Integer, Iterable<Batch>>> slices(Task task, PartitionPass pass, Gauges gauges) {
+        SplitData.Scan split = (SplitData.Scan) task.work();
+        Fragment fragment = taskQueue.fragment();
+        for (PassInput input : fragment.passInputs()) {
+            PlanFragment scan = input.node().source();
+            long stored = fragment.morsels(scan, split).stream()
+                    .mapToLong(morsel -> morsel.toRow() - morsel.fromRow())
+                    .sum();
+            gauges.scanned(scan, split.range().shareOf(stored), (long)
+                    ((double) pass.nanosFor(split.range()) * stored / split.storedRows()));
+        }
+        return pass.slices(split.range(), fragment.passInputs());
     }
 
     /** Reads an attempt's morsels. */
@@ -229,14 +271,15 @@ final class Driver {
         }
 
         @Override
-        public void scan(SplitData.Morsel morsel, Supplier<Scanner> scanners, boolean keepsRows, Sink sink) {
+        public void scan(
+                SplitData.Morsel morsel, KeyRange keys, Supplier<Scanner> scanners, boolean keepsRows, Sink sink) {
             SegmentReader reader = taskQueue.readAhead().open(morsel);
             if (isRollCall()) {
                 return;
             }
             Scanner used = scanners.get();
             Sink next = taskQueue.untilStopped(keepsRows ? sink : used.recycling(sink));
-            used.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), next);
+            used.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), keys, next);
             if (used == scanner && reader.hasReadDisk()) {
                 taskQueue.readAhead().neededDisk(used.fetchedOrdinals());
             }

@@ -3,6 +3,7 @@ package dev.tideline.dataflow.worker;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.operators.join.JoinTable;
 import dev.tideline.operators.scan.RuntimeFilter;
 import dev.tideline.operators.scan.Scanner;
@@ -25,12 +26,15 @@ final class Fragment {
     /** By the id of the scan. */
     private final Map<Integer, List<RuntimeFilter>> filters = new HashMap<>();
 
+    private final List<PassInput> passInputs;
+
     Fragment(Job job, MemoryBudget budget) {
         this(job, true, budget);
     }
 
     private Fragment(Job job, boolean forManySplits, MemoryBudget budget) {
         this.job = job;
+        this.passInputs = job.fragment().readsKeyRanges() ? PassInput.of(job) : List.of();
         for (PlanFragment node : job.fragment().subtree()) {
             if (node.operation() instanceof Operation.Join(var join, var _)
                     && job.broadcasts().get(inputId(node.inputs().getLast())) instanceof List<Batch> rows) {
@@ -73,6 +77,26 @@ final class Fragment {
                     Operation.Best _ -> false;
             default -> true;
         });
+    }
+
+    /** One for each scan, if its splits are key ranges. */
+    List<PassInput> passInputs() {
+        return passInputs;
+    }
+
+    /** The one whose morsels a step of a pass has. */
+    PassInput passInputOf(SplitData.Scan step) {
+        return passInputs.stream()
+                .filter(input -> !morsels(input.node().source(), step).isEmpty())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** What one of its scans reads of a split. */
+    List<SplitData.Morsel> morsels(PlanFragment scan, SplitData.Scan split) {
+        return scan.id() == job.fragment().source().id()
+                ? split.morsels()
+                : split.neighbours().getOrDefault(scan.id(), List.of());
     }
 
     Optional<JoinTable> broadcastTable(PlanFragment join) {

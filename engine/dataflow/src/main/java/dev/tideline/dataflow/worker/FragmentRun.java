@@ -2,6 +2,7 @@ package dev.tideline.dataflow.worker;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.spill.RowBuffer;
@@ -34,8 +35,8 @@ final class FragmentRun {
         /** Enough rows have been found, so the split's data is only confirmed to be there, and nothing is finished. */
         boolean isRollCall();
 
-        /** Reads one morsel into the sink. */
-        void scan(SplitData.Morsel morsel, Supplier<Scanner> scanner, boolean keepsRows, Sink sink);
+        /** Reads one morsel's rows with these keys into the sink. */
+        void scan(SplitData.Morsel morsel, KeyRange keys, Supplier<Scanner> scanner, boolean keepsRows, Sink sink);
 
         /** The scanner that earlier splits left, or else a new one that later splits may use. */
         Scanner keptScanner(Supplier<Scanner> fresh);
@@ -73,9 +74,15 @@ final class FragmentRun {
     }
 
     /** @param keepsRows whether the sink holds on to batches, so that a scan may not reuse their arrays */
-    private void run(PlanFragment node, boolean keepsRows, Sink sink) {
+    void run(PlanFragment node, boolean keepsRows, Sink sink) {
         Sink out = gauges.giving(node, sink);
         switch (node.operation()) {
+            case Operation.Scan _ when isPiled(node) -> feedPiled(node, out);
+            case Operation.Aggregate rows
+            when isPiled(node) -> {
+                Operation.Local states = new Operation.Aggregate(rows.step(), true, rows.onSight(), rows.seal());
+                feedPiled(node, Operators.of(states, budget, out).input(0));
+            }
             case Operation.Scan read
             when work instanceof SplitData.Sourced(var splits) -> read(node, read, splits, out);
             case Operation.Scan _ -> scan(node, keepsRows, out);
@@ -109,12 +116,28 @@ final class FragmentRun {
         }
     }
 
+    /** Whether a {@link PartitionPass} has made this node's input. */
+    private boolean isPiled(PlanFragment node) {
+        return shuffled.rows(node) != null;
+    }
+
+    private void feedPiled(PlanFragment node, Sink sink) {
+        for (Batch rows : shuffled.rows(node)) {
+            Cancellation.checkBetweenBatches();
+            sink.accept(rows);
+        }
+        finish(sink);
+    }
+
     private void join(PlanFragment node, Operation.Join join, boolean keepsRows, Sink out) {
         Optional<JoinTable> broadcast = fragment.broadcastTable(node);
         if (broadcast.isPresent()) {
             run(node.input(), keepsRows, gauges.taking(node, broadcast.get().probe(out)));
         } else if (join.step().kind() == JoinKind.FULL) {
             shuffled.runFullJoin(node, out);
+        } else if (!fragment.passInputs().isEmpty()) {
+            // Both sides have been scanned already, so neither can filter the other.
+            run(node.input(), keepsRows, gauges.taking(node, build(node, out).left()));
         } else if (join.method() == Operation.Join.Method.CO_LOCATED_LEFT_FIRST) {
             leftFirst(node, out);
         } else {
@@ -165,10 +188,11 @@ final class FragmentRun {
             Scanner own = fragment.newScanner(node, filters.getOrDefault(node.id(), List.of()));
             scanner = () -> own;
         }
-        for (SplitData.Morsel morsel :
-                isSource ? scan.morsels() : scan.neighbours().getOrDefault(node.id(), List.of())) {
+        for (SplitData.Morsel morsel : fragment.morsels(node, scan)) {
             gauges.scanning(
-                    node, morsel.toRow() - morsel.fromRow(), () -> context.scan(morsel, scanner, keepsRows, out));
+                    node,
+                    morsel.toRow() - morsel.fromRow(),
+                    () -> context.scan(morsel, scan.range(), scanner, keepsRows, out));
         }
         finish(out);
     }

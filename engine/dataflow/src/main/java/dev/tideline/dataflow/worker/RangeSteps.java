@@ -82,8 +82,9 @@ record RangeSteps(Job job, SplitData work, MemoryBudget budget) {
     private long lot() {
         if (work instanceof SplitData.Scan scan) {
             return scan.morsels().stream()
-                    .mapToLong(morsel -> RowHash.mix(morsel.segment()) + morsel.fromRow())
-                    .sum();
+                            .mapToLong(morsel -> RowHash.mix(morsel.segment()) + morsel.fromRow())
+                            .sum()
+                    + scan.range().from();
         }
         return work.shuffled()
                 .map(buckets -> RowHash.mix(buckets.from()) + buckets.share().number())

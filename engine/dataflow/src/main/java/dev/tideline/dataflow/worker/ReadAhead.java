@@ -129,7 +129,10 @@ final class ReadAhead {
         return read.join();
     }
 
+    /** A key range's morsels are read by its partition's pass. */
     private static List<SplitData.Morsel> morsels(Task task) {
-        return task.work() instanceof SplitData.Scan scan ? scan.morsels() : List.of();
+        return task.work() instanceof SplitData.Scan scan && (scan.keys().isEmpty() || task.isStepOfPass())
+                ? scan.morsels()
+                : List.of();
     }
 }

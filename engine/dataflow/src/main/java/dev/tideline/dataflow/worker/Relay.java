@@ -16,17 +16,20 @@ import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
+import dev.tideline.dataflow.protocol.SplitListing;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.roster.SplitSource;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.schedule.RelayTree;
 import dev.tideline.dataflow.schedule.StageScheduler;
+import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** The middle of the merge tree: has the splits of a cell, or of a few, done under a ledger of its own, and passes them up merged. */
@@ -76,10 +79,13 @@ final class Relay implements StageScheduler.Client {
     static Optional<Relay> of(JobRegistry jobRegistry, Message.Delegate delegate, MemoryBudget budget) {
         Job job = Outbox.JOBS.decode(delegate.definition());
         Snapshot snapshot = jobRegistry.host().latestSnapshot();
-        Optional<TableSnapshot> table =
-                job.fragment().table().map(read -> snapshot.tables().get(read.name()));
+        IntFunction<Optional<TableSnapshot>> tableOfScan = scan -> job.fragment().subtree().stream()
+                .filter(node -> node.id() == scan || scan == SplitListing.NamedPage.SOURCE)
+                .findFirst()
+                .flatMap(PlanFragment::table)
+                .map(read -> snapshot.tables().get(read.name()));
         IntStream.Builder lacking = IntStream.builder();
-        Optional<SplitSource> splits = SplitSource.read(delegate.splits(), table, lacking);
+        Optional<SplitSource> splits = SplitSource.read(delegate.splits(), tableOfScan, lacking);
         if (splits.isEmpty()) {
             jobRegistry
                     .post()

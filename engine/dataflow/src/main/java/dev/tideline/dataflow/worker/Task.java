@@ -12,6 +12,17 @@ import java.util.Map;
  * @param fetched a reduce split's input, and otherwise null
  */
 record Task(int split, SplitData work, boolean apart, TaskInput fetched) {
+    private static final int NO_SPLIT = -1;
+
+    /** A part of a {@link PartitionPass}, which is no split. */
+    static Task stepOfPass(SplitData.Scan morsels) {
+        return new Task(NO_SPLIT, morsels, false, null);
+    }
+
+    boolean isStepOfPass() {
+        return split == NO_SPLIT;
+    }
+
     /** The operators are run once for each of these. */
     List<Map<Integer, Iterable<Batch>>> slices() {
         return fetched == null

@@ -44,6 +44,7 @@ final class TaskQueue {
     private final MemoryBudget budget;
     private final ShuffleStore shuffleStore;
     private final Fetches fetches;
+    private final PartitionPasses passes;
     private final WriteBehind writeBehind;
     private final Siblings siblings;
     private final boolean alone;
@@ -87,6 +88,7 @@ final class TaskQueue {
         this.shuffleStore = shuffleStore;
         this.writeBehind = new WriteBehind(host, sink, budget);
         this.fetches = new Fetches(requests, id, this, siblings);
+        this.passes = new PartitionPasses(host, budget, readAhead, work -> host.compute(() -> orFail(work)));
         this.startedAt = host.nanos();
         this.idleSince = startedAt;
         this.nextPieceId = new AtomicLong(host.random() >>> 1);
@@ -194,6 +196,10 @@ final class TaskQueue {
         return readAhead;
     }
 
+    PartitionPasses passes() {
+        return passes;
+    }
+
     MemoryBudget budget() {
         return budget;
     }
@@ -245,6 +251,7 @@ final class TaskQueue {
                     id, queue.stream().mapToInt(Task::split).toArray(), Reason.NOT_STARTED));
             queue.forEach(fetches::release);
             queue.forEach(readAhead::release);
+            queue.forEach(passes::release);
             queue.forEach(task -> queuedWeight -= task.work().weight());
             queue.clear();
         }
@@ -257,8 +264,9 @@ final class TaskQueue {
         } else {
             queue.addLast(task);
         }
-        Driver driver = idleDrivers.poll();
-        if (driver != null) {
+        // Every core can help with a pass over a partition, however few tasks wait for it.
+        for (int wanted = passes.add(task) ? host.cores() : 1; wanted > 0 && !idleDrivers.isEmpty(); wanted--) {
+            Driver driver = idleDrivers.remove();
             host.computeFirst(() -> step(driver));
         }
     }
@@ -303,16 +311,37 @@ final class TaskQueue {
 
     /** Returns the task that comes next. Delivering a draft copies it, and so is done under the grant too. */
     private Task runOne(Driver driver, MemoryBudget grant) {
-        if (take() instanceof Task task) {
+        if (awaitedPass() instanceof PartitionPass pass) {
+            advance(pass, driver, grant);
+        } else if (take() instanceof Task task) {
             try (MemoryBudget scratch = grant.child()) {
                 driver.run(task, scratch);
             }
             fetches.release(task);
             readAhead.release(task);
+            passes.release(task);
         }
         Task next = peek();
-        driver.deliverDue(next);
+        // Finished splits should not wait while the next partition is read.
+        driver.deliverDue(awaitedPass() == null ? next : null);
         return next;
+    }
+
+    private void advance(PartitionPass pass, Driver driver, MemoryBudget grant) {
+        if (pass.takeStep() instanceof Task step) {
+            try (MemoryBudget scratch = grant.child()) {
+                driver.pile(step, pass, scratch);
+            }
+            readAhead.release(step);
+        }
+    }
+
+    private void orFail(Runnable work) {
+        try {
+            work.run();
+        } catch (RuntimeException | Error failure) {
+            fail(failure);
+        }
     }
 
     /** A query may always run one small task, so those never wait behind other queries' large ones. */
@@ -339,8 +368,9 @@ final class TaskQueue {
         }
     }
 
+    /** Null if there is none, or another driver has just taken the last that was ready. */
     private synchronized Task take() {
-        Task task = queue.poll();
+        Task task = awaitedPass() == null ? queue.poll() : null;
         if (task != null) {
             if (queuedWeight <= reportBelowWeight) {
                 reportBelowWeight = 0;
@@ -352,7 +382,14 @@ final class TaskQueue {
     }
 
     private synchronized CompletableFuture<?> awaitedRead() {
+        if (awaitedPass() instanceof PartitionPass pass) {
+            return pass.prepare(readAhead);
+        }
         return rollCall ? null : readAhead.prepare(queue);
+    }
+
+    private synchronized PartitionPass awaitedPass() {
+        return rollCall ? null : passes.awaitedBy(queue.peek());
     }
 
     private synchronized Task peek() {

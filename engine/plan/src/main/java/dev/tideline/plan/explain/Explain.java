@@ -84,9 +84,13 @@ public final class Explain {
             text.add("If the recursion outgrows the gateway, it starts over in rounds, and sends no row twice:");
             stages(plan).forEach(line -> text.add("  " + line));
         });
-        text.add("Waits: " + certificate.waits().label() + ". Barriers: " + certificate.barriers() + ".");
+        text.add("Waits: " + waits().label() + ". Barriers: " + certificate.barriers() + ".");
         hints.forEach(hint -> text.add("Hint: " + hint));
         return text;
+    }
+
+    private Wait waits() {
+        return physical.map(plan -> plan.waits(certificate.waits())).orElse(certificate.waits());
     }
 
     private void addLines(Certificate step, String indent, List<Line> lines) {
@@ -105,7 +109,7 @@ public final class Explain {
 
     /** @param actual a JSON object about the whole run */
     public String json(Optional<String> actual) {
-        return "{\"waits\": " + quote(certificate.waits().label())
+        return "{\"waits\": " + quote(waits().label())
                 + ", \"barriers\": " + certificate.barriers()
                 + ", \"hints\": " + hints.stream().map(Explain::quote).toList()
                 + actual.map(run -> ", \"actual\": " + run).orElse("")

@@ -168,9 +168,12 @@ final class StageText {
             return "on any workers";
         }
         String table = read.scan().table().name();
-        return read.cut() instanceof Operation.Scan.WholePartitions
-                ? "beside each whole partition of " + table
-                : "beside the segments of " + table;
+        return switch (read.cut()) {
+            case Operation.Scan.KeyRanges(int count)
+            when count > 1 -> "beside each partition of %s, in %d key ranges".formatted(table, count);
+            case Operation.Scan.ByKey _ -> "beside each whole partition of " + table;
+            default -> "beside the segments of " + table;
+        };
     }
 
     private static Stream<PhysicalNode> sources(PhysicalNode node) {

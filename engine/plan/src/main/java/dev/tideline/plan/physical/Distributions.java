@@ -133,7 +133,7 @@ final class Distributions {
     }
 
     private static Distribution ofScan(Operation.Scan read) {
-        return read.cut() instanceof Operation.Scan.WholePartitions
+        return read.cut() instanceof Operation.Scan.ByKey
                 ? Partitioning.of(Plans.select(read.scan(), read.kept()))
                         .<Distribution>map(partitioning -> new Hashed(partitioning, false))
                         .orElse(ARBITRARY)

@@ -51,7 +51,13 @@ public sealed interface Operation {
         /** Row ranges in the order of a column's least values, so that a seal on that column closes early. */
         public record LowestFirst(int ordinal) implements Cut {}
 
-        public record WholePartitions() implements Cut {}
+        /** Each split has all the rows of its keys, of every table that its stage scans. */
+        public sealed interface ByKey extends Cut {}
+
+        public record WholePartitions() implements ByKey {}
+
+        /** @param count how many ranges of key hashes each partition makes: a power of two, and perhaps one */
+        public record KeyRanges(int count) implements ByKey {}
 
         /** Runs of neighbouring rows of one partition, long enough to be written as large segments. */
         public record Stretches(long mostRows) implements Cut {}

@@ -23,6 +23,10 @@ public record PlanFragment(int id, Operation operation, List<PlanFragment> input
                 : Optional.empty();
     }
 
+    public boolean readsKeyRanges() {
+        return source().operation instanceof Operation.Scan read && read.cut() instanceof Operation.Scan.KeyRanges;
+    }
+
     /** The node that reads the one with this id. */
     public Optional<PlanFragment> readerOf(int input) {
         for (PlanFragment below : inputs) {

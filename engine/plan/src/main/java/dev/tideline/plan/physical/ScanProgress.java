@@ -13,9 +13,7 @@ public final class ScanProgress {
     public static List<PhysicalNode> scansOf(PhysicalNode node) {
         return switch (node.operation()) {
             case Operation.Scan scan ->
-                !scan.scan().isStored() || scan.cut() instanceof Operation.Scan.WholePartitions
-                        ? List.of()
-                        : List.of(node);
+                !scan.scan().isStored() || scan.cut() instanceof Operation.Scan.ByKey ? List.of() : List.of(node);
             case Operation.Filter _, Operation.Project _ -> scansOf(node.input());
             case Operation.Union _
             when !node.isOnGateway() -> {

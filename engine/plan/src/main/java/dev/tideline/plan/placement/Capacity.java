@@ -5,7 +5,7 @@ import dev.tideline.columns.table.Segment;
 /**
  * How large the cluster is, and how much may be put in one place. None of this can change an answer.
  *
- * @param mostSplitRows a larger partition is not one split, since redoing it would take too long
+ * @param mostSplitRows a larger partition is cut into key ranges, since redoing it would take too long
  * @param mostSplitBytes what a co-located step may keep of one partition
  * @param mostGatewayGroups more groups are merged by reducers
  * @param mostGatewayRows a larger input is joined, windowed or compared by workers

@@ -10,37 +10,38 @@ import dev.tideline.plan.physical.Distribution.Hashed;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.Operation.Join.Method;
 import dev.tideline.plan.physical.PhysicalNode;
-import java.util.Collection;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Keeps a join or a grouping off the network, where each partition has all the rows that it needs. The scans beneath
- * are cut into whole partitions, so none may be too large for a split, or be stored in several places.
+ * Keeps a step off the network, where each partition has all the rows that it needs. The scans beneath are cut by key:
+ * into whole partitions if those are small, and else into key ranges. No partition may be hot, or stored in several places.
+ *
+ * @param mayDivide whether key ranges will do. They cost a pass over each partition, so they suit a step that would
+ *     otherwise be shuffled.
  */
-record CoLocation(PhysicalPlanner planner) {
-    /** A table with more segments than this for each partition is too large, and they are not worth looking at. */
-    private static final int MOST_SEGMENTS = 128;
-
+record CoLocation(PhysicalPlanner planner, boolean mayDivide) {
     /** For each row of a hash table. */
     private static final int INDEX_BYTES = 24;
 
-    /** The input in whole partitions, if each then holds all the rows of its keys. */
+    /** A join that gives no more than this many rows for each that it reads is as even as its inputs. */
+    private static final int MOST_FAN_OUT = 2;
+
+    /** The input cut by key, if each split then holds all the rows of its keys. */
     Optional<PhysicalNode> together(PhysicalNode input, List<Integer> keys) {
-        return wholePartitions(input)
-                .filter(whole -> whole.gives().satisfies(Distribution.together(keys)))
-                .filter(whole -> fits(mostBytes(whole)) && areSplits(whole));
+        return byKey(input)
+                .filter(rows -> rows.gives().satisfies(Distribution.together(keys)))
+                .flatMap(rows -> cut(rows, sizes(rows), List.of(rows)));
     }
 
     /** @param early rows may have left before a partition proves too large */
     Optional<PhysicalNode> join(Plan.Join join, PhysicalNode left, PhysicalNode right, boolean early) {
         if (join.kind() == JoinKind.FULL
                 || join.kind() == JoinKind.NOT_IN
-                || join.inputs().stream().allMatch(planner.large::contains)
-                || !(wholePartitions(left).orElse(null) instanceof PhysicalNode probe
-                        && wholePartitions(right).orElse(null) instanceof PhysicalNode build
+                || join.inputs().stream().allMatch(planner.large::contains) && !mayDivide
+                || !(byKey(left).orElse(null) instanceof PhysicalNode probe
+                        && byKey(right).orElse(null) instanceof PhysicalNode build
                         && probe.gives() instanceof Hashed lefts
                         && build.gives() instanceof Hashed rights
                         && !rights.inPasses()
@@ -50,37 +51,57 @@ record CoLocation(PhysicalPlanner planner) {
         boolean leftFirst = planner.estimates.rows(join.right()) > planner.estimates.rows(join.left());
         Operation operation =
                 new Operation.Join(Plans.detached(join), leftFirst ? Method.CO_LOCATED_LEFT_FIRST : Method.CO_LOCATED);
-        return Optional.of(planner.nodes.of(join, operation, probe, build).thinkingSmall(join.inputs()))
-                .filter(_ -> fits(mostBytes(build) + (leftFirst ? mostBytes(probe) : 0)))
-                .filter(this::areSplits)
-                .filter(joined -> !early || resultFits(joined));
+        PhysicalNode joined = planner.nodes.of(join, operation, probe, build).thinkingSmall(join.inputs());
+        PartitionSizes sizes = sizes(joined);
+        return cut(joined, sizes, leftFirst ? joined.inputs() : List.of(build))
+                .filter(placed -> !early || resultFits(placed, sizes));
+    }
+
+    Optional<PhysicalNode> setOperation(Plan.SetOperation step, PhysicalNode left, PhysicalNode right) {
+        if (!(byKey(left).orElse(null) instanceof PhysicalNode first
+                && byKey(right).orElse(null) instanceof PhysicalNode second
+                && first.gives() instanceof Hashed hashed
+                && !hashed.inPasses()
+                && hashed.equals(second.gives()))) {
+            return Optional.empty();
+        }
+        PhysicalNode both = planner.nodes.of(step, new Operation.SetOperation(Plans.detached(step)), first, second);
+        return cut(both, sizes(both), both.inputs());
     }
 
     /** Empty unless the node's rows come from one scan, with no exchange or union on the way. */
-    private Optional<PhysicalNode> wholePartitions(PhysicalNode node) {
+    private Optional<PhysicalNode> byKey(PhysicalNode node) {
         PhysicalNode source = node;
         while (source.operation() instanceof Operation.Local && !source.isOnGateway()) {
             source = source.input();
         }
-        return source.operation() instanceof Operation.Scan read
-                        && read.scan().isStored()
-                        && planner.scans.segmentsOf(source).size()
-                                <= (long) MOST_SEGMENTS * read.scan().table().partitions()
-                ? Optional.of(ScanPlacement.recut(node, new Operation.Scan.WholePartitions()))
-                : Optional.empty();
+        if (!(source.operation() instanceof Operation.Scan read && read.scan().isStored())) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                read.cut() instanceof Operation.Scan.ByKey
+                        ? node
+                        : ScanPlacement.recut(node, new Operation.Scan.WholePartitions()));
     }
 
-    private boolean areSplits(PhysicalNode node) {
-        return partitions(node).stream()
-                .allMatch(partition -> partition.canBeOneSplit(planner.capacity.mostSplitRows()));
+    /** @param kept the nodes whose rows a split must keep */
+    private Optional<PhysicalNode> cut(PhysicalNode top, PartitionSizes sizes, List<PhysicalNode> kept) {
+        boolean whole = sizes.mostRows() <= planner.capacity.mostSplitRows()
+                && fits(kept.stream().mapToDouble(this::mostBytes).sum());
+        if (!whole && !mayDivide || !sizes.all().stream().allMatch(sizes::canStayInPlace)) {
+            return Optional.empty();
+        }
+        return Optional.of(ScanPlacement.recutStage(
+                top, whole ? new Operation.Scan.WholePartitions() : RangeCount.of(top, sizes, planner.capacity)));
     }
 
-    /** Whether the largest partition's share of the joined rows can be one piece, by the estimates. */
-    private boolean resultFits(PhysicalNode join) {
-        LongSummaryStatistics stored =
-                partitions(join).stream().mapToLong(PartitionSize::rows).summaryStatistics();
-        double rows = stored.getSum() == 0 ? 0 : join.origin().rows() * stored.getMax() / stored.getSum();
-        return fits(rows * Long.BYTES * join.columns().size());
+    /** Whether the largest split's share of the joined rows can be one piece, by the estimates. */
+    private boolean resultFits(PhysicalNode join, PartitionSizes sizes) {
+        double rows = join.origin().rows() * sizes.largestShare();
+        return scanOf(join).cut() instanceof Operation.Scan.KeyRanges(int count)
+                ? rows <= MOST_FAN_OUT * sizes.mostRows()
+                        || fits(rows / count * Long.BYTES * join.columns().size())
+                : fits(rows * Long.BYTES * join.columns().size());
     }
 
     private boolean fits(double bytes) {
@@ -89,22 +110,24 @@ record CoLocation(PhysicalPlanner planner) {
 
     /** What it would take to keep the rows of the largest partition, if no filter dropped any. */
     private double mostBytes(PhysicalNode node) {
-        long rows = PartitionSize.of(List.of(planner.scans.segmentsOf(node))).stream()
-                .mapToLong(PartitionSize::rows)
-                .max()
-                .orElse(0);
-        Plan.Scan scan = ((Operation.Scan) ScanPlacement.source(node).operation()).scan();
         double text = node.columns().stream().anyMatch(column -> column.type().layout() == Type.Layout.TEXT)
-                ? Bounds.table(planner.snapshot, scan)
+                ? Bounds.table(planner.snapshot, scanOf(node).scan())
                         .map(stored -> stored.bytes() / (1.0 + stored.rows()))
                         .orElse(0.0)
                 : 0;
-        return rows * (INDEX_BYTES + Long.BYTES * node.columns().size() + text);
+        return sizes(ScanPlacement.source(node)).mostRows()
+                * (INDEX_BYTES + Long.BYTES * node.columns().size() + text);
     }
 
-    private Collection<PartitionSize> partitions(PhysicalNode node) {
-        return PartitionSize.of(
-                scansOfStage(node).map(planner.scans::segmentsOf).toList());
+    private PartitionSizes sizes(PhysicalNode top) {
+        return new PartitionSizes(
+                scansOfStage(top).map(planner.scans::segmentsOf).toList(),
+                scanOf(top).scan().table().partitions(),
+                planner.capacity);
+    }
+
+    private static Operation.Scan scanOf(PhysicalNode node) {
+        return (Operation.Scan) ScanPlacement.source(node).operation();
     }
 
     private static Stream<PhysicalNode> scansOfStage(PhysicalNode node) {

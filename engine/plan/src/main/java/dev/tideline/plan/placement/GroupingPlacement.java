@@ -44,7 +44,7 @@ final class GroupingPlacement {
         boolean waitsThoughWanted = step.early() && step.release() instanceof Release.AtEnd;
         if (PartitionKeys.of(grouped).isPresent() && !waitsThoughWanted) {
             PartitionChain chain = new PartitionChain(planner, step);
-            // If some partitions are large, and no row is wanted early, reducers do better.
+            // If some partitions are scattered, and no row is wanted early, reducers do better.
             if (step.early() || !chain.hasScattered()) {
                 return chain.place();
             }
@@ -70,13 +70,13 @@ final class GroupingPlacement {
         PhysicalNode input = planner.place(step.input());
         boolean onGateway =
                 grouped.keys().isEmpty() || planner.mustStay(input) || !isLarge() && planner.isSmall(grouped.input());
-        return aggregate(
-                onGateway
-                        ? planner.nodes.gather(input, OutputForm.Rows.ALL, false)
-                        : planner.nodes.shuffle(input, OutputForm.Rows.ALL, grouped.keys(), false),
-                false,
-                OnSight.NONE,
-                Optional.empty());
+        PhysicalNode rows = onGateway
+                ? planner.nodes.gather(input, OutputForm.Rows.ALL, false)
+                : new CoLocation(planner, true)
+                        .together(input, grouped.keys())
+                        .filter(_ -> !step.early())
+                        .orElseGet(() -> planner.nodes.shuffle(input, OutputForm.Rows.ALL, grouped.keys(), false));
+        return aggregate(rows, false, OnSight.NONE, Optional.empty());
     }
 
     private PhysicalNode atEnd(PhysicalNode input) {
@@ -88,7 +88,7 @@ final class GroupingPlacement {
                 ? Optional.empty()
                 : Optional.of(input)
                         .filter(rows -> rows.gives().satisfies(Distribution.together(grouped.keys())))
-                        .or(() -> new CoLocation(planner).together(input, grouped.keys()));
+                        .or(() -> new CoLocation(planner, !hasFewGroups()).together(input, grouped.keys()));
         if (together.isPresent()) {
             return aggregate(together.get(), false, OnSight.NONE, Optional.empty())
                     .thinkingSmall(List.of(grouped));

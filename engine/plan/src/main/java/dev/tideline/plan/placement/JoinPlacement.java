@@ -47,7 +47,7 @@ final class JoinPlacement {
         PhysicalNode left = planner.place(step.input(0));
         PhysicalNode allRight = planner.place(step.input(1));
         PhysicalNode right = witness.map(order -> best(order, allRight)).orElse(allRight);
-        return new CoLocation(planner).join(join, left, right, step.early()).orElseGet(() -> {
+        return coLocated(left, right, false).orElseGet(() -> {
             if (planner.mustStay(left) || planner.mustStay(right) || staysOnGateway(left)) {
                 return onGateway(left, right);
             }
@@ -56,8 +56,14 @@ final class JoinPlacement {
             boolean tooLarge =
                     hasKeys() ? isTooLargeToBroadcast() : planner.large.contains(join.right()) && witness.isEmpty();
             boolean shuffles = join.kind() == JoinKind.FULL || !hopeful && tooLarge;
-            return shuffles ? shuffled(left, right) : broadcast(left, right);
+            return shuffles
+                    ? coLocated(left, right, true).orElseGet(() -> shuffled(left, right))
+                    : broadcast(left, right);
         });
+    }
+
+    private Optional<PhysicalNode> coLocated(PhysicalNode left, PhysicalNode right, boolean mayDivide) {
+        return new CoLocation(planner, mayDivide).join(join, left, right, step.early());
     }
 
     private boolean staysOnGateway(PhysicalNode left) {

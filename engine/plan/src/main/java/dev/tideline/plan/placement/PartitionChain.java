@@ -17,9 +17,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A chain of groupings and windows whose keys all hold the partition key. Most partitions are one split each, and
- * are finished where they lie. One that is too large for a split, or is stored in several places, is <em>scattered</em>:
- * its rows meet on the gateway or on reducers, and leave when it has been read to the end.
+ * A chain of groupings and windows whose keys all hold the partition key. Most partitions are finished where they lie,
+ * whole or in key ranges. One that is hot, or is stored in several places, is <em>scattered</em>: its rows meet on the
+ * gateway or on reducers, and leave when it has been read to the end.
  */
 final class PartitionChain {
     /** A gateway that merges these groups lets them go at once, which is worth more of them than usual. */
@@ -32,7 +32,9 @@ final class PartitionChain {
     private final List<Certificate> steps = new ArrayList<>();
 
     private final Plan.Unary lowest;
-    private final List<Slice> whole = new ArrayList<>();
+    private final PhysicalNode scanned;
+    private final PartitionSizes sizes;
+    private final List<Slice> inPlace = new ArrayList<>();
     private final List<Slice> scattered = new ArrayList<>();
 
     PartitionChain(PhysicalPlanner planner, Step top) {
@@ -47,12 +49,14 @@ final class PartitionChain {
             steps.removeFirst();
         }
         this.lowest = (Plan.Unary) steps.getFirst().plan();
-        SegmentList segments = planner.scans.segmentsOf(planner.scans.chain(lowest.input()));
-        // With about as many nodes as partitions, a node's share is a whole partition in any case.
-        long usual = planner.capacity.mostSplitRows();
-        long mostRows = Math.clamp(segments.rows() * 3 / 2 / planner.capacity.nodes(), usual, 2 * usual);
-        for (PartitionSize partition : PartitionSize.of(List.of(segments))) {
-            (partition.canBeOneSplit(mostRows) ? whole : scattered).addAll(partition.slices());
+        this.scanned = planner.scans.chain(lowest.input());
+        this.sizes =
+                new PartitionSizes(List.of(planner.scans.segmentsOf(scanned)), table().partitions(), planner.capacity);
+        boolean gathersLarge = hasFewGroups();
+        for (PartitionSize partition : sizes.all()) {
+            boolean stays = sizes.canStayInPlace(partition)
+                    && !(gathersLarge && partition.rows() > planner.capacity.mostSplitRows());
+            (stays ? inPlace : scattered).addAll(partition.slices());
         }
     }
 
@@ -60,35 +64,37 @@ final class PartitionChain {
         return !scattered.isEmpty();
     }
 
-    /** Whether one partition is too large for a split, and has over twice a node's share of the rows. */
-    boolean isLopsided() {
-        long rows = new SegmentList(whole).rows() + new SegmentList(scattered).rows();
-        return PartitionSize.of(List.of(new SegmentList(scattered))).stream()
-                .anyMatch(partition -> partition.rows()
-                        > Math.max(planner.capacity.mostSplitRows(), 2 * rows / planner.capacity.nodes()));
+    boolean hasHotPartition() {
+        return sizes.all().stream().anyMatch(sizes::isHot);
     }
 
     PhysicalNode place() {
-        PhysicalNode local = withSteps(
-                ScanPlacement.recut(planner.scans.chain(lowest.input(), whole), new Operation.Scan.WholePartitions()));
         if (!hasScattered()) {
-            return local;
+            return inPlace(scanned);
         }
-        PhysicalNode rows = planner.scans.chain(lowest.input(), scattered);
+        PhysicalNode rows = planner.scans.restricted(scanned, scattered);
         OutputForm form =
                 lowest instanceof Plan.Grouped grouped ? GroupingPlacement.partials(grouped) : OutputForm.Rows.ALL;
         PhysicalNode brought = suitsGateway(rows)
                 ? planner.nodes.gather(rows, form, true)
                 : planner.nodes.shuffle(rows, form, PartitionKeys.of(lowest).orElseThrow(), true);
-        return whole.isEmpty()
-                ? withSteps(brought)
-                : planner.nodes.union(Optional.empty(), List.of(local, withSteps(brought)), early);
+        PhysicalNode met = withSteps(brought, true);
+        return inPlace.isEmpty()
+                ? met
+                : planner.nodes.union(
+                        Optional.empty(), List.of(inPlace(planner.scans.restricted(scanned, inPlace)), met), early);
     }
 
-    /** A step needs a seal unless each of its tasks has whole partitions, as the steps above a reducer's lowest have. */
-    private PhysicalNode withSteps(PhysicalNode rows) {
-        boolean exchanged = !(ScanPlacement.source(rows).operation() instanceof Operation.Scan read
-                && read.cut() instanceof Operation.Scan.WholePartitions);
+    private PhysicalNode inPlace(PhysicalNode rows) {
+        PhysicalNode whole = withSteps(ScanPlacement.recut(rows, new Operation.Scan.WholePartitions()), false);
+        Operation.Scan.KeyRanges ranges = RangeCount.of(whole, sizes, planner.capacity);
+        return ranges.count() == 1 && sizes.mostRows() <= planner.capacity.mostSplitRows()
+                ? whole
+                : ScanPlacement.recut(whole, ranges);
+    }
+
+    /** A step needs a seal unless each of its tasks has all its keys' rows, as the steps above a reducer's lowest have. */
+    private PhysicalNode withSteps(PhysicalNode rows, boolean exchanged) {
         PhysicalNode node = rows;
         for (Certificate step : steps) {
             boolean first = exchanged && node == rows;
@@ -130,10 +136,25 @@ final class PartitionChain {
         return sealed ? Optional.of(new Release.ByPartition(keys)) : Optional.empty();
     }
 
+    /** The states of a few groups cost little to gather, and then splits can be row ranges, which any replica can share. */
+    private boolean hasFewGroups() {
+        if (!(lowest instanceof Plan.Grouped grouped) || planner.large.contains(lowest)) {
+            return false;
+        }
+        boolean streams = early && steps.getFirst().release() instanceof Release.AtOnce;
+        return planner.estimates.distinct(grouped.input(), grouped.keys())
+                <= (streams ? TIMES_USUAL_GROUPS : 1) * planner.capacity.mostGatewayGroups();
+    }
+
+    private Table table() {
+        return ((Operation.Scan) ScanPlacement.source(scanned).operation())
+                .scan()
+                .table();
+    }
+
     /** Hashing spreads groups evenly over the partitions, however unevenly their rows lie. */
     private boolean suitsGateway(PhysicalNode rows) {
-        Table table =
-                ((Operation.Scan) ScanPlacement.source(rows).operation()).scan().table();
+        Table table = table();
         SegmentList segments = planner.scans.segmentsOf(rows);
         double kept = lowest instanceof Plan.Grouped grouped
                 ? planner.estimates.distinct(grouped.input(), grouped.keys())

@@ -32,15 +32,14 @@ record PartitionSize(List<Slice> slices) {
         return rows;
     }
 
-    /** Whether it is small enough, and all on the same nodes. */
-    boolean canBeOneSplit(long mostRows) {
-        return rows() <= mostRows
-                && (slices.size() == 1 && slices.getFirst().page().isTogether()
-                        || slices.stream()
-                                        .flatMap(slice -> slice.byReplicas().keySet().stream())
-                                        .map(Set::copyOf)
-                                        .distinct()
-                                        .count()
-                                == 1);
+    /** Whether it is all on the same nodes, so that each of them could do any split of it. */
+    boolean isTogether() {
+        return slices.size() == 1 && slices.getFirst().page().isTogether()
+                || slices.stream()
+                                .flatMap(slice -> slice.byReplicas().keySet().stream())
+                                .map(Set::copyOf)
+                                .distinct()
+                                .count()
+                        == 1;
     }
 }

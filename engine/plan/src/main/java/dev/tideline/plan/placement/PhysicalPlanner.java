@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Decides where each step of a certified plan runs. A step stays with its input's rows if they lie as it needs, and
@@ -159,10 +158,25 @@ public final class PhysicalPlanner {
                 || large.overflowedGateway()
                 || recursions.readsFound(operation)
                 || !large.contains(operation) && operation.inputs().stream().allMatch(this::isSmall);
-        PhysicalNode[] inputs = Stream.of(step.input(0), step.input(1))
-                .map(input -> onGateway
-                        ? gather(input)
-                        : nodes.shuffle(place(input), OutputForm.Rows.ALL, row, input.early()))
+        List<PhysicalNode> placed = List.of(place(step.input(0)), place(step.input(1)));
+        if (!onGateway) {
+            Optional<PhysicalNode> inPlace =
+                    new CoLocation(this, true).setOperation(operation, placed.getFirst(), placed.getLast());
+            if (inPlace.isPresent()) {
+                return inPlace.get();
+            }
+        }
+        PhysicalNode[] inputs = IntStream.range(0, 2)
+                .mapToObj(index -> onGateway
+                        ? nodes.gather(
+                                placed.get(index),
+                                OutputForm.Rows.ALL,
+                                step.input(index).early())
+                        : nodes.shuffle(
+                                placed.get(index),
+                                OutputForm.Rows.ALL,
+                                row,
+                                step.input(index).early()))
                 .toArray(PhysicalNode[]::new);
         return nodes.of(operation, new Operation.SetOperation(Plans.detached(operation)), inputs)
                 .thinkingSmall(onGateway ? List.of(operation) : List.of());

@@ -58,13 +58,17 @@ final class ScanPlacement {
                 .orElseGet(() -> nodes.rowByRow(plan, chain(plan.inputs().getFirst())));
     }
 
-    /** The same chain, over only some of its segments. */
-    PhysicalNode chain(Plan plan, List<Slice> only) {
-        PhysicalNode chain = chain(plan);
-        inputs.put(
-                source(chain).id(),
-                new ScanInput.Segments(((ScanInput.Segments) inputOf(chain)).table(), new SegmentList(only)));
-        return chain;
+    /** A copy of such a chain, over only some of its segments. */
+    PhysicalNode restricted(PhysicalNode chain, List<Slice> only) {
+        List<PhysicalNode> below =
+                chain.inputs().stream().map(input -> restricted(input, only)).toList();
+        PhysicalNode copy = nodes.copy(chain, below);
+        if (below.isEmpty()) {
+            inputs.put(
+                    copy.id(),
+                    new ScanInput.Segments(((ScanInput.Segments) inputOf(chain)).table(), new SegmentList(only)));
+        }
+        return copy;
     }
 
     /** What the node's leftmost scan reads. */
@@ -94,6 +98,18 @@ final class ScanPlacement {
         List<PhysicalNode> inputs = new ArrayList<>(node.inputs());
         inputs.set(0, recut(node.input(), cut));
         return node.withInputs(inputs);
+    }
+
+    /** The same node, with every scan of its stage cut in this way. */
+    static PhysicalNode recutStage(PhysicalNode node, Operation.Scan.ByKey cut) {
+        return switch (node.operation()) {
+            case Operation.Scan _ -> recut(node, cut);
+            case Operation.Exchange _ -> node;
+            default ->
+                node.withInputs(node.inputs().stream()
+                        .map(input -> recutStage(input, cut))
+                        .toList());
+        };
     }
 
     private static List<Integer> columnsUsed(Plan.Project project) {

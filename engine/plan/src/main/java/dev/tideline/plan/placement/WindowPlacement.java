@@ -54,7 +54,7 @@ final class WindowPlacement {
     PhysicalNode place() {
         if (step.certificate().release() instanceof Release.ByPartition) {
             PartitionChain chain = new PartitionChain(planner, step);
-            if (step.early() || !chain.isLopsided()) {
+            if (step.early() || !chain.hasHotPartition()) {
                 return chain.place();
             }
         }
@@ -75,6 +75,13 @@ final class WindowPlacement {
         }
         if (planner.large.isSkewed(window) && !input.isOnGateway()) {
             return inRanges(input);
+        }
+        // In place, rows leave as their splits end, which only a client that is not waiting for them cannot see.
+        if (keyed && !step.early() && !planner.isSmall(window.input())) {
+            Optional<PhysicalNode> together = new CoLocation(planner, true).together(input, window.partition());
+            if (together.isPresent()) {
+                return node(repeatable(window), together.get(), Optional.empty());
+            }
         }
         return Optional.ofNullable(planner.rankLimits.get(window))
                 .filter(_ -> !input.isOnGateway() && (keyed || !isLarge()))

@@ -1,0 +1,63 @@
+package dev.tideline.dataflow.worker;
+
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Partitioning;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.PlanFragment;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * What a {@link PartitionPass} piles for one scan: its rows, or their partial states if a grouping is the first step to
+ * keep them. Those are often far fewer, and a hot key leaves only a few.
+ *
+ * @param node the scan or the grouping, which takes its input from the piles
+ * @param key the piled columns that hold the partition key
+ */
+record PassInput(PlanFragment node, List<Integer> key) {
+    static List<PassInput> of(Job job) {
+        // EXPLAIN ANALYZE counts each step's rows by the split that they belong to.
+        return beneath(job.fragment(), !job.policy().measured()).toList();
+    }
+
+    /** What the pass runs on each morsel. */
+    PlanFragment steps() {
+        return node.inputs().isEmpty() ? node : node.input();
+    }
+
+    Optional<Plan.Grouped> grouping() {
+        return node.operation() instanceof Operation.Aggregate aggregate
+                ? Optional.of(aggregate.step())
+                : Optional.empty();
+    }
+
+    private static Stream<PassInput> beneath(PlanFragment node, boolean mayGroup) {
+        boolean isPiled = node.operation() instanceof Operation.Scan
+                || mayGroup
+                        && node.operation() instanceof Operation.Aggregate aggregate
+                        && aggregate.step().unmergeable().isEmpty()
+                        && isScanned(node.input());
+        return isPiled
+                ? Stream.of(new PassInput(node, partitioning(node).columns()))
+                : node.inputs().stream().flatMap(input -> beneath(input, mayGroup));
+    }
+
+    private static boolean isScanned(PlanFragment node) {
+        return switch (node.operation()) {
+            case Operation.Scan _ -> true;
+            case Operation.Filter _, Operation.Project _ -> isScanned(node.input());
+            default -> false;
+        };
+    }
+
+    /** The planner cuts a scan by key only for a step that has the key, so it is never lost on the way. */
+    private static Partitioning partitioning(PlanFragment node) {
+        return (node.operation() instanceof Operation.Scan read
+                        ? Partitioning.of(Plans.select(read.scan(), read.kept()))
+                        : partitioning(node.input()).through(((Operation.OfStep) node.operation()).step()))
+                .orElseThrow();
+    }
+}
