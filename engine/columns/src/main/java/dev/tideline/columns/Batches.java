@@ -72,6 +72,16 @@ public final class Batches {
         };
     }
 
+    /** The first so many values, in the same arrays. */
+    public static Vector first(Vector vector, int count) {
+        return switch (vector) {
+            case LongVector longs -> new LongVector(longs.values(), longs.nulls(), count);
+            case DoubleVector doubles -> new DoubleVector(doubles.values(), doubles.nulls(), count);
+            case WideVector wide -> new WideVector(wide.high(), wide.low(), wide.nulls(), count);
+            case TextVector text -> new TextVector(text.codes(), text.dictionary(), text.nulls(), count);
+        };
+    }
+
     /** Roughly the memory that the rows need. A dictionary larger than the batch counts in part, as it is shared. */
     public static long bytes(Batch batch) {
         return 64L * (1 + batch.columns().size()) + rowBytes(batch);

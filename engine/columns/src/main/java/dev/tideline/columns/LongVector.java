@@ -3,7 +3,11 @@ package dev.tideline.columns;
 public record LongVector(long[] values, boolean[] nulls, int size) implements Vector {
     @Override
     public LongVector gather(int[] rows, int count) {
-        long[] gathered = new long[count];
+        return gather(rows, count, new long[count]);
+    }
+
+    LongVector gather(int[] rows, int count, long[] gathered) {
+        long[] values = this.values;
         for (int i = 0; i < count; i++) {
             gathered[i] = values[rows[i]];
         }

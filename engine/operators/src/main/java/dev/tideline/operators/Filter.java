@@ -1,5 +1,6 @@
 package dev.tideline.operators;
 
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Sink;
 import dev.tideline.operators.expression.Evaluator;
@@ -23,7 +24,9 @@ public final class Filter implements Sink {
         }
         int count = condition.select(batch, rows);
         if (count > 0) {
-            out.accept(count == batch.size() ? batch : batch.gather(rows, count));
+            try (Scratchpad scratchpad = Scratchpad.openFor(out)) {
+    out.accept(count == batch.size() ? batch : scratchpad.gather(batch, rows, count));
+    }
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.operators;
 
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Sink;
@@ -28,15 +29,17 @@ public final class Projection implements Sink {
         int from = 0;
         do {
             int count = Math.min(mostRows, batch.size() - from);
+            try (Scratchpad scratchpad = Scratchpad.openFor(out)) {
             Batch projected;
             try {
-                projected = project(Batches.slice(batch, from, count));
+                projected = project(Batches.slice(batch, from, count), scratchpad);
             } catch (BatchTooLargeException _) {
                 mostRows = count / 2;
                 continue;
             }
             out.accept(projected);
-            from += count;
+            }
+from += count;
         } while (from < batch.size());
     }
 
@@ -45,11 +48,11 @@ public final class Projection implements Sink {
         out.finish();
     }
 
-    private Batch project(Batch batch) {
+    private Batch project(Batch batch, Scratchpad scratchpad) {
         List<Vector> columns = new ArrayList<>(expressions.size());
         long bytes = 0;
         for (Evaluator expression : expressions) {
-            columns.add(expression.evaluate(batch));
+            columns.add(out.keepsBatches() ? expression.evaluate(batch) : expression.evaluate(batch, scratchpad));
             bytes += expression.newBytes(columns.getLast());
             BatchTooLargeException.check(bytes, batch.size());
         }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.columns.Sink;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
@@ -35,6 +36,7 @@ final class AttemptOutput implements AutoCloseable {
     private final RevocableMemory looseMemory;
     private MemoryBudget combinedMemory;
     private Collector combined;
+private long rowsAdded;
 
     AttemptOutput(Job job, ShuffleStore store, MemoryBudget budget, Gauges gauges, Sizes sizes) {
         this.output = job.output();
@@ -52,7 +54,22 @@ final class AttemptOutput implements AutoCloseable {
                 Math.min(mostCombinedBytes / copies, shrinks ? 4 * sizes.mostBytesUnasked() : Long.MAX_VALUE);
     }
 
-    void add(Batch rows) {
+    /** @param mergesAtOnce only for partial states, which keep none of the rows' arrays */
+    Sink sink(boolean mergesAtOnce) {
+        Sink sink = Sink.of(this::add, () -> {});
+        if (!mergesAtOnce) {
+            return sink;
+        }
+        startCombining();
+        return Sink.keepingNothing(sink);
+    }
+
+    long rows() {
+        return rowsAdded;
+    }
+
+    private void add(Batch rows) {
+    rowsAdded += rows.size();
         if (combined != null) {
             if (combinedMemory.usedBytes() > mostCombinedBytes) {
                 storePart(combined.drain());

@@ -44,6 +44,11 @@ final class Driver {
 
     private static final long MOST_EARLY_INTERVAL = 64 * MILLISECOND;
 
+    /** An attempt's own table of groups is worth setting up for this many rows, if each group gets a good many. */
+    private static final long LEAST_ROWS_MERGED_AT_ONCE = 1 << 15;
+
+    private static final int LEAST_ROWS_PER_GROUP = 64;
+
     private final TaskQueue taskQueue;
     private final Host host;
     private final Reservation scannerMemory;
@@ -54,6 +59,9 @@ final class Driver {
 
     /** First rows leave at once. Later pieces wait ever longer, since larger ones merge more before they travel. */
     private long earlyInterval;
+
+    /** Whether an attempt merges each batch into groups as it comes, so that the same few arrays serve every batch. */
+    private boolean mergesAtOnce;
 
     Driver(TaskQueue taskQueue, Host host, boolean alone) {
         this.taskQueue = taskQueue;
@@ -133,8 +141,7 @@ final class Driver {
     private void collect(Task task, Job job, InjectedFailure injectedFailure, MemoryBudget scratch) {
         try (AttemptOutput result =
                 new AttemptOutput(job, taskQueue.shuffleStore(), scratch, Gauges.of(job, host::nanos), host.sizes())) {
-            try {
-                if (!attempt(task, injectedFailure, scratch, result.gauges(), Sink.of(result::add, () -> {}))) {
+            try { if (!attempt(task, injectedFailure, scratch, result.gauges(), result.sink(mergesAtOnce))) {
                     result.close();
                 }
             } catch (SpillLostException _) {
@@ -153,7 +160,11 @@ final class Driver {
             } else {
                 first = first == null ? newDraft() : first;
                 first.add(task.split(), result);
-            }
+    // A join makes arrays for all the rows that it is given, however few of them leave it.
+    long rows = taskQueue.fragment().joins() ? task.work().weight() : result.rows();
+    mergesAtOnce = job.output().form() instanceof OutputForm.Partials
+        && rows >= Math.max(LEAST_ROWS_MERGED_AT_ONCE, LEAST_ROWS_PER_GROUP * first.rows());
+    }
         }
     }
 
@@ -227,7 +238,7 @@ final class Driver {
             inputs.replaceAll((_, rows) -> host.asArrived(rows));
             try (MemoryBudget operators = scratch.child()) {
                 new FragmentRun(fragment, task.work(), inputs, operators, gauges, new Reading(injectedFailure))
-                        .run(gauges.leaving(out));
+                        .run(result.keepsBatches() ? gauges.leaving(out) : Sink.keepingNothing(gauges.leaving(out)));
             } catch (SpillLostException lost) {
                 if (pass != null) {
                     pass.fail(lost, taskQueue.readAhead());

@@ -69,13 +69,12 @@ final class FragmentRun {
         this.context = context;
     }
 
-    void run(Sink out) {
-        run(fragment.job().fragment(), true, out);
+    void run(Sink out) { run(fragment.job().fragment(), out.keepsBatches(), out);
     }
 
-    /** @param keepsRows whether the sink holds on to batches, so that a scan may not reuse their arrays */
+    /** @param keepsRows whether the sink holds on to batches, so that their arrays may not be reused */
     void run(PlanFragment node, boolean keepsRows, Sink sink) {
-        Sink out = gauges.giving(node, sink);
+        Sink out = keepsRows ? gauges.giving(node, sink) : Sink.keepingNothing(gauges.giving(node, sink));
         switch (node.operation()) {
             case Operation.Scan _ when isPiled(node) -> feedPiled(node, out);
             case Operation.Aggregate rows
@@ -106,8 +105,11 @@ final class FragmentRun {
                         gauges.taking(node, new RangeSteps(fragment.job(), work, budget).input(operation, out)));
             case Operation.Local local -> {
                 Operator operator = Operators.of(local, budget, out);
-                boolean keeps =
-                        local instanceof Operation.Window || keepsRows && !(local instanceof Operation.Aggregate);
+                boolean keeps = switch (local) {
+    case Operation.Filter _, Operation.Project _ -> keepsRows;
+    case Operation.Aggregate _ -> false;
+    default -> true;
+    };
                 for (int input = node.inputs().size() - 1; input >= 0; input--) {
                     run(node.inputs().get(input), keeps, gauges.taking(node, operator.input(input)));
                 }

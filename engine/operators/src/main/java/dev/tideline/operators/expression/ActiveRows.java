@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Vector;
@@ -9,16 +10,22 @@ import java.util.Arrays;
  * The rows of a batch that an expression is still needed for.
  *
  * @param rows null if it is all of them
+ * @param scratchpad for results
  */
-record ActiveRows(Batch batch, int[] rows, int size) {
-    static ActiveRows all(Batch batch) {
-        return new ActiveRows(batch, null, batch.size());
+record ActiveRows(Batch batch, int[] rows, int size, Scratchpad scratchpad) {
+    static ActiveRows all(Batch batch, Scratchpad scratchpad) {
+        return new ActiveRows(batch, null, batch.size(), scratchpad);
+    }
+
+    /** Room for a long for each row, with any content. */
+    long[] newLongs() {
+        return scratchpad.longs(size);
     }
 
     Vector column(int index) {
         // Every branch of an expression ends here or in a constant, so no size of expression delays a cancel.
         Cancellation.check();
-        return rows == null ? batch.column(index) : batch.column(index).gather(rows, size);
+        return rows == null ? batch.column(index) : scratchpad.gather(batch.column(index), rows, size);
     }
 
     /** Keeps the rows at the given ascending positions. */
@@ -32,6 +39,6 @@ record ActiveRows(Batch batch, int[] rows, int size) {
                 kept[i] = rows[kept[i]];
             }
         }
-        return new ActiveRows(batch, kept, count);
-    }
+        return new ActiveRows(batch, kept, count, scratchpad);
+}
 }

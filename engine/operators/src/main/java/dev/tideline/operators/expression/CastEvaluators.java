@@ -45,12 +45,13 @@ final class CastEvaluators extends Evaluator {
     @Override
     Vector evaluate(ActiveRows input) {
         Vector source = operand.evaluate(input);
-        Vector result = inLongs(source, input.size());
+        Vector result = inLongs(source, input);
         return result != null ? result : RowByRow.apply(to, values -> convert(values[0]), source);
     }
 
     /** The common conversions, without boxing. Null if this is not one, or a value is too large. */
-    private Vector inLongs(Vector source, int size) {
+    private Vector inLongs(Vector source, ActiveRows input) {
+int size = input.size();
         if (from.equals(Type.TEXT)
                 || from.layout() == Type.Layout.DOUBLE
                 || to.equals(Type.REAL)
@@ -66,7 +67,7 @@ final class CastEvaluators extends Evaluator {
             return toDoubles(values, source.nulls(), size);
         }
         if (from.equals(Type.TIMESTAMP) || from.equals(Type.DATE)) {
-            return new LongVector(betweenDaysAndMicros(values, source.nulls(), size), source.nulls(), size);
+            return new LongVector(betweenDaysAndMicros(values, source.nulls(), input.newLongs(), size), source.nulls(), size);
         }
         if (to.layout() == Type.Layout.WIDE
                 && (to.precision() == Type.MAX_PRECISION || from.wholeDigits() <= to.wholeDigits())) {
@@ -76,12 +77,7 @@ final class CastEvaluators extends Evaluator {
         return scaled == null ? null : Exact.vector(scaled, source.nulls(), size, to);
     }
 
-    private long[] betweenDaysAndMicros(long[] values, boolean[] nulls, int size) {
-        long[] result = new long[size];
-        if (to.equals(Type.DATE)) {
-            for (int i = 0; i < size; i++) {
-                result[i] = Math.floorDiv(values[i], Exact.MICROS_PER_DAY);
-            }
+    private long[] betweenDaysAndMicros(long[] values, boolean[] nulls, long[] result, int size) { if (to.equals(Type.DATE)) { LongArithmetic.floorDivide(values, Exact.MICROS_PER_DAY, result, size);
         } else {
             for (int i = 0; i < size; i++) {
                 if (values[i] > Long.MAX_VALUE / Exact.MICROS_PER_DAY && !Masks.isSet(nulls, i)) {

@@ -20,11 +20,21 @@ final class Choice extends Evaluator {
 
     @Override
     Vector evaluate(ActiveRows input) {
-        Patchwork result = new Patchwork(type, input.size());
-        int[] open = Masks.everyPosition(input.size());
+        int first = 0;
+    Vector leading = isCase ? null : arguments.getFirst().evaluate(input);
+    // As after an outer join, a whole batch often has a value or lacks one.
+    while (!isCase && first < arguments.size() - 1 && Masks.isAll(leading.nulls(), input.size())) {
+        leading = arguments.get(++first).evaluate(input);
+    }
+    return !isCase && (leading.nulls() == null || first == arguments.size() - 1) ? leading : choose(input, first, leading);
+    }
+
+    /** @param leading for COALESCE, the values of its argument number {@code first} */
+    private Vector choose(ActiveRows input, int first, Vector leading) {
+    Patchwork result = new Patchwork(type, input); int[] open = Masks.everyPosition(input.size());
         int openCount = input.size();
         int[] chosen = new int[openCount];
-        for (int index = 0; index < arguments.size() - 1 && openCount > 0; index += isCase ? 2 : 1) {
+        for (int index = first; index < arguments.size() - 1 && openCount > 0; index += isCase ? 2 : 1) {
             ActiveRows remaining = input.narrow(open, openCount);
             int count;
             Vector values;
@@ -32,10 +42,10 @@ final class Choice extends Evaluator {
                 count = arguments.get(index).select(remaining, chosen);
                 values = arguments.get(index + 1).evaluate(remaining.narrow(chosen, count));
             } else {
-                values = arguments.get(index).evaluate(remaining);
+                values = index == first ? leading : arguments.get(index).evaluate(remaining);
                 chosen = Masks.everyPosition(openCount);
                 count = Masks.dropNulls(chosen, openCount, values.nulls());
-                values = count == openCount ? values : values.gather(chosen, count);
+                values = count == openCount ? values : input.scratchpad().gather(values, chosen, count);
             }
             if (count == input.size()) {
                 return values;

@@ -51,7 +51,7 @@ final class ComparisonEvaluator extends Evaluator {
         int size = input.size();
         Vector first = left.evaluate(input);
         Vector second = right.evaluate(input);
-        long[] result = compare(first, second, size);
+        long[] result = compare(first, second, input.newLongs(), size);
         boolean[] nulls = Masks.either(first.nulls(), second.nulls(), size);
         if (!nullsMatch || nulls == null) {
             return new LongVector(result, nulls, size);
@@ -64,17 +64,10 @@ final class ComparisonEvaluator extends Evaluator {
         return new LongVector(result, null, size);
     }
 
-    private long[] compare(Vector first, Vector second, int size) {
-        long[] result = new long[size];
+    private long[] compare(Vector first, Vector second, long[] result, int size) {
         switch (first) {
-            case LongVector vector -> {
-                long[] these = vector.values();
-                long[] those = ((LongVector) second).values();
-                for (int i = 0; i < size; i++) {
-                    result[i] = accepts(Long.compare(these[i], those[i]));
-                }
-            }
-            case DoubleVector vector -> {
+            case LongVector vector -> compare(vector.values(), ((LongVector) second).values(), result, size);
+case DoubleVector vector -> {
                 double[] these = vector.values();
                 double[] those = ((DoubleVector) second).values();
                 for (int i = 0; i < size; i++) {
@@ -97,6 +90,21 @@ final class ComparisonEvaluator extends Evaluator {
             }
         }
         return result;
+    }
+
+    /** By arithmetic alone, so that several rows are done at a time. */
+    private void compare(long[] these, long[] those, long[] result, int size) {
+        long ifBelow = accepts(-1);
+        long ifSame = accepts(0);
+        long ifAbove = accepts(1);
+        for (int i = 0; i < size; i++) {
+            long left = these[i];
+            long right = those[i];
+            long difference = left - right;
+            long below = (difference ^ (left ^ right) & (difference ^ left)) >>> 63;
+            long same = ((difference - 1) & ~difference) >>> 63;
+            result[i] = ifAbove ^ below & (ifBelow ^ ifAbove) ^ same & (ifSame ^ ifAbove);
+        }
     }
 
     private int accepts(int order) {

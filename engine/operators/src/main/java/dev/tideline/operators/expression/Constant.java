@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
@@ -24,11 +25,7 @@ final class Constant extends Evaluator {
         if (filled.size() < size) {
             filled = filled.gather(new int[size], size);
         }
-        return switch (filled) {
-            case LongVector vector -> new LongVector(vector.values(), vector.nulls(), size);
-            case DoubleVector vector -> new DoubleVector(vector.values(), vector.nulls(), size);
-            case WideVector vector -> new WideVector(vector.high(), vector.low(), vector.nulls(), size);
-            case TextVector vector -> new TextVector(vector.codes(), vector.dictionary(), vector.nulls(), size);
-        };
-    }
+        return Batches.first(filled, size);
+}
+
 }

@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
@@ -84,14 +85,20 @@ public abstract class Evaluator {
 
     /** @throws BatchTooLargeException if the caller should pass fewer rows at a time */
     public final Vector evaluate(Batch batch) {
+        try (Scratchpad scratchpad = Scratchpad.open()) {
+            return scratchpad.lasting(evaluate(batch, scratchpad));
+        }
+    }
+
+    /** Likewise, but the result may last only as long as the scratchpad. */
+    public final Vector evaluate(Batch batch, Scratchpad scratchpad) {
         Cancellation.check();
-        return evaluate(ActiveRows.all(batch));
+        return evaluate(ActiveRows.all(batch, scratchpad));
     }
 
     /** Writes the rows for which the expression is TRUE, in order, and returns how many. Needs room for all rows. */
     public final int select(Batch batch, int[] rowsOut) {
-        try {
-            return select(ActiveRows.all(batch), rowsOut);
+        try (Scratchpad scratchpad = Scratchpad.open()) { return select(ActiveRows.all(batch, scratchpad), rowsOut);
         } catch (BatchTooLargeException _) {
             int half = batch.size() / 2;
             int count = select(Batches.slice(batch, 0, half), rowsOut);

@@ -99,10 +99,7 @@ final class Exact {
         }
         long least = least(type);
         long greatest = greatest(type);
-        long magnitudes = 0;
-        for (int i = 0; i < size; i++) {
-            magnitudes |= values[i] ^ values[i] >> 63;
-        }
+        long magnitudes = least == Long.MIN_VALUE ? 0 : LongArithmetic.magnitude(values, size);
         for (int i = 0; i < size && (magnitudes > greatest || ~magnitudes < least); i++) {
             if ((values[i] < least || values[i] > greatest) && !Masks.isSet(nulls, i)) {
                 throw outOfRange(type);

@@ -24,21 +24,16 @@ final class ExactArithmetic extends Evaluator {
     private final Evaluator left;
     private final Evaluator right;
 
-    /** Null unless its results go only into more arithmetic, so that one array serves every batch. */
-    private long[] spare;
+    
 
-    ExactArithmetic(Call call, Evaluator left, Evaluator right) {
+ExactArithmetic(Call call, Evaluator left, Evaluator right) {
         this.function = call.function();
         this.type = call.type();
         this.leftType = call.arguments().get(0).type();
         this.rightType = call.arguments().get(1).type();
         this.left = left;
         this.right = right;
-        for (Evaluator operand : List.of(left, right)) {
-            if (operand instanceof ExactArithmetic inner) {
-                inner.spare = Room.NO_LONGS;
-            }
-        }
+        
     }
 
     /** The same sum or difference, with a literal brought to the result's scale now rather than for every batch. */
@@ -61,18 +56,16 @@ final class ExactArithmetic extends Evaluator {
         return new Call(call.function(), arguments, call.type());
     }
 
-    private long[] room(int size) {
-        return spare == null ? new long[size] : (spare = Room.ensure(spare, size));
-    }
+    
 
-    @Override
+@Override
     Vector evaluate(ActiveRows input) {
         int size = input.size();
         Vector first = left.evaluate(input);
         Vector second = right.evaluate(input);
         boolean[] nulls = Masks.either(first.nulls(), second.nulls(), size);
-        long[] result = inLongs(Exact.longs(first), Exact.longs(second), nulls, size);
-        if (result != null) {
+        long[] result = input.newLongs();
+    if (inLongs(Exact.longs(first), Exact.longs(second), nulls, result, size)) {
             return Exact.vector(result, nulls, size, type);
         }
         Vector wide = inWides(first, second, nulls);
@@ -108,73 +101,42 @@ final class ExactArithmetic extends Evaluator {
         return Exact.box(result, type);
     }
 
-    private long[] inLongs(long[] first, long[] second, boolean[] nulls, int size) {
+    /** Returns false if the results cannot be had this way. */
+    private boolean inLongs(long[] first, long[] second, boolean[] nulls, long[] result, int size) {
         if (first == null || second == null) {
-            return null;
+            return false;
         }
         if (function == Function.MULTIPLY) {
-            return type.scale() == leftType.scale() + rightType.scale() ? multiply(first, second, size) : null;
+            return type.scale() == leftType.scale() + rightType.scale() && LongArithmetic.multiply(first, second, result, size);
         }
         if (function == Function.DIVIDE && !type.isInteger()
                 || type.scale() < Math.max(leftType.scale(), rightType.scale())) {
-            return null;
+            return false;
         }
         long[] these = Exact.scaleUp(first, size, type.scale() - leftType.scale());
         long[] those = Exact.scaleUp(second, size, type.scale() - rightType.scale());
         if (these == null || those == null) {
-            return null;
+            return false;
         }
         return switch (function) {
-            case ADD -> add(these, those, size);
-            case SUBTRACT -> subtract(these, those, size);
-            default -> divide(these, those, nulls, size);
+            case ADD -> LongArithmetic.add(these, those, result, size);
+            case SUBTRACT -> LongArithmetic.subtract(these, those, result, size);
+            case DIVIDE -> LongArithmetic.divide(these, those, result, size) || divideEach(these, those, nulls, result, size);
+            default -> LongArithmetic.remainder(these, those, result, size) || divideEach(these, those, nulls, result, size);
         };
     }
 
-    private long[] add(long[] first, long[] second, int size) {
-        long[] result = room(size);
-        long overflow = 0;
-        for (int i = 0; i < size; i++) {
-            long sum = first[i] + second[i];
-            overflow |= (first[i] ^ sum) & (second[i] ^ sum);
-            result[i] = sum;
-        }
-        return overflow < 0 ? null : result;
-    }
-
-    private long[] subtract(long[] first, long[] second, int size) {
-        long[] result = room(size);
-        long overflow = 0;
-        for (int i = 0; i < size; i++) {
-            long difference = first[i] - second[i];
-            overflow |= (first[i] ^ second[i]) & (first[i] ^ difference);
-            result[i] = difference;
-        }
-        return overflow < 0 ? null : result;
-    }
-
-    private long[] multiply(long[] first, long[] second, int size) {
-        long[] result = room(size);
-        long overflow = 0;
-        for (int i = 0; i < size; i++) {
-            long product = first[i] * second[i];
-            overflow |= Math.multiplyHigh(first[i], second[i]) ^ product >> 63;
-            result[i] = product;
-        }
-        return overflow != 0 ? null : result;
-    }
-
-    private long[] divide(long[] first, long[] second, boolean[] nulls, int size) {
-        long[] result = room(size);
+    private boolean divideEach(long[] first, long[] second, boolean[] nulls, long[] result, int size) {
         for (int i = 0; i < size; i++) {
             if (Masks.isSet(nulls, i)) {
-                continue;
+                result[i] = 0;
+            } else if (second[i] == 0 || first[i] == Long.MIN_VALUE) {
+                return false;
+            } else {
+                result[i] = function == Function.DIVIDE ? first[i] / second[i] : first[i] % second[i];
             }
-            if (second[i] == 0 || first[i] == Long.MIN_VALUE) {
-                return null;
-            }
-            result[i] = function == Function.DIVIDE ? first[i] / second[i] : first[i] % second[i];
         }
-        return result;
+        return true;
     }
+
 }

@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import java.util.Arrays;
 import dev.tideline.columns.LongVector;
 
 /** Work on null masks and on lists of positions. */
@@ -19,6 +20,10 @@ final class Masks {
 
     static boolean isSet(boolean[] mask, int position) {
         return mask != null && mask[position];
+    }
+
+    static boolean isAll(boolean[] mask, int size) {
+        return mask != null && size > 0 && mask[0] && Arrays.mismatch(mask, 0, size - 1, mask, 1, size) < 0;
     }
 
     static int dropNulls(int[] positions, int count, boolean[] nulls) {

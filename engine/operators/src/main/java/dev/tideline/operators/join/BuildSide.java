@@ -1,5 +1,6 @@
 package dev.tideline.operators.join;
 
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Vector;
@@ -121,11 +122,11 @@ final class BuildSide {
     }
 
     /** The given rows, whose partners in the other input are {@code partners}. */
-    List<Vector> gather(int[] rows, int count, List<Vector> partners) {
+    List<Vector> gather(int[] rows, int count, List<Vector> partners, Scratchpad scratchpad) {
         List<Vector> gathered = new ArrayList<>(columns.length);
         for (int column = 0; column < columns.length; column++) {
             int twin = input.twins()[column];
-            gathered.add(twin >= 0 ? partners.get(twin) : columns[column].gather(rows, count));
+            gathered.add(twin >= 0 ? partners.get(twin) : columns[column].gather(rows, count, scratchpad));
         }
         return gathered;
     }
@@ -134,7 +135,7 @@ final class BuildSide {
     Batch gather(int[] rows, int count) {
         List<Vector> gathered = new ArrayList<>(columns.length);
         for (StoredColumn column : columns) {
-            gathered.add(column.gather(rows, count));
+            gathered.add(column.gather(rows, count, Scratchpad.NONE));
         }
         return new Batch(count, gathered);
     }
@@ -169,7 +170,7 @@ final class BuildSide {
         for (int column = 0; column < columns.length; column++) {
             int key = input.keys().indexOf(column);
             if (columns[column] != null) {
-                whole.add(columns[column].gather(rows, count));
+                whole.add(columns[column].gather(rows, count, Scratchpad.NONE));
             } else {
                 whole.add(
                         key >= 0

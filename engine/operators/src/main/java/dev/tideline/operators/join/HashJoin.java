@@ -38,12 +38,13 @@ public final class HashJoin {
         this.budget = budget;
         this.memory = budget.revocable();
         this.out = out;
-        this.inMemory = new StreamingJoin(
+        Sink unfinished = Sink.of(out::accept, () -> {});
+this.inMemory = new StreamingJoin(
                 join,
                 parts,
                 new Reservation(budget),
                 bytes -> tableBytes = Reservation.withRoomToDouble(bytes),
-                Sink.of(out::accept, () -> {}));
+                out.keepsBatches() ? unfinished : Sink.keepingNothing(unfinished));
     }
 
     public Sink left() {

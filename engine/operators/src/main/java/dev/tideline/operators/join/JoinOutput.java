@@ -1,5 +1,7 @@
 package dev.tideline.operators.join;
 
+import dev.tideline.operators.state.Room;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
@@ -11,7 +13,37 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Puts a join's rows into their final form. */
-record JoinOutput(JoinShape shape, Sink sink) {
+final class JoinOutput {
+    private final JoinShape shape;
+    private final Sink sink;
+
+    /** The NULLs that pad a row without a match, as many as the longest batch so far has needed. */
+    private Batch padding;
+
+    private JoinShape.Input padded;
+    private int[] chosen = Room.NO_INTS;
+
+    JoinOutput(JoinShape shape, Sink sink) {
+        this.shape = shape;
+        this.sink = sink;
+    }
+
+    JoinShape shape() {
+        return shape;
+    }
+
+    Sink sink() {
+        return sink;
+    }
+
+    /** Emits the rows that are flagged. */
+    void rows(Batch batch, boolean[] flags) {
+        try (Scratchpad scratchpad = Scratchpad.openFor(sink)) {
+            chosen = Room.ensure(chosen, batch.size());
+rows(where(batch, flags, true, chosen, scratchpad));
+        }
+    }
+
     void rows(Batch batch) {
         if (batch.size() > 0) {
             sink.accept(batch);
@@ -25,11 +57,7 @@ record JoinOutput(JoinShape shape, Sink sink) {
             return;
         }
         if (shape.kind().keepsRightColumns()) {
-            List<Vector> nulls = new ArrayList<>();
-            for (Type type : other.input().types()) {
-                nulls.add(Batches.nulls(type, batch.size()));
-            }
-            rows(pair(batch.size(), other.input(), nulls, batch.columns()));
+            rows(pair(batch.size(), other.input(), nulls(other.input(), batch.size()), batch.columns()));
         } else if (shape.kind() == JoinKind.ANTI || !other.anyRow()) {
             rows(batch);
         } else if (!other.anyNullKey()) {
@@ -39,7 +67,15 @@ record JoinOutput(JoinShape shape, Sink sink) {
         }
     }
 
-    /** One input's columns beside the other's, left first. */
+    /** Likewise for those of a batch's rows that are not flagged. */
+    void unmatched(Batch batch, boolean[] matched, Sightings other) {
+        try (Scratchpad scratchpad = Scratchpad.openFor(sink)) {
+            chosen = Room.ensure(chosen, batch.size());
+unmatched(where(batch, matched, false, chosen, scratchpad), other);
+        }
+    }
+
+/** One input's columns beside the other's, left first. */
     static Batch pair(int count, JoinShape.Input input, List<Vector> own, List<Vector> others) {
         List<Vector> columns = new ArrayList<>(own.size() + others.size());
         columns.addAll(input.isLeft() ? own : others);
@@ -48,12 +84,28 @@ record JoinOutput(JoinShape shape, Sink sink) {
     }
 
     static Batch where(Batch batch, boolean[] flags, boolean wanted) {
-        int[] rows = new int[batch.size()];
+    return where(batch, flags, wanted, new int[batch.size()], Scratchpad.NONE);
+    }
+
+    /** @param rows room to list the rows */
+    private static Batch where(Batch batch, boolean[] flags, boolean wanted, int[] rows, Scratchpad scratchpad) {
         int count = 0;
-        for (int row = 0; row < rows.length; row++) {
+        for (int row = 0, size = batch.size(); row < size; row++) {
             rows[count] = row;
             count += flags[row] == wanted ? 1 : 0;
         }
-        return count == rows.length ? batch : batch.gather(rows, count);
+        return count == batch.size() ? batch : scratchpad.gather(batch, rows, count);
     }
+
+    private List<Vector> nulls(JoinShape.Input input, int count) {
+        if (padded != input || padding.size() < count) {
+            int size = Math.max(count, padded == input ? Math.min(2 * count, Batch.USUAL_ROWS) : 0);
+            padded = input;
+            padding = new Batch(size, input.types().stream().map(type -> Batches.nulls(type, size)).toList());
+        }
+        List<Vector> nulls = new ArrayList<>();
+        padding.columns().forEach(column -> nulls.add(Batches.first(column, count)));
+        return nulls;
+    }
+
 }

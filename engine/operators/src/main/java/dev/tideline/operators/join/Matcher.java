@@ -1,5 +1,6 @@
 package dev.tideline.operators.join;
 
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.expression.Evaluator;
@@ -24,6 +25,7 @@ final class Matcher {
     private int[] batchRows = Room.NO_INTS;
 
     private int[] keptRows = Room.NO_INTS;
+private int[] passing = Room.NO_INTS;
 
     Matcher(JoinOutput out, Reservation memory) {
         shape = out.shape();
@@ -53,7 +55,7 @@ final class Matcher {
             }
         }
         if (batchIsLeft && shape.kind() == JoinKind.SEMI) {
-            out.rows(JoinOutput.where(batch, matched, true));
+            out.rows(batch, matched);
         }
         return matched;
     }
@@ -84,10 +86,11 @@ final class Matcher {
             keptRows = Room.ensure(keptRows, pairs + active);
             System.arraycopy(activeRows, 0, batchRows, pairs, active);
             System.arraycopy(candidates, 0, keptRows, pairs, active);
-            pairs += active;
-            active = step(active, kept);
-            if (active == 0 || pairs + active > capacity) {
-                testPairs(batch, batchRows, kept, keptRows, pairs, false, matched);
+            boolean wholeBatch = pairs == 0 && active == batch.size();
+    pairs += active; active = step(active, kept);
+            // A long batch whose rows all have a candidate is paired as it is, without being copied.
+if (active == 0 || pairs + active > capacity || wholeBatch && pairs >= Batch.USUAL_ROWS / 8) {
+                testPairs(batch, batchRows, kept, keptRows, pairs, wholeBatch, matched);
                 pairs = 0;
                 if (active > 0) {
                     memory.throwIfAbandoned();
@@ -130,24 +133,9 @@ final class Matcher {
             return;
         }
         if (!shape.keysSuffice()) {
-            List<Vector> own = (wholeBatch ? batch : batch.gather(rows, count)).columns();
-            Batch pairs = JoinOutput.pair(count, kept.input(), kept.gather(partners, count, own), own);
-            if (residual != null) {
-                int[] passing = new int[count];
-                count = residual.select(pairs, passing);
-                for (int i = 0; i < count; i++) {
-                    rows[i] = rows[passing[i]];
-                    partners[i] = partners[passing[i]];
-                }
-                if (count < pairs.size() && shape.kind().keepsRightColumns()) {
-                    pairs = pairs.gather(passing, count);
-                }
-            }
-            if (shape.kind().keepsRightColumns()) {
-                out.rows(pairs);
-            }
-        }
-        for (int i = 0; matched != null && i < count; i++) {
+            count = emitPairs(batch, rows, kept, partners, count, wholeBatch);
+    }
+for (int i = 0; matched != null && i < count; i++) {
             matched[rows[i]] = true;
         }
         if (kept.tracksMatches()) {
@@ -155,7 +143,28 @@ final class Matcher {
         }
     }
 
-    private void markKept(BuildSide kept, int[] partners, int count) {
+    /** Narrows the pairs to those that pass the residual, and returns how many they are. */
+    private int emitPairs(Batch batch, int[] rows, BuildSide kept, int[] partners, int count, boolean wholeBatch) {
+        try (Scratchpad scratchpad = Scratchpad.openFor(out.sink())) {
+            List<Vector> own = (wholeBatch ? batch : scratchpad.gather(batch, rows, count)).columns();
+            Batch pairs = JoinOutput.pair(count, kept.input(), kept.gather(partners, count, own, scratchpad), own);
+            int passed = count;
+            if (residual != null) {
+                int[] passing = this.passing = Room.ensure(this.passing, count);
+                passed = residual.select(pairs, passing);
+                for (int i = 0; i < passed; i++) {
+                    rows[i] = rows[passing[i]];
+                    partners[i] = partners[passing[i]];
+                }
+            }
+            if (shape.kind().keepsRightColumns()) {
+                out.rows(passed < count ? scratchpad.gather(pairs, passing, passed) : pairs);
+            }
+            return passed;
+        }
+    }
+
+private void markKept(BuildSide kept, int[] partners, int count) {
         int fresh = 0;
         for (int i = 0; i < count; i++) {
             if (kept.markMatched(partners[i])) {

@@ -36,7 +36,7 @@ final class Prober implements Sink {
         finder.find(batch.columns(input.keys()), batch.size(), groups);
         boolean[] matched = matcher.match(batch, groups, other);
         if (input.emitsUnmatched()) {
-            out.unmatched(JoinOutput.where(batch, matched, false), sightings);
+            out.unmatched(batch, matched, sightings);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.operators.join;
 
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.DictionaryBuilder;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
@@ -21,7 +22,7 @@ abstract sealed class StoredColumn {
     /** Stores the vector's first {@code count} values from row {@code at} on. */
     abstract void append(Vector vector, int count, int at);
 
-    abstract Vector gather(int[] rows, int count);
+    abstract Vector gather(int[] rows, int count, Scratchpad scratchpad);
 
     abstract long retainedBytes();
 
@@ -58,11 +59,11 @@ abstract sealed class StoredColumn {
         }
 
         @Override
-        Vector gather(int[] rows, int count) {
+        Vector gather(int[] rows, int count, Scratchpad scratchpad) {
             return switch (layout) {
                 case DOUBLE -> new DoubleVector(doubles, nulls, doubles.length).gather(rows, count);
                 case WIDE -> new WideVector(high, low, nulls, low.length).gather(rows, count);
-                default -> new LongVector(low, nulls, low.length).gather(rows, count);
+                default -> scratchpad.gather(new LongVector(low, nulls, low.length), rows, count);
             };
         }
 
@@ -115,7 +116,7 @@ abstract sealed class StoredColumn {
         }
 
         @Override
-        Vector gather(int[] rows, int count) {
+        Vector gather(int[] rows, int count, Scratchpad scratchpad) {
             TextVector coded = new TextVector(codes, null, nulls, codes.length).gather(rows, count);
             // Whoever gets a dictionary may work through all of it, so a large one is not passed on.
             return distinct != null

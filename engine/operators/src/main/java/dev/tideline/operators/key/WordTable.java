@@ -25,6 +25,9 @@ final class WordTable {
 
     private static final int MAX_DIRECT = 1 << 28;
 
+    /** An array up to this long stays in the processor's cache. */
+    private static final int CACHED_DIRECT = 1 << 17;
+
     private final Word[] words;
     private final int freeDirect;
     private final boolean tellsGroups;
@@ -40,6 +43,12 @@ final class WordTable {
     private KeyBitmap bitmap;
     private TagIndex index;
     private int sizeWhenChosen;
+
+    /** Stands in for a long and sparse array while no key is added. Any thread that looks keys up may make it. */
+    private volatile RankedBitmap ranked;
+
+    /** Since the last insertion. Threads may lose one another's counts, which only puts the ranked bitmap off. */
+    private long lookups;
 
     /** @param freeDirect how long an array may be, however few keys it holds */
     WordTable(int wordCount, int freeDirect, boolean tellsGroups) {
@@ -67,8 +76,11 @@ final class WordTable {
         if (count == 0) {
             return;
         }
-        scratch.ensure(count);
-        if (isOneDenseWord(keys) && insertDense(keys, count, groups)) {
+        if (lookups > 0) {
+    ranked = null;
+    lookups = 0;
+    }
+    scratch.ensure(count); if (isOneDenseWord(keys) && insertDense(keys, count, groups)) {
             return;
         }
         boolean allFit = size > 0 && tag(keys, count, scratch.tags);
@@ -163,11 +175,26 @@ final class WordTable {
         int[] direct = this.direct;
         long start = packing.ranges()[0].start();
         long last = packing.ranges()[0].span() - 1;
-        for (int row = 0; row < count; row++) {
+    if (ranked(count) instanceof RankedBitmap smaller) {
+        smaller.find(values, count, start, last, groups);
+        return;
+    }
+    for (int row = 0; row < count; row++) {
             long code = values[row] - start;
             int outside = (int) ((code | (last - code)) >> 63);
             groups[row] = (direct[(int) code & ~outside] - 1) | outside;
         }
+    }
+
+    /** Null unless it is far smaller than the array, and enough lookups have come to pay for making it. */
+    private RankedBitmap ranked(int moreLookups) {
+        if (ranked == null && direct.length > CACHED_DIRECT && size < direct.length / 4) {
+            lookups += moreLookups;
+            if (lookups > direct.length / 8) {
+                ranked = RankedBitmap.of(direct, size);
+            }
+        }
+        return ranked;
     }
 
     /** Returns false on meeting a key outside the array. */
