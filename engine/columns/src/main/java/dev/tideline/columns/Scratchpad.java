@@ -14,7 +14,10 @@ public final class Scratchpad implements AutoCloseable {
     public static final Scratchpad NONE = new Scratchpad(null);
 
     private static final int LENGTH = Batch.USUAL_ROWS;
-    /** More than this would not stay in the cache. */
+    /** A thread that only folds constants never needs a stack of arrays. */
+private static final int LEAST_LENGTH = 4;
+
+/** More than this would not stay in the cache. */
     private static final int MOST_ARRAYS = 24;
 
     private static final ThreadLocal<Stack> STACKS = ThreadLocal.withInitial(Stack::new);
@@ -43,7 +46,7 @@ public final class Scratchpad implements AutoCloseable {
 
     /** At least this long, with any content. */
     public long[] longs(int length) {
-        if (stack == null || stack.lent == MOST_ARRAYS || length > LENGTH || length < LENGTH / 32) {
+        if (stack == null || stack.lent == MOST_ARRAYS || length > LENGTH || length < LEAST_LENGTH) {
             return new long[length];
         }
         if (stack.arrays[stack.lent] == null) {

@@ -11,7 +11,7 @@ record RankedBitmap(long[] words, int[] groups) {
     /** @param direct each code's group plus one, or zero */
     static RankedBitmap of(int[] direct, int size) {
         long[] words = new long[Math.ceilDiv(direct.length, Integer.SIZE)];
-        // A code above all the keys ranks one past the last of them.
+        // Codes after the last key write to one place more.
         int[] groups = new int[size + 1];
         int rank = 0;
         for (int word = 0; word < words.length; word++) {
@@ -41,7 +41,8 @@ record RankedBitmap(long[] words, int[] groups) {
             // The code's own bit becomes the sign, and the later codes' bits drop off.
             int upToCode = (int) word << ~code;
             int rank = (int) (word >>> Integer.SIZE) + Integer.bitCount(upToCode << 1);
-            found[row] = groups[rank] | ~upToCode >> 31 | outside;
+            int absent = ~upToCode >> 31 | outside;
+    found[row] = groups[rank & ~absent] | absent;
         }
     }
 }
