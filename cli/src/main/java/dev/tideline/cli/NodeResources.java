@@ -79,6 +79,11 @@ record NodeResources(long memoryBytes, int cores) {
                 // The compiler works for minutes after a start. It should mostly use the gaps between queries.
                 "-XX:ThreadPriorityPolicy=1",
                 "-XX:CompilerThreadPriority=5",
+                // With the usual limits on inlining, one method can take the compiler seconds, and hot loops wait
+                // behind it.
+                "-XX:FreqInlineSize=80",
+                "-XX:MaxInlineLevel=7",
+                "-XX:InlineSmallCode=1000",
                 // Scans and hash tables touch memory all over, and small pages cost them a miss each time.
                 "-XX:+UseTransparentHugePages",
                 // The cache and the heap's reserve are to be dropped only as the last step before running out.

@@ -15,9 +15,9 @@ public final class Scratchpad implements AutoCloseable {
 
     private static final int LENGTH = Batch.USUAL_ROWS;
     /** A thread that only folds constants never needs a stack of arrays. */
-private static final int LEAST_LENGTH = 4;
+    private static final int LEAST_LENGTH = 4;
 
-/** More than this would not stay in the cache. */
+    /** More than this would not stay in the cache. */
     private static final int MOST_ARRAYS = 24;
 
     private static final ThreadLocal<Stack> STACKS = ThreadLocal.withInitial(Stack::new);
@@ -57,7 +57,9 @@ private static final int LEAST_LENGTH = 4;
 
     /** As {@link Vector#gather}. */
     public Vector gather(Vector vector, int[] rows, int count) {
-        return vector instanceof LongVector longs ? longs.gather(rows, count, longs(count)) : vector.gather(rows, count);
+        return vector instanceof LongVector longs
+                ? longs.gather(rows, count, longs(count))
+                : vector.gather(rows, count);
     }
 
     /** As {@link Batch#gather}. */

@@ -1,7 +1,7 @@
 package dev.tideline.operators;
 
-import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Sink;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Expression;
@@ -25,8 +25,8 @@ public final class Filter implements Sink {
         int count = condition.select(batch, rows);
         if (count > 0) {
             try (Scratchpad scratchpad = Scratchpad.openFor(out)) {
-    out.accept(count == batch.size() ? batch : scratchpad.gather(batch, rows, count));
-    }
+                out.accept(count == batch.size() ? batch : scratchpad.gather(batch, rows, count));
+            }
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.tideline.operators;
 
-import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.expression.BatchTooLargeException;
@@ -30,16 +30,16 @@ public final class Projection implements Sink {
         do {
             int count = Math.min(mostRows, batch.size() - from);
             try (Scratchpad scratchpad = Scratchpad.openFor(out)) {
-            Batch projected;
-            try {
-                projected = project(Batches.slice(batch, from, count), scratchpad);
-            } catch (BatchTooLargeException _) {
-                mostRows = count / 2;
-                continue;
+                Batch projected;
+                try {
+                    projected = project(Batches.slice(batch, from, count), scratchpad);
+                } catch (BatchTooLargeException _) {
+                    mostRows = count / 2;
+                    continue;
+                }
+                out.accept(projected);
             }
-            out.accept(projected);
-            }
-from += count;
+            from += count;
         } while (from < batch.size());
     }
 

@@ -1,10 +1,10 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.columns.Sink;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
+import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.measure.Gauges;
 import dev.tideline.dataflow.protocol.Job;
@@ -36,7 +36,7 @@ final class AttemptOutput implements AutoCloseable {
     private final RevocableMemory looseMemory;
     private MemoryBudget combinedMemory;
     private Collector combined;
-private long rowsAdded;
+    private long rowsAdded;
 
     AttemptOutput(Job job, ShuffleStore store, MemoryBudget budget, Gauges gauges, Sizes sizes) {
         this.output = job.output();
@@ -69,7 +69,7 @@ private long rowsAdded;
     }
 
     private void add(Batch rows) {
-    rowsAdded += rows.size();
+        rowsAdded += rows.size();
         if (combined != null) {
             if (combinedMemory.usedBytes() > mostCombinedBytes) {
                 storePart(combined.drain());

@@ -141,7 +141,8 @@ final class Driver {
     private void collect(Task task, Job job, InjectedFailure injectedFailure, MemoryBudget scratch) {
         try (AttemptOutput result =
                 new AttemptOutput(job, taskQueue.shuffleStore(), scratch, Gauges.of(job, host::nanos), host.sizes())) {
-            try { if (!attempt(task, injectedFailure, scratch, result.gauges(), result.sink(mergesAtOnce))) {
+            try {
+                if (!attempt(task, injectedFailure, scratch, result.gauges(), result.sink(mergesAtOnce))) {
                     result.close();
                 }
             } catch (SpillLostException _) {
@@ -160,11 +161,11 @@ final class Driver {
             } else {
                 first = first == null ? newDraft() : first;
                 first.add(task.split(), result);
-    // A join makes arrays for all the rows that it is given, however few of them leave it.
-    long rows = taskQueue.fragment().joins() ? task.work().weight() : result.rows();
-    mergesAtOnce = job.output().form() instanceof OutputForm.Partials
-        && rows >= Math.max(LEAST_ROWS_MERGED_AT_ONCE, LEAST_ROWS_PER_GROUP * first.rows());
-    }
+                // A join makes arrays for all the rows that it is given, however few of them leave it.
+                long rows = taskQueue.fragment().joins() ? task.work().weight() : result.rows();
+                mergesAtOnce = job.output().form() instanceof OutputForm.Partials
+                        && rows >= Math.max(LEAST_ROWS_MERGED_AT_ONCE, LEAST_ROWS_PER_GROUP * first.rows());
+            }
         }
     }
 

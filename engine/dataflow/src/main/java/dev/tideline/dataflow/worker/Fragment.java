@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 /** A job's fragment, with its broadcast sides built once and shared by all splits. */
 final class Fragment {
     private final Job job;
-private final boolean joins;
+    private final boolean joins;
 
     /** By the id of the join. */
     private final Map<Integer, JoinTable> broadcastTables = new HashMap<>();
@@ -36,7 +36,7 @@ private final boolean joins;
     private Fragment(Job job, boolean forManySplits, MemoryBudget budget) {
         this.job = job;
         this.passInputs = job.fragment().readsKeyRanges() ? PassInput.of(job) : List.of();
-this.joins = job.fragment().subtree().stream().anyMatch(node -> node.operation() instanceof Operation.Join);
+        this.joins = job.fragment().subtree().stream().anyMatch(node -> node.operation() instanceof Operation.Join);
         for (PlanFragment node : job.fragment().subtree()) {
             if (node.operation() instanceof Operation.Join(var join, var _)
                     && job.broadcasts().get(inputId(node.inputs().getLast())) instanceof List<Batch> rows) {

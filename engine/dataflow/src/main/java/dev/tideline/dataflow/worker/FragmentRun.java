@@ -69,7 +69,8 @@ final class FragmentRun {
         this.context = context;
     }
 
-    void run(Sink out) { run(fragment.job().fragment(), out.keepsBatches(), out);
+    void run(Sink out) {
+        run(fragment.job().fragment(), out.keepsBatches(), out);
     }
 
     /** @param keepsRows whether the sink holds on to batches, so that their arrays may not be reused */
@@ -106,10 +107,10 @@ final class FragmentRun {
             case Operation.Local local -> {
                 Operator operator = Operators.of(local, budget, out);
                 boolean keeps = switch (local) {
-    case Operation.Filter _, Operation.Project _ -> keepsRows;
-    case Operation.Aggregate _ -> false;
-    default -> true;
-    };
+                    case Operation.Filter _, Operation.Project _ -> keepsRows;
+                    case Operation.Aggregate _ -> false;
+                    default -> true;
+                };
                 for (int input = node.inputs().size() - 1; input >= 0; input--) {
                     run(node.inputs().get(input), keeps, gauges.taking(node, operator.input(input)));
                 }

@@ -1,8 +1,8 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Vector;
 import java.util.Arrays;
 
@@ -40,5 +40,5 @@ record ActiveRows(Batch batch, int[] rows, int size, Scratchpad scratchpad) {
             }
         }
         return new ActiveRows(batch, kept, count, scratchpad);
-}
+    }
 }

@@ -51,7 +51,7 @@ final class CastEvaluators extends Evaluator {
 
     /** The common conversions, without boxing. Null if this is not one, or a value is too large. */
     private Vector inLongs(Vector source, ActiveRows input) {
-int size = input.size();
+        int size = input.size();
         if (from.equals(Type.TEXT)
                 || from.layout() == Type.Layout.DOUBLE
                 || to.equals(Type.REAL)
@@ -67,7 +67,8 @@ int size = input.size();
             return toDoubles(values, source.nulls(), size);
         }
         if (from.equals(Type.TIMESTAMP) || from.equals(Type.DATE)) {
-            return new LongVector(betweenDaysAndMicros(values, source.nulls(), input.newLongs(), size), source.nulls(), size);
+            return new LongVector(
+                    betweenDaysAndMicros(values, source.nulls(), input.newLongs(), size), source.nulls(), size);
         }
         if (to.layout() == Type.Layout.WIDE
                 && (to.precision() == Type.MAX_PRECISION || from.wholeDigits() <= to.wholeDigits())) {
@@ -77,7 +78,9 @@ int size = input.size();
         return scaled == null ? null : Exact.vector(scaled, source.nulls(), size, to);
     }
 
-    private long[] betweenDaysAndMicros(long[] values, boolean[] nulls, long[] result, int size) { if (to.equals(Type.DATE)) { LongArithmetic.floorDivide(values, Exact.MICROS_PER_DAY, result, size);
+    private long[] betweenDaysAndMicros(long[] values, boolean[] nulls, long[] result, int size) {
+        if (to.equals(Type.DATE)) {
+            LongArithmetic.floorDivide(values, Exact.MICROS_PER_DAY, result, size);
         } else {
             for (int i = 0; i < size; i++) {
                 if (values[i] > Long.MAX_VALUE / Exact.MICROS_PER_DAY && !Masks.isSet(nulls, i)) {

@@ -21,17 +21,20 @@ final class Choice extends Evaluator {
     @Override
     Vector evaluate(ActiveRows input) {
         int first = 0;
-    Vector leading = isCase ? null : arguments.getFirst().evaluate(input);
-    // As after an outer join, a whole batch often has a value or lacks one.
-    while (!isCase && first < arguments.size() - 1 && Masks.isAll(leading.nulls(), input.size())) {
-        leading = arguments.get(++first).evaluate(input);
-    }
-    return !isCase && (leading.nulls() == null || first == arguments.size() - 1) ? leading : choose(input, first, leading);
+        Vector leading = isCase ? null : arguments.getFirst().evaluate(input);
+        // As after an outer join, a whole batch often has a value or lacks one.
+        while (!isCase && first < arguments.size() - 1 && Masks.isAll(leading.nulls(), input.size())) {
+            leading = arguments.get(++first).evaluate(input);
+        }
+        return !isCase && (leading.nulls() == null || first == arguments.size() - 1)
+                ? leading
+                : choose(input, first, leading);
     }
 
     /** @param leading for COALESCE, the values of its argument number {@code first} */
     private Vector choose(ActiveRows input, int first, Vector leading) {
-    Patchwork result = new Patchwork(type, input); int[] open = Masks.everyPosition(input.size());
+        Patchwork result = new Patchwork(type, input);
+        int[] open = Masks.everyPosition(input.size());
         int openCount = input.size();
         int[] chosen = new int[openCount];
         for (int index = first; index < arguments.size() - 1 && openCount > 0; index += isCase ? 2 : 1) {

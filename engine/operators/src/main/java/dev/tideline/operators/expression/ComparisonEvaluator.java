@@ -67,7 +67,7 @@ final class ComparisonEvaluator extends Evaluator {
     private long[] compare(Vector first, Vector second, long[] result, int size) {
         switch (first) {
             case LongVector vector -> compare(vector.values(), ((LongVector) second).values(), result, size);
-case DoubleVector vector -> {
+            case DoubleVector vector -> {
                 double[] these = vector.values();
                 double[] those = ((DoubleVector) second).values();
                 for (int i = 0; i < size; i++) {

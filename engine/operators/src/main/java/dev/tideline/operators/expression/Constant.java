@@ -2,11 +2,7 @@ package dev.tideline.operators.expression;
 
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
-import dev.tideline.columns.DoubleVector;
-import dev.tideline.columns.LongVector;
-import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Vector;
-import dev.tideline.columns.WideVector;
 import dev.tideline.plan.Expression.Literal;
 import java.util.Collections;
 
@@ -26,6 +22,5 @@ final class Constant extends Evaluator {
             filled = filled.gather(new int[size], size);
         }
         return Batches.first(filled, size);
-}
-
+    }
 }

@@ -1,10 +1,10 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
@@ -98,7 +98,8 @@ public abstract class Evaluator {
 
     /** Writes the rows for which the expression is TRUE, in order, and returns how many. Needs room for all rows. */
     public final int select(Batch batch, int[] rowsOut) {
-        try (Scratchpad scratchpad = Scratchpad.open()) { return select(ActiveRows.all(batch, scratchpad), rowsOut);
+        try (Scratchpad scratchpad = Scratchpad.open()) {
+            return select(ActiveRows.all(batch, scratchpad), rowsOut);
         } catch (BatchTooLargeException _) {
             int half = batch.size() / 2;
             int count = select(Batches.slice(batch, 0, half), rowsOut);

@@ -2,7 +2,6 @@ package dev.tideline.operators.expression;
 
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
-import dev.tideline.operators.state.Room;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
@@ -24,16 +23,13 @@ final class ExactArithmetic extends Evaluator {
     private final Evaluator left;
     private final Evaluator right;
 
-    
-
-ExactArithmetic(Call call, Evaluator left, Evaluator right) {
+    ExactArithmetic(Call call, Evaluator left, Evaluator right) {
         this.function = call.function();
         this.type = call.type();
         this.leftType = call.arguments().get(0).type();
         this.rightType = call.arguments().get(1).type();
         this.left = left;
         this.right = right;
-        
     }
 
     /** The same sum or difference, with a literal brought to the result's scale now rather than for every batch. */
@@ -56,16 +52,14 @@ ExactArithmetic(Call call, Evaluator left, Evaluator right) {
         return new Call(call.function(), arguments, call.type());
     }
 
-    
-
-@Override
+    @Override
     Vector evaluate(ActiveRows input) {
         int size = input.size();
         Vector first = left.evaluate(input);
         Vector second = right.evaluate(input);
         boolean[] nulls = Masks.either(first.nulls(), second.nulls(), size);
         long[] result = input.newLongs();
-    if (inLongs(Exact.longs(first), Exact.longs(second), nulls, result, size)) {
+        if (inLongs(Exact.longs(first), Exact.longs(second), nulls, result, size)) {
             return Exact.vector(result, nulls, size, type);
         }
         Vector wide = inWides(first, second, nulls);
@@ -107,7 +101,8 @@ ExactArithmetic(Call call, Evaluator left, Evaluator right) {
             return false;
         }
         if (function == Function.MULTIPLY) {
-            return type.scale() == leftType.scale() + rightType.scale() && LongArithmetic.multiply(first, second, result, size);
+            return type.scale() == leftType.scale() + rightType.scale()
+                    && LongArithmetic.multiply(first, second, result, size);
         }
         if (function == Function.DIVIDE && !type.isInteger()
                 || type.scale() < Math.max(leftType.scale(), rightType.scale())) {
@@ -121,8 +116,10 @@ ExactArithmetic(Call call, Evaluator left, Evaluator right) {
         return switch (function) {
             case ADD -> LongArithmetic.add(these, those, result, size);
             case SUBTRACT -> LongArithmetic.subtract(these, those, result, size);
-            case DIVIDE -> LongArithmetic.divide(these, those, result, size) || divideEach(these, those, nulls, result, size);
-            default -> LongArithmetic.remainder(these, those, result, size) || divideEach(these, those, nulls, result, size);
+            case DIVIDE ->
+                LongArithmetic.divide(these, those, result, size) || divideEach(these, those, nulls, result, size);
+            default ->
+                LongArithmetic.remainder(these, those, result, size) || divideEach(these, those, nulls, result, size);
         };
     }
 
@@ -138,5 +135,4 @@ ExactArithmetic(Call call, Evaluator left, Evaluator right) {
         }
         return true;
     }
-
 }

@@ -1,7 +1,7 @@
 package dev.tideline.operators.expression;
 
-import java.util.Arrays;
 import dev.tideline.columns.LongVector;
+import java.util.Arrays;
 
 /** Work on null masks and on lists of positions. */
 final class Masks {

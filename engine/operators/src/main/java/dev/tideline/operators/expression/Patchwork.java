@@ -1,8 +1,8 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
@@ -62,5 +62,4 @@ final class Patchwork {
             }
         }
     }
-
 }

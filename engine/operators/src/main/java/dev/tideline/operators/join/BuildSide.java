@@ -1,8 +1,8 @@
 package dev.tideline.operators.join;
 
-import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.operators.state.Room;

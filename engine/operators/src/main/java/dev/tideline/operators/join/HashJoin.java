@@ -39,7 +39,7 @@ public final class HashJoin {
         this.memory = budget.revocable();
         this.out = out;
         Sink unfinished = Sink.of(out::accept, () -> {});
-this.inMemory = new StreamingJoin(
+        this.inMemory = new StreamingJoin(
                 join,
                 parts,
                 new Reservation(budget),

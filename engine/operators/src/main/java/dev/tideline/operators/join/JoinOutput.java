@@ -1,13 +1,12 @@
 package dev.tideline.operators.join;
 
-import dev.tideline.operators.state.Room;
-import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Sink;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
+import dev.tideline.operators.state.Room;
 import dev.tideline.plan.JoinKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +39,7 @@ final class JoinOutput {
     void rows(Batch batch, boolean[] flags) {
         try (Scratchpad scratchpad = Scratchpad.openFor(sink)) {
             chosen = Room.ensure(chosen, batch.size());
-rows(where(batch, flags, true, chosen, scratchpad));
+            rows(where(batch, flags, true, chosen, scratchpad));
         }
     }
 
@@ -71,11 +70,11 @@ rows(where(batch, flags, true, chosen, scratchpad));
     void unmatched(Batch batch, boolean[] matched, Sightings other) {
         try (Scratchpad scratchpad = Scratchpad.openFor(sink)) {
             chosen = Room.ensure(chosen, batch.size());
-unmatched(where(batch, matched, false, chosen, scratchpad), other);
+            unmatched(where(batch, matched, false, chosen, scratchpad), other);
         }
     }
 
-/** One input's columns beside the other's, left first. */
+    /** One input's columns beside the other's, left first. */
     static Batch pair(int count, JoinShape.Input input, List<Vector> own, List<Vector> others) {
         List<Vector> columns = new ArrayList<>(own.size() + others.size());
         columns.addAll(input.isLeft() ? own : others);
@@ -84,7 +83,7 @@ unmatched(where(batch, matched, false, chosen, scratchpad), other);
     }
 
     static Batch where(Batch batch, boolean[] flags, boolean wanted) {
-    return where(batch, flags, wanted, new int[batch.size()], Scratchpad.NONE);
+        return where(batch, flags, wanted, new int[batch.size()], Scratchpad.NONE);
     }
 
     /** @param rows room to list the rows */
@@ -101,11 +100,14 @@ unmatched(where(batch, matched, false, chosen, scratchpad), other);
         if (padded != input || padding.size() < count) {
             int size = Math.max(count, padded == input ? Math.min(2 * count, Batch.USUAL_ROWS) : 0);
             padded = input;
-            padding = new Batch(size, input.types().stream().map(type -> Batches.nulls(type, size)).toList());
+            padding = new Batch(
+                    size,
+                    input.types().stream()
+                            .map(type -> Batches.nulls(type, size))
+                            .toList());
         }
         List<Vector> nulls = new ArrayList<>();
         padding.columns().forEach(column -> nulls.add(Batches.first(column, count)));
         return nulls;
     }
-
 }

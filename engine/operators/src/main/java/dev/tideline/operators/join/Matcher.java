@@ -1,7 +1,7 @@
 package dev.tideline.operators.join;
 
-import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.state.Reservation;
@@ -25,7 +25,7 @@ final class Matcher {
     private int[] batchRows = Room.NO_INTS;
 
     private int[] keptRows = Room.NO_INTS;
-private int[] passing = Room.NO_INTS;
+    private int[] passing = Room.NO_INTS;
 
     Matcher(JoinOutput out, Reservation memory) {
         shape = out.shape();
@@ -87,9 +87,10 @@ private int[] passing = Room.NO_INTS;
             System.arraycopy(activeRows, 0, batchRows, pairs, active);
             System.arraycopy(candidates, 0, keptRows, pairs, active);
             boolean wholeBatch = pairs == 0 && active == batch.size();
-    pairs += active; active = step(active, kept);
+            pairs += active;
+            active = step(active, kept);
             // A long batch whose rows all have a candidate is paired as it is, without being copied.
-if (active == 0 || pairs + active > capacity || wholeBatch && pairs >= Batch.USUAL_ROWS / 8) {
+            if (active == 0 || pairs + active > capacity || wholeBatch && pairs >= Batch.USUAL_ROWS / 8) {
                 testPairs(batch, batchRows, kept, keptRows, pairs, wholeBatch, matched);
                 pairs = 0;
                 if (active > 0) {
@@ -134,8 +135,8 @@ if (active == 0 || pairs + active > capacity || wholeBatch && pairs >= Batch.USU
         }
         if (!shape.keysSuffice()) {
             count = emitPairs(batch, rows, kept, partners, count, wholeBatch);
-    }
-for (int i = 0; matched != null && i < count; i++) {
+        }
+        for (int i = 0; matched != null && i < count; i++) {
             matched[rows[i]] = true;
         }
         if (kept.tracksMatches()) {
@@ -164,7 +165,7 @@ for (int i = 0; matched != null && i < count; i++) {
         }
     }
 
-private void markKept(BuildSide kept, int[] partners, int count) {
+    private void markKept(BuildSide kept, int[] partners, int count) {
         int fresh = 0;
         for (int i = 0; i < count; i++) {
             if (kept.markMatched(partners[i])) {

@@ -1,9 +1,9 @@
 package dev.tideline.operators.join;
 
-import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.DictionaryBuilder;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;

@@ -27,8 +27,6 @@ record RankedBitmap(long[] words, int[] groups) {
         return new RankedBitmap(words, groups);
     }
 
-    
-
     /** Gives each value its group, or ABSENT. A value's code is its distance from {@code start}, and is at most {@code last}. */
     void find(long[] values, int count, long start, long last, int[] found) {
         long[] words = this.words;
@@ -42,7 +40,7 @@ record RankedBitmap(long[] words, int[] groups) {
             int upToCode = (int) word << ~code;
             int rank = (int) (word >>> Integer.SIZE) + Integer.bitCount(upToCode << 1);
             int absent = ~upToCode >> 31 | outside;
-    found[row] = groups[rank & ~absent] | absent;
+            found[row] = groups[rank & ~absent] | absent;
         }
     }
 }

@@ -70,16 +70,16 @@ final class WordKeys implements GroupHashTable {
         Encoder encoder = new Encoder(textFinders);
         Scratch scratch = new Scratch();
         KeyRuns runs = new KeyRuns();
-    return (keys, count, groups) -> {
-        LongVector[] words = encoder.encode(keys, count, groups);
-        if (wordCount == 1 && runs.find(words[0], count)) {
-            LongVector firsts = runs.keys();
-            table.find(new LongVector[] {firsts}, firsts.size(), groups, scratch);
-            runs.spread(groups, count);
-        } else {
-            table.find(words, count, groups, scratch);
-        }
-    };
+        return (keys, count, groups) -> {
+            LongVector[] words = encoder.encode(keys, count, groups);
+            if (wordCount == 1 && runs.find(words[0], count)) {
+                LongVector firsts = runs.keys();
+                table.find(new LongVector[] {firsts}, firsts.size(), groups, scratch);
+                runs.spread(groups, count);
+            } else {
+                table.find(words, count, groups, scratch);
+            }
+        };
     }
 
     @Override

@@ -77,10 +77,11 @@ final class WordTable {
             return;
         }
         if (lookups > 0) {
-    ranked = null;
-    lookups = 0;
-    }
-    scratch.ensure(count); if (isOneDenseWord(keys) && insertDense(keys, count, groups)) {
+            ranked = null;
+            lookups = 0;
+        }
+        scratch.ensure(count);
+        if (isOneDenseWord(keys) && insertDense(keys, count, groups)) {
             return;
         }
         boolean allFit = size > 0 && tag(keys, count, scratch.tags);
@@ -175,11 +176,11 @@ final class WordTable {
         int[] direct = this.direct;
         long start = packing.ranges()[0].start();
         long last = packing.ranges()[0].span() - 1;
-    if (ranked(count) instanceof RankedBitmap smaller) {
-        smaller.find(values, count, start, last, groups);
-        return;
-    }
-    for (int row = 0; row < count; row++) {
+        if (ranked(count) instanceof RankedBitmap smaller) {
+            smaller.find(values, count, start, last, groups);
+            return;
+        }
+        for (int row = 0; row < count; row++) {
             long code = values[row] - start;
             int outside = (int) ((code | (last - code)) >> 63);
             groups[row] = (direct[(int) code & ~outside] - 1) | outside;
