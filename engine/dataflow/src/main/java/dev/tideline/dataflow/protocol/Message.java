@@ -40,6 +40,14 @@ public sealed interface Message {
     /** Asks a worker that has been quiet whether it is still at work. */
     record Poll(JobId job, int sequence) implements ToWorker {}
 
+    /**
+     * Asks a worker for splits that it has not begun, since others could do them sooner.
+     *
+     * @param splits it may give back only these
+     * @param all whether it should give back all that it can, or keep half of its queue
+     */
+    record Recall(JobId job, int[] splits, boolean all) implements ToWorker {}
+
     record Withdraw(JobId job) implements ToWorker {}
 
     /** Asks a holder for more of the selected rows, from each range in turn, until the answer has so many bytes. */
@@ -72,6 +80,9 @@ public sealed interface Message {
             NOT_STARTED
         }
     }
+
+    /** The answer to a recall: the splits that the worker will not do, which may be none, and how much it has yet to begin. */
+    record Recalled(JobId job, int[] splits, long remainingWeight) implements ToCoordinator {}
 
     /** The answer to a poll: nothing more is coming. */
     record Idle(JobId job, int sequence) implements ToCoordinator {}

@@ -12,10 +12,11 @@ import java.util.function.Consumer;
 
 /**
  * Which nodes were slow or gone lately, remembered across queries. It only steers work: a wrong
- * opinion costs time, never an answer. Suspects are probed while queries run, and nobody else is.
+ * opinion costs time, never an answer. Suspects are probed while queries run, and so are the nodes of a long one.
  */
 public final class FailureDetector {
     private static final long PROBE_INTERVAL = 20 * MILLISECOND;
+    private static final long WATCH_INTERVAL = 40 * MILLISECOND;
     private static final long PROBE_AGAIN = 200 * MILLISECOND;
     private static final long LATE_ANSWER = 20 * MILLISECOND;
     private static final long FIRST_PENALTY = 50 * MILLISECOND;
@@ -49,6 +50,7 @@ public final class FailureDetector {
 
     private final Map<Integer, Long> unansweredSince = new HashMap<>();
 
+    private final Map<Integer, Stutter> stutters = new HashMap<>();
     private final UsualPause usualPause = new UsualPause();
 
     public FailureDetector(Outbox post) {
@@ -74,6 +76,22 @@ public final class FailureDetector {
     /** Whether it has stopped altogether, as in a collector's pause, which says nothing about its speed afterwards. */
     boolean isStandingStill(int node) {
         return silence(node) > STANDSTILL;
+    }
+
+    /** Keeps pinging a node, as long as this is called often, so that {@link #isStuttering} has something to go by. */
+    void watch(int node) {
+        boolean wasLate = stutters.get(node) instanceof Stutter stutter && stutter.wasLate();
+        pingUnlessWithin(node, wasLate ? PROBE_INTERVAL : WATCH_INTERVAL);
+    }
+
+    /** When many answer late it is this node, the network or the whole cluster that is slow. */
+    boolean isStuttering(int node) {
+        return looksToStutter(node)
+                && stutters.keySet().stream().filter(this::looksToStutter).count() <= Math.max(1, stutters.size() / 5);
+    }
+
+    private boolean looksToStutter(int node) {
+        return stutters.get(node) instanceof Stutter stutter && stutter.isStuttering(silence(node), host.nanos());
     }
 
     /** A wait this long is no sign of trouble. In a young query it is zero: there, a redo is quicker than any pause. */
@@ -156,6 +174,7 @@ public final class FailureDetector {
     public void answered(int node, Message.Pong pong) {
         latestPingAnswered.merge(node, pong.sentAt(), Math::max);
         unansweredSince.remove(node);
+        stutters.computeIfAbsent(node, _ -> new Stutter()).answered(pong.sentAt(), host.nanos());
         usualPause.note(node, host.nanos() - pong.sentAt(), host.nanos());
         Opinion opinion = opinions.get(node);
         if (opinion == null) {

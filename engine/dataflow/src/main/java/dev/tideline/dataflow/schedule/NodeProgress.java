@@ -35,6 +35,9 @@ final class NodeProgress {
 
     long polledAt;
 
+    /** Until then it is not asked to give splits back. */
+    long recallableAt;
+
     /** While it is late: the question that it has yet to answer, and when that was asked. */
     long ping;
 
@@ -79,6 +82,13 @@ final class NodeProgress {
     /** A node that keeps working without a word is asked ever less often. */
     boolean isDuePoll(long now) {
         return now - polledAt > Math.clamp((polledAt - lastAssignedAt) / 2, FIRST_POLL, RAREST_POLL);
+    }
+
+    /** It has given back so much unstarted, which says nothing of its pace, and makes it due sooner. */
+    void recalled(long weight, long remaining) {
+        assignedWeight -= weight;
+        weightAtLastAssignment = Math.max(0, weightAtLastAssignment - weight);
+        remainingWeight = remaining;
     }
 
     void forgetDebts() {

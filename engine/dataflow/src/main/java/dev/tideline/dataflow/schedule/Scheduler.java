@@ -33,6 +33,7 @@ public final class Scheduler implements StageScheduler {
 
     private static final long LEAST_FAILING_NANOS = 50 * MILLISECOND;
     private static final long LONG_PAUSE = 400 * MILLISECOND;
+    private static final long LEAST_WATCHED_AGE = 100 * MILLISECOND;
     private static final byte[] ALREADY_SENT = new byte[0];
 
     private final JobRegistry jobRegistry;
@@ -58,12 +59,13 @@ public final class Scheduler implements StageScheduler {
     private final boolean sparesCoordinators;
 
     private final Stalls stalls;
+    private final Recalls recalls;
     private final AwakeClock clock;
     private final StoreFailures storeFailures = new StoreFailures();
     private final TreeMap<Integer, NodeProgress> assignees = new TreeMap<>();
     private final BitSet uncovered = new BitSet();
+    private final List<NodeProgress> justHedged = new ArrayList<>();
     private long checkedAt;
-    private boolean justHedged;
     private boolean rollCall;
     private boolean stopped;
     private byte[] encodedDefine;
@@ -92,6 +94,7 @@ public final class Scheduler implements StageScheduler {
                 && jobRegistry.host().cores() <= 2
                 && job.fragment().table().isPresent();
         this.stalls = new Stalls(suspicion, job.policy().hedging(), client);
+        this.recalls = new Recalls(jobRegistry.post(), id, splits);
         this.clock = new AwakeClock(jobRegistry.host());
     }
 
@@ -123,12 +126,14 @@ public final class Scheduler implements StageScheduler {
             }
             case Message.Delivered delivered -> deliver(nodeProgress, delivered.piece());
             case Message.Returned returned -> takeBack(nodeProgress, returned);
+            case Message.Recalled recalled -> takeBack(nodeProgress, recalled);
             case Message.Idle idle -> {
                 if (idle.sequence() == nodeProgress.sequence) {
                     writeOff(nodeProgress);
                 }
             }
             case Message.Stalled stalled -> {
+                stalls.giveUpOnStuttering(stalled.pieces());
                 if (stalls.report(stalled.pieces(), stalled.gone())) {
                     nodeProgress.restartTimer(clock.now());
                 }
@@ -255,6 +260,41 @@ public final class Scheduler implements StageScheduler {
         feedIfSettled(sender);
     }
 
+    private void takeBack(NodeProgress sender, Message.Recalled recalled) {
+        long weight = 0;
+        for (int split : recalled.splits()) {
+            if (!sender.owed.get(split)) {
+                continue;
+            }
+            sender.owed.clear(split);
+            weight += weights[split];
+            boolean covered = ledger.isCounted(split)
+                    || assignees.values().stream().anyMatch(other -> other.owed.get(split));
+            if (covered || !backlog.deal(split, node -> node == sender.node ? Rank.UNUSABLE : rank(assignees.get(node)))) {
+                uncovered.set(split);
+            }
+        }
+        sender.recalled(weight, recalled.remainingWeight());
+        recalls.answered(sender, weight > 0, clock.now());
+        if (weight > 0) {
+            idleNodes().forEach(node -> feed(assignees.get(node), true));
+            feedIfSettled(sender);
+        }
+    }
+
+    private List<Integer> idleNodes() {
+        return assignees.values().stream()
+                .filter(each -> each.owed.isEmpty() && !each.crawling && rank(each) == Rank.GOOD)
+                .map(each -> each.node)
+                .toList();
+    }
+
+    private void stealForIdle() {
+        if (!stopped && !client.congested()) {
+            recalls.forIdle(idleNodes(), assignees.values(), clock.now());
+        }
+    }
+
     private void notStored(int split, int node) {
         reachability.refused(split, node, clock.now());
         storeFailures.failed(node, clock.now());
@@ -289,6 +329,7 @@ public final class Scheduler implements StageScheduler {
             noteProgress(nodeProgress, 0);
             nodeProgress.straggling = false;
             feed(nodeProgress, true);
+            stealForIdle();
         }
     }
 
@@ -385,6 +426,7 @@ public final class Scheduler implements StageScheduler {
         long now = clock.now();
         if (job.policy().hedging()) {
             stragglers.find(assignees.values(), backlog.isEmpty(), now, this::hedge);
+            watchForStutter();
             relieveShunned();
         }
         for (NodeProgress nodeProgress : assignees.values()) {
@@ -402,8 +444,10 @@ public final class Scheduler implements StageScheduler {
             }
         }
         cover(null);
-        if (justHedged || now - checkedAt > reachability.checkInterval()) {
-            justHedged = false;
+        stealForIdle();
+        justHedged.forEach(straggler -> recalls.fromStraggler(straggler, assignees.values(), now));
+        if (!justHedged.isEmpty() || now - checkedAt > reachability.checkInterval()) {
+            justHedged.clear();
             client.delayed(new Delays(splits, ledger, assignees.values(), suspicion).find(uncovered, now));
         }
         if (now - checkedAt > reachability.checkInterval()) {
@@ -413,14 +457,39 @@ public final class Scheduler implements StageScheduler {
         clock.scheduleTick(this::tick);
     }
 
+    /** Finds a throttled node while the others still have work, so that nobody need stand idle to find it out. */
+    private void watchForStutter() {
+        if (client.queryAgeNanos() < LEAST_WATCHED_AGE) {
+            return;
+        }
+        for (NodeProgress nodeProgress : assignees.values()) {
+            int node = nodeProgress.node;
+            if (node == id.coordinator() || nodeProgress.sequence == 0 || suspicion.isDown(node)) {
+                continue;
+            }
+            suspicion.watch(node);
+            if (suspicion.isStuttering(node)) {
+                suspicion.overtaken(node);
+                client.failing(node);
+                relieve(nodeProgress);
+            }
+        }
+    }
+
     /** A node that has been too slow to deliver its held pieces will be no quicker with its splits. */
     private void relieveShunned() {
         for (int node : client.shunned()) {
             NodeProgress shunned = assignees.get(node);
-            if (shunned != null && node != id.coordinator() && !shunned.relieved && !shunned.owed.isEmpty()) {
-                shunned.relieved = true;
-                hedge(shunned);
+            if (shunned != null && node != id.coordinator()) {
+                relieve(shunned);
             }
+        }
+    }
+
+    private void relieve(NodeProgress nodeProgress) {
+        if (!nodeProgress.relieved && !nodeProgress.owed.isEmpty()) {
+            nodeProgress.relieved = true;
+            hedge(nodeProgress);
         }
     }
 
@@ -428,7 +497,7 @@ public final class Scheduler implements StageScheduler {
         straggler.straggling = true;
         straggler.wasDueAt = Math.min(
                 clock.now(), Lateness.of(assignees.values(), clock.now()).dueAt(straggler));
-        justHedged = true;
+        justHedged.add(straggler);
         uncovered.or(straggler.owed);
     }
 

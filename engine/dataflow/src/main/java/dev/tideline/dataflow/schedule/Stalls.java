@@ -85,6 +85,16 @@ public final class Stalls {
         return gone || late.stream().anyMatch(piece -> piece.beingRemade() || !answered.contains(piece.node()));
     }
 
+    /** A holder that is known to stutter is not waited for. */
+    void giveUpOnStuttering(List<Long> late) {
+        Set<Integer> holders = pieces(piece -> suspicion.isStuttering(piece.node()) && late.contains(piece.id())).stream()
+                .map(TaskOutput.Location::node)
+                .collect(Collectors.toSet());
+        if (hedging && !holders.isEmpty()) {
+            unserved(pieces(piece -> holders.contains(piece.node())), false);
+        }
+    }
+
     /** The average reducer has stood idle this much longer for want of the holder's rows. */
     void starved(int holder, long nanos) {
         suspicion.pingUnlessWithin(holder, PING_INTERVAL);

@@ -38,6 +38,9 @@ final class Driver {
     /** A held piece is lost with its node anyway, so in a long job it may grow: larger ones are read in finer ranges. */
     private static final long OLDEST_HELD_DRAFT = 8 * SECOND;
 
+    /** The first attempt at any of its splits may yet be delivered, and then this whole piece is refused. */
+    private static final long OLDEST_SECOND_ATTEMPT = 50 * MILLISECOND;
+
     private static final int SCANNERS_PER_BUDGET = 48;
     private static final long MOST_SENT_ROWS = 1 << 18;
     private static final long MOST_HELD_ROWS = 1 << 21;
@@ -172,7 +175,11 @@ final class Driver {
     /** Delivers the drafts that are due, given the task that comes next, if any. */
     void deliverDue(Task next) {
         keepScannerIfCheap(next);
-        if (apart != null && (next == null || !next.apart() || isDue(apart))) {
+        if (apart != null
+                && (next == null
+                        || !next.apart()
+                        || host.nanos() - apart.startedAt() > OLDEST_SECOND_ATTEMPT
+                        || isDue(apart))) {
             taskQueue.deliver(apart);
             apart = null;
         }

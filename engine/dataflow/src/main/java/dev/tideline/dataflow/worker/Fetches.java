@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -65,6 +66,28 @@ final class Fetches {
         }
     }
 
+    /** How many splits are being fetched, or waiting to be. */
+    int count() {
+        return waiting.size() + fetching.size();
+    }
+
+    /** Gives up so many of these splits, the latest first. Returns them as tasks without input. */
+    List<Task> dropLast(int most, Set<Integer> splits) {
+        List<Fetch> dropped = Stream.concat(waiting.reversed().stream(), fetching.reversed().stream())
+                .filter(fetch -> splits.contains(fetch.split))
+                .limit(Math.max(0, most))
+                .toList();
+        for (Fetch fetch : dropped) {
+            if (!waiting.remove(fetch)) {
+                fetch.abandon();
+            }
+        }
+        startMore();
+        return dropped.stream()
+                .map(fetch -> new Task(fetch.split, fetch.work, fetch.apart, null))
+                .toList();
+    }
+
     boolean isIdle() {
         return waiting.isEmpty() && fetching.isEmpty();
     }
@@ -112,6 +135,12 @@ final class Fetches {
             locate();
         }
 
+        void abandon() {
+            fetcher.stop();
+            fetching.remove(this);
+            input.close();
+        }
+
         void locate() {
             fetcher.need(pieces.neededBy(Stream.of(buckets)).inputs());
         }
@@ -143,8 +172,7 @@ final class Fetches {
 
         @Override
         public void gaveUp() {
-            fetching.remove(this);
-            input.close();
+            abandon();
             tasks.giveUp(split, buckets);
             startMore();
         }

@@ -26,7 +26,12 @@ import dev.tideline.dataflow.shuffle.ShuffleStore;
 import dev.tideline.dataflow.write.UnsentSegments;
 import dev.tideline.dataflow.write.WriteBehind;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -125,6 +130,26 @@ final class TaskQueue {
                         && split.weight() >= host.sizes().leastPortionRows()
                 ? split.weight() * host.cores()
                 : 0;
+    }
+
+    /** Gives back splits from the end of the line. It keeps one for each idle core, so that it always makes headway. */
+    synchronized void recall(Message.Recall recall) {
+        Set<Integer> wanted = IntStream.of(recall.splits()).boxed().collect(Collectors.toSet());
+        int unstarted = queue.size() + fetches.count();
+        int most = Math.min(recall.all() ? unstarted : Math.ceilDiv(unstarted, 2), unstarted - idleDrivers.size());
+        List<Task> dropped = new ArrayList<>(fetches.dropLast(most, wanted));
+        for (Iterator<Task> tail = queue.descendingIterator(); dropped.size() < most && tail.hasNext(); ) {
+            Task task = tail.next();
+            if (wanted.contains(task.split())) {
+                tail.remove();
+                fetches.release(task);
+                readAhead.release(task);
+                dropped.add(task);
+            }
+        }
+        dropped.forEach(task -> queuedWeight -= task.work().weight());
+        post.reply(new Message.Recalled(
+                id, dropped.stream().mapToInt(Task::split).toArray(), queuedWeight));
     }
 
     /** Since when some core has had no task of this job. The future, if all have one. */

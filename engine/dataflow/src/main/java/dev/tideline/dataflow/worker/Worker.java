@@ -88,6 +88,11 @@ public final class Worker {
                     post.reply(new Message.Idle(poll.job(), poll.sequence()));
                 }
             }
+            case Message.Recall recall -> {
+                if (assignment(recall.job()) instanceof TaskQueue assignment) {
+                    assignment.recall(recall);
+                }
+            }
             case Message.Withdraw withdraw -> withdraw(withdraw.job());
             case Message.Fetch fetch -> {
                 Visit visit = visits.get(fetch.query());

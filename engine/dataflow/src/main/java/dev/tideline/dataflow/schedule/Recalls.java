@@ -1,0 +1,59 @@
+package dev.tideline.dataflow.schedule;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+
+import dev.tideline.dataflow.protocol.JobId;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Outbox;
+import dev.tideline.dataflow.protocol.Split;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Work stealing at the end of a job. Portions are large, so that a pause of the coordinator idles nobody, and so a node
+ * that loses speed is left with a long queue. Asking for part of it back wastes nothing, as a hedge would.
+ */
+record Recalls(Outbox post, JobId job, List<Split> splits) {
+    /** A younger job's portions hardly outlast the messages. */
+    private static final long LEAST_JOB_AGE = 40 * MILLISECOND;
+
+    /** A question or its answer may be lost. */
+    private static final long ASK_AGAIN = 500 * MILLISECOND;
+
+    /** For each idle node, asks one of those with most left for half of it. */
+    void forIdle(List<Integer> idle, Collection<NodeProgress> assignees, long now) {
+        if (now < LEAST_JOB_AGE || idle.isEmpty()) {
+            return;
+        }
+        Predicate<Split> wanted = split -> split.replicas().stream().anyMatch(idle::contains);
+        assignees.stream()
+                .filter(node -> !node.straggling && node.remainingWeight() > 0 && now >= node.recallableAt)
+                .filter(node -> node.owed.stream().mapToObj(splits::get).anyMatch(wanted))
+                .sorted(Comparator.comparingLong(NodeProgress::remainingWeight).reversed())
+                .limit(idle.size())
+                .forEach(node -> {
+                    node.recallableAt = now + ASK_AGAIN;
+                    int[] owed = node.owed.stream()
+                            .filter(split -> wanted.test(splits.get(split)))
+                            .toArray();
+                    post.send(node.node, new Message.Recall(job, owed, false));
+                });
+    }
+
+    /** Others now have its splits too. Should it come back to life, it had better not race them. */
+    void fromStraggler(NodeProgress straggler, Collection<NodeProgress> assignees, long now) {
+        int[] covered = straggler.owed.stream()
+                .filter(split -> assignees.stream().anyMatch(other -> !other.straggling && other.owed.get(split)))
+                .toArray();
+        if (now >= LEAST_JOB_AGE && covered.length > 0) {
+            post.send(straggler.node, new Message.Recall(job, covered, true));
+        }
+    }
+
+    /** One that had nothing to give is left alone for a while. */
+    void answered(NodeProgress node, boolean gaveAny, long now) {
+        node.recallableAt = gaveAny ? now : now + now / 16;
+    }
+}
