@@ -60,6 +60,11 @@ public final class WorkerUploads implements SegmentSink {
         return CompletableFuture.supplyAsync(() -> ship(destination, segments), threads);
     }
 
+    @Override
+    public void avoid(int node) {
+        replicator.avoid(node);
+    }
+
     private List<Segment> ship(Destination to, List<NewSegment> segments) {
         // A drain ends once the uploads from before it have, so whoever writes under a later one must know of it.
         CatalogState local = catalog.local();

@@ -61,6 +61,7 @@ final class ReplicationRun {
     /** The files on their way to one node. */
     private static final class Lane {
         final int node;
+        final boolean wasGoodTarget;
         final Deque<File> waiting = new ArrayDeque<>();
         /** How much of the first waiting file has been sent. */
         int offset;
@@ -72,8 +73,9 @@ final class ReplicationRun {
         int failures;
         long failedNanos;
 
-        Lane(int node) {
+        Lane(int node, boolean wasGoodTarget) {
             this.node = node;
+            this.wasGoodTarget = wasGoodTarget;
         }
     }
 
@@ -134,7 +136,7 @@ final class ReplicationRun {
         // The targets may have been worked out before a drain began, and its end relies on our knowing of it.
         IntPredicate fresh = node -> peers.isActive(node) && !file.lanes.contains(lanes.get(node));
         for (int node : file.cargo.targets().choose(missing, counted, fresh.and(usable))) {
-            Lane lane = lanes.computeIfAbsent(node, Lane::new);
+            Lane lane = lanes.computeIfAbsent(node, _ -> new Lane(node, peers.isGoodTarget(node)));
             lane.waiting.add(file);
             file.lanes.add(lane);
         }
@@ -221,6 +223,9 @@ final class ReplicationRun {
         if (System.nanoTime() - lane.sentNanos > patience) {
             lane.stalled = true;
             peers.suspect(lane.node);
+        } else if (lane.wasGoodTarget && !peers.isGoodTarget(lane.node)) {
+            // Another run has found it out, or a query has.
+            lane.stalled = true;
         }
     }
 

@@ -18,6 +18,11 @@ public final class Replicator {
         this.peers = peers;
     }
 
+    /** Makes a node the last resort for a while, even for files that are on their way to it. */
+    public void avoid(int node) {
+        peers.suspect(node);
+    }
+
     /**
      * Blocks until each file is on as many nodes as it wants, or no more can be found.
      *

@@ -27,4 +27,7 @@ public interface SegmentSink {
      * @return the segments in the same order
      */
     CompletableFuture<List<Segment>> store(Destination destination, List<NewSegment> segments);
+
+    /** A hint that this node is slow, so that files should go to others for a while. */
+    default void avoid(int node) {}
 }

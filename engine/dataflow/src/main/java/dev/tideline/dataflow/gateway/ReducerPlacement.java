@@ -24,6 +24,10 @@ final class ReducerPlacement {
     private final List<Integer> nodes = new ArrayList<>();
     private final List<List<Integer>> standIns = new ArrayList<>();
     private final List<List<Integer>> cellmates = new ArrayList<>();
+
+    /** Slow lately, perhaps only for a collection. They get no seat, but may take over splits once they are in favour again. */
+    private final List<Integer> suspects = new ArrayList<>();
+
     private final int self;
 
     private ReducerPlacement(Query query) {
@@ -38,6 +42,7 @@ final class ReducerPlacement {
         }
         ReducerPlacement seats = new ReducerPlacement(query);
         seats.nodes.addAll(healthy(query, 0, query.nodeCount(), seats.self + 1));
+        seats.suspects.addAll(suspects(query, 0, query.nodeCount()));
         if (rows >= GATEWAY_TIMES_LEAST_ROWS * query.sizes().leastReducerRows() * query.cores()) {
             seats.nodes.add(seats.self);
         }
@@ -65,9 +70,12 @@ final class ReducerPlacement {
             List<Integer> members = healthy(query, from, to, relay + 1);
             members.remove(Integer.valueOf(relay));
             int seated = Math.max(0, members.size() - 2);
+            List<Integer> cellmates = Stream.concat(members.stream(), suspects(query, from, to).stream())
+                    .filter(node -> node != relay)
+                    .toList();
             for (int node : members.subList(0, seated)) {
                 seats.nodes.add(node);
-                seats.cellmates.add(members);
+                seats.cellmates.add(cellmates);
                 seats.standIns.add(members.subList(seated, members.size()));
             }
         }
@@ -99,7 +107,7 @@ final class ReducerPlacement {
         int seat = split % nodes.size();
         Stream<Integer> others;
         if (outOf >= 2 * nodes.size()) {
-            others = (cellmates.isEmpty() ? nodes : cellmates.get(seat)).stream();
+            others = cellmates.isEmpty() ? Stream.concat(nodes.stream(), suspects.stream()) : cellmates.get(seat).stream();
         } else if (standIns.isEmpty()) {
             others = Stream.of(split + outOf, split + outOf + 1).map(next -> nodes.get(next % nodes.size()));
         } else {
@@ -127,14 +135,27 @@ final class ReducerPlacement {
         List<Integer> healthy = new ArrayList<>();
         for (int offset = 0; offset < to - from; offset++) {
             int node = from + (startingAt - from + offset) % (to - from);
-            boolean slow = query.options().hedging() && query.suspicion().isSlow(node);
-            if (node != query.host().self()
-                    && !query.host().isLeaving(node)
-                    && !slow
-                    && !query.suspicion().isDown(node)) {
+            if (isAvailable(query, node) && !isSlow(query, node)) {
                 healthy.add(node);
             }
         }
         return healthy;
+    }
+
+    private static List<Integer> suspects(Query query, int from, int to) {
+        return IntStream.range(from, to)
+                .filter(node -> isSlow(query, node) && isAvailable(query, node))
+                .boxed()
+                .toList();
+    }
+
+    private static boolean isAvailable(Query query, int node) {
+        return node != query.host().self()
+                && !query.host().isLeaving(node)
+                && !query.suspicion().isDown(node);
+    }
+
+    private static boolean isSlow(Query query, int node) {
+        return query.options().hedging() && query.suspicion().isSlow(node);
     }
 }

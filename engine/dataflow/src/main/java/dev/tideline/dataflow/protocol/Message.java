@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.columns.wire.Ignorable;
 import dev.tideline.columns.SqlState;
 import java.util.List;
 
@@ -22,6 +23,7 @@ public sealed interface Message {
      * @param apart the splits may be done twice, so they must not share a piece with first attempts
      * @param shuffled the pieces that these splits need, and all that the worker was given before
      * @param rollCall enough rows have been found: only confirm that each split's data is there
+     * @param throttled nodes on which written segments had better not be stored
      */
     record Assign(
             JobId job,
@@ -31,7 +33,8 @@ public sealed interface Message {
             List<SplitData> work,
             boolean apart,
             ShuffleInputs shuffled,
-            boolean rollCall)
+            boolean rollCall,
+            @Ignorable List<Integer> throttled)
             implements ToWorker {}
 
     /** A large definition goes ahead of the first assignment, so that one copy of it serves every worker. */

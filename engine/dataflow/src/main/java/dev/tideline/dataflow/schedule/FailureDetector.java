@@ -8,6 +8,8 @@ import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -78,20 +80,21 @@ public final class FailureDetector {
         return silence(node) > STANDSTILL;
     }
 
-    /** Keeps pinging a node, as long as this is called often, so that {@link #isStuttering} has something to go by. */
+    /** Keeps pinging a node, as long as this is called often, so that {@link #stuttering} has something to go by. */
     void watch(int node) {
-        boolean wasLate = stutters.get(node) instanceof Stutter stutter && stutter.wasLate();
-        pingUnlessWithin(node, wasLate ? PROBE_INTERVAL : WATCH_INTERVAL);
+        Stutter stutter = stutters.computeIfAbsent(node, _ -> new Stutter(host.nanos()));
+        pingUnlessWithin(node, stutter.hasPaused() ? PROBE_INTERVAL : WATCH_INTERVAL);
     }
 
-    /** When many answer late it is this node, the network or the whole cluster that is slow. */
-    boolean isStuttering(int node) {
-        return looksToStutter(node)
-                && stutters.keySet().stream().filter(this::looksToStutter).count() <= Math.max(1, stutters.size() / 5);
-    }
-
-    private boolean looksToStutter(int node) {
-        return stutters.get(node) instanceof Stutter stutter && stutter.isStuttering(silence(node), host.nanos());
+    /** The nodes that look throttled. None if many do, since then it is this node, the network or the whole cluster. */
+    Set<Integer> stuttering() {
+        Set<Integer> nodes = new TreeSet<>();
+        stutters.forEach((node, stutter) -> {
+            if (stutter.hasPaused() && stutter.isStuttering(silence(node), host.nanos())) {
+                nodes.add(node);
+            }
+        });
+        return nodes.size() <= Math.max(1, stutters.size() / 5) ? nodes : Set.of();
     }
 
     /** A wait this long is no sign of trouble. In a young query it is zero: there, a redo is quicker than any pause. */
@@ -106,6 +109,9 @@ public final class FailureDetector {
 
     public void heardFrom(int node) {
         messagesHeard.merge(node, 1L, Long::sum);
+        if (stutters.get(node) instanceof Stutter stutter) {
+            stutter.heard(silence(node), host.nanos());
+        }
         Opinion opinion = opinions.get(node);
         if (opinion != null) {
             opinion.down = false;
@@ -174,7 +180,9 @@ public final class FailureDetector {
     public void answered(int node, Message.Pong pong) {
         latestPingAnswered.merge(node, pong.sentAt(), Math::max);
         unansweredSince.remove(node);
-        stutters.computeIfAbsent(node, _ -> new Stutter()).answered(pong.sentAt(), host.nanos());
+        if (stutters.get(node) instanceof Stutter stutter) {
+            stutter.answered(pong.sentAt(), host.nanos());
+        }
         usualPause.note(node, host.nanos() - pong.sentAt(), host.nanos());
         Opinion opinion = opinions.get(node);
         if (opinion == null) {

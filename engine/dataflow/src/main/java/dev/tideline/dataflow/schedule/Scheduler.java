@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 
@@ -65,6 +66,7 @@ public final class Scheduler implements StageScheduler {
     private final TreeMap<Integer, NodeProgress> assignees = new TreeMap<>();
     private final BitSet uncovered = new BitSet();
     private final List<NodeProgress> justHedged = new ArrayList<>();
+    private Set<Integer> stuttering = Set.of();
     private long checkedAt;
     private boolean rollCall;
     private boolean stopped;
@@ -133,7 +135,7 @@ public final class Scheduler implements StageScheduler {
                 }
             }
             case Message.Stalled stalled -> {
-                stalls.giveUpOnStuttering(stalled.pieces());
+                stalls.giveUpOn(stuttering, stalled.pieces());
                 if (stalls.report(stalled.pieces(), stalled.gone())) {
                     nodeProgress.restartTimer(clock.now());
                 }
@@ -402,7 +404,8 @@ public final class Scheduler implements StageScheduler {
                         client.shuffled()
                                 .neededBy(nodeProgress.given.stream()
                                         .mapToObj(split -> splits.get(split).work())),
-                        rollCall));
+                        rollCall,
+                        isWriting() ? List.copyOf(stuttering) : List.of()));
         nodeProgress.knowsJob = true;
     }
 
@@ -462,18 +465,26 @@ public final class Scheduler implements StageScheduler {
         if (client.queryAgeNanos() < LEAST_WATCHED_AGE) {
             return;
         }
-        for (NodeProgress nodeProgress : assignees.values()) {
-            int node = nodeProgress.node;
-            if (node == id.coordinator() || nodeProgress.sequence == 0 || suspicion.isDown(node)) {
-                continue;
-            }
-            suspicion.watch(node);
-            if (suspicion.isStuttering(node)) {
-                suspicion.overtaken(node);
-                client.failing(node);
-                relieve(nodeProgress);
+        assignees.values().stream()
+                .filter(each -> each.sequence > 0 && each.node != id.coordinator())
+                .forEach(each -> suspicion.watch(each.node));
+        Set<Integer> known = stuttering;
+        stuttering = suspicion.stuttering();
+        for (int node : stuttering) {
+            suspicion.overtaken(node);
+            client.failing(node);
+            if (assignees.containsKey(node)) {
+                relieve(assignees.get(node));
             }
         }
+        if (isWriting() && !known.containsAll(stuttering)) {
+            // Workers may be waiting for it to store their files.
+            rerouted();
+        }
+    }
+
+    private boolean isWriting() {
+        return job.output().route() instanceof OutputSpec.Route.Store;
     }
 
     /** A node that has been too slow to deliver its held pieces will be no quicker with its splits. */

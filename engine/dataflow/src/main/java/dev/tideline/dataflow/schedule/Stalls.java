@@ -85,13 +85,11 @@ public final class Stalls {
         return gone || late.stream().anyMatch(piece -> piece.beingRemade() || !answered.contains(piece.node()));
     }
 
-    /** A holder that is known to stutter is not waited for. */
-    void giveUpOnStuttering(List<Long> late) {
-        Set<Integer> holders = pieces(piece -> suspicion.isStuttering(piece.node()) && late.contains(piece.id())).stream()
-                .map(TaskOutput.Location::node)
-                .collect(Collectors.toSet());
-        if (hedging && !holders.isEmpty()) {
-            unserved(pieces(piece -> holders.contains(piece.node())), false);
+    /** Does not wait for holders that are already known to be slow, if one of them has any of the late pieces. */
+    void giveUpOn(Set<Integer> slow, List<Long> late) {
+        List<TaskOutput.Location> theirs = slow.isEmpty() ? List.of() : pieces(piece -> slow.contains(piece.node()));
+        if (theirs.stream().anyMatch(piece -> late.contains(piece.id()))) {
+            unserved(theirs, false);
         }
     }
 
@@ -133,7 +131,7 @@ public final class Stalls {
         }
         // Patience grows with the trouble, or a lossy network would have remade pieces remade without end.
         long now = client.queryAgeNanos();
-        long usual = HEDGE_AFTER + Math.max(now / 8, suspicion.excusedNanos(now));
+        long usual = HEDGE_AFTER + Math.max(now / 16, suspicion.excusedNanos(now));
         long patience = hedging ? Math.min(usual + Math.max(0, now - firstSilenceAt), SECOND) : SECOND;
         suspicion.challenge(holder, patience, prompt -> {
             beingAsked.remove(holder);

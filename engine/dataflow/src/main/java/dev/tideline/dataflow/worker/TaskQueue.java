@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +59,7 @@ final class TaskQueue {
     /** Consecutive, so that the gateway can name all that this node holds for the job as one range. */
     private final AtomicLong nextPieceId;
 
+    private final AtomicInteger running = new AtomicInteger();
     private final Object building = new Object();
     private volatile Fragment fragment;
     private volatile boolean rollCall;
@@ -132,11 +134,11 @@ final class TaskQueue {
                 : 0;
     }
 
-    /** Gives back splits from the end of the line. It keeps one for each idle core, so that it always makes headway. */
+    /** Gives back splits from the end of the line. It keeps one for each free core, or a split could be passed round for ever. */
     synchronized void recall(Message.Recall recall) {
         Set<Integer> wanted = IntStream.of(recall.splits()).boxed().collect(Collectors.toSet());
         int unstarted = queue.size() + fetches.count();
-        int most = Math.min(recall.all() ? unstarted : Math.ceilDiv(unstarted, 2), unstarted - idleDrivers.size());
+        int most = Math.min(recall.all() ? unstarted : Math.ceilDiv(unstarted, 2), unstarted - (host.cores() - running.get()));
         List<Task> dropped = new ArrayList<>(fetches.dropLast(most, wanted));
         for (Iterator<Task> tail = queue.descendingIterator(); dropped.size() < most && tail.hasNext(); ) {
             Task task = tail.next();
@@ -341,6 +343,8 @@ final class TaskQueue {
         } else if (take() instanceof Task task) {
             try (MemoryBudget scratch = grant.child()) {
                 driver.run(task, scratch);
+            } finally {
+                running.decrementAndGet();
             }
             fetches.release(task);
             readAhead.release(task);
@@ -397,6 +401,7 @@ final class TaskQueue {
     private synchronized Task take() {
         Task task = awaitedPass() == null ? queue.poll() : null;
         if (task != null) {
+            running.incrementAndGet();
             if (queuedWeight <= reportBelowWeight) {
                 reportBelowWeight = 0;
                 post.reply(new Message.Progress(id, sequence, queuedWeight, host.computeBacklog()));

@@ -141,6 +141,7 @@ public final class Worker {
     }
 
     private void assign(Message.Assign assign) {
+        assign.throttled().forEach(sink::avoid);
         TaskQueue assignment = define(assign.job(), assign.definition());
         // Without the definition it stays undone, until a poll finds this node idle.
         if (assignment != null) {
