@@ -43,27 +43,46 @@ final class FaultTargets {
         List<Double> ratios = new ArrayList<>();
         double worst = Double.NEGATIVE_INFINITY;
         for (Template.Instance query : study.heavy()) {
-            Measurement healthy = study.yardstick(query);
-            if (healthy.failed()) {
-                row.accept(healthy);
-                continue;
-            }
-            for (int repeat = 0; repeat < study.options().repeats; repeat++) {
-                double moment = study.random().nextDouble() * healthy.millis();
-                Measurement run = study.run(
-                        kind.name().toLowerCase(Locale.ROOT) + "+failing", LargeStudy.FAILING, query, kind, moment);
-                if (row.accept(run)) {
-                    double ratio = (run.millis() - SLACK_MILLIS) / healthy.millis();
-                    ratios.add(ratio);
-                    row.check(Check.atMost(
-                            "p95", Measurement.percentile(ratios.stream().mapToDouble(x -> x), 0.95), FACTOR, "x"));
-                    if (ratio > worst) {
-                        worst = ratio;
-                        row.note("worst %s %.2fx".formatted(run.name(), ratio));
-                    }
+            for (double ratio : ratios(study, row, query, kind)) {
+                ratios.add(ratio);
+                row.check(Check.atMost(
+                        "p95", Measurement.percentile(ratios.stream().mapToDouble(x -> x), 0.95), FACTOR, "x"));
+                if (ratio > worst) {
+                    worst = ratio;
+                    row.note("worst %s %.2fx".formatted(query.template().name(), ratio));
                 }
             }
         }
+    }
+
+    /**
+     * Healthy and hindered runs take turns. A query goes on getting quicker for five runs or more, as it is compiled, so
+     * healthy runs that all came first would flatter the others.
+     */
+    private static double[] ratios(LargeStudy study, TargetRow row, Template.Instance query, Mishap.Kind kind)
+            throws Exception {
+        List<Measurement> healthy = new ArrayList<>();
+        List<Measurement> hindered = new ArrayList<>();
+        for (int repeat = 0; repeat < study.options().repeats; repeat++) {
+            // A node that was killed has to compile it afresh.
+            boolean isCold = repeat == 0 || kind == Mishap.Kind.KILLED;
+            Measurement warm = isCold ? study.run("warming", query) : null;
+            healthy.add(warm != null && warm.failed() ? warm : study.run("healthy", query));
+            if (healthy.getLast().failed()) {
+                row.accept(healthy.getLast());
+                return new double[0];
+            }
+            double moment = study.random().nextDouble() * healthy.getLast().millis();
+            Measurement run = study.run(
+                    kind.name().toLowerCase(Locale.ROOT) + "+failing", LargeStudy.FAILING, query, kind, moment);
+            if (row.accept(run)) {
+                hindered.add(run);
+            }
+        }
+        double median = Measurement.percentile(healthy.stream().mapToDouble(Measurement::millis), 0.5);
+        return hindered.stream()
+                .mapToDouble(run -> (run.millis() - SLACK_MILLIS) / median)
+                .toArray();
     }
 
     /** Queries run healthy and then hindered, thirty at a time, so that neither run finds the other's data cached. */
