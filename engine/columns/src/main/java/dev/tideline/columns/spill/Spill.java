@@ -75,6 +75,10 @@ public final class Spill implements AutoCloseable {
         return BATCHES.decode(block);
     }
 
+    public static byte[] encode(Batch batch) {
+        return BATCHES.encode(batch);
+    }
+
     /** Never blocks. */
     @Override
     public void close() {

@@ -124,6 +124,7 @@ final class Downloads {
             if (!remade
                     && givenRows == 0
                     && (query.suspicion().isDown(holder)
+                            || query.suspicion().stuttering().contains(holder)
                             || query.failedHolders().nodes().contains(holder))) {
                 unserved(List.of(piece.held().id()), query.suspicion().isDown(holder));
             } else {

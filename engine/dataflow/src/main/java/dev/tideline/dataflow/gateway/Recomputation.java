@@ -94,6 +94,7 @@ final class Recomputation {
         Set<Long> doomed = needed.all()
                 .filter(piece -> piece.beingRemade()
                         || query.suspicion().isDown(piece.node())
+                        || query.suspicion().stuttering().contains(piece.node())
                         || query.failedHolders().nodes().contains(piece.node()))
                 .map(TaskOutput.Location::id)
                 .collect(Collectors.toSet());

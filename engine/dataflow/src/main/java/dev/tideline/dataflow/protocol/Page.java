@@ -13,6 +13,11 @@ public sealed interface Page {
 
     Batch rows();
 
+    /** In the form that the reader's network thread can pass on without decoding it. */
+    default Page encoded() {
+        return this instanceof Plain ? new Encoded(Spill.encode(rows()), rowBytes()) : this;
+    }
+
     record Plain(Batch rows) implements Page {
         @Override
         public long rowBytes() {

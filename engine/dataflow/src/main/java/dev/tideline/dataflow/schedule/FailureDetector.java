@@ -54,6 +54,8 @@ public final class FailureDetector {
 
     private final Map<Integer, Stutter> stutters = new HashMap<>();
     private final UsualPause usualPause = new UsualPause();
+    private Set<Integer> stuttering = Set.of();
+    private long stutteringAsOf = Long.MIN_VALUE / 2;
 
     public FailureDetector(Outbox post) {
         this.host = post.host();
@@ -67,7 +69,7 @@ public final class FailureDetector {
 
     public boolean isSlow(int node) {
         Opinion opinion = consult(node);
-        return opinion != null && opinion.slow;
+        return opinion != null && opinion.slow || stuttering().contains(node);
     }
 
     /** Whether it has answered the pings that it has had time to. */
@@ -86,15 +88,27 @@ public final class FailureDetector {
         pingUnlessWithin(node, stutter.hasPaused() ? PROBE_INTERVAL : WATCH_INTERVAL);
     }
 
+    /** For how long a node that is being watched has said nothing at all. */
+    long watchedSilence(int node) {
+        boolean watched = host.nanos() - latestPing.getOrDefault(node, Long.MIN_VALUE / 2) < PROBE_AGAIN;
+        return watched && stutters.get(node) instanceof Stutter stutter ? stutter.silence(silence(node), host.nanos()) : 0;
+    }
+
     /** The nodes that look throttled. None if many do, since then it is this node, the network or the whole cluster. */
-    Set<Integer> stuttering() {
-        Set<Integer> nodes = new TreeSet<>();
-        stutters.forEach((node, stutter) -> {
-            if (stutter.hasPaused() && stutter.isStuttering(silence(node), host.nanos())) {
-                nodes.add(node);
-            }
-        });
-        return nodes.size() <= Math.max(1, stutters.size() / 5) ? nodes : Set.of();
+    public Set<Integer> stuttering() {
+        long now = host.nanos();
+        // Schedulers ask once for every split.
+        if (now - stutteringAsOf > MILLISECOND) {
+            Set<Integer> nodes = new TreeSet<>();
+            stutters.forEach((node, stutter) -> {
+                if (stutter.hasPaused() && stutter.isStuttering(silence(node), now)) {
+                    nodes.add(node);
+                }
+            });
+            stuttering = nodes.size() <= Math.max(1, stutters.size() / 5) ? nodes : Set.of();
+            stutteringAsOf = now;
+        }
+        return stuttering;
     }
 
     /** A wait this long is no sign of trouble. In a young query it is zero: there, a redo is quicker than any pause. */

@@ -471,8 +471,7 @@ public final class Scheduler implements StageScheduler {
         Set<Integer> known = stuttering;
         stuttering = suspicion.stuttering();
         for (int node : stuttering) {
-            suspicion.overtaken(node);
-            client.failing(node);
+            suspicion.watch(node);
             if (assignees.containsKey(node)) {
                 relieve(assignees.get(node));
             }

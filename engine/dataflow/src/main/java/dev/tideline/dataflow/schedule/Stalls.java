@@ -131,7 +131,8 @@ public final class Stalls {
         }
         // Patience grows with the trouble, or a lossy network would have remade pieces remade without end.
         long now = client.queryAgeNanos();
-        long usual = HEDGE_AFTER + Math.max(now / 16, suspicion.excusedNanos(now));
+        long excused = Math.max(now / 16, suspicion.excusedNanos(now));
+        long usual = HEDGE_AFTER + Math.max(excused / 8, excused - suspicion.watchedSilence(holder));
         long patience = hedging ? Math.min(usual + Math.max(0, now - firstSilenceAt), SECOND) : SECOND;
         suspicion.challenge(holder, patience, prompt -> {
             beingAsked.remove(holder);

@@ -30,7 +30,7 @@ final class Stutter {
      * @param unanswered for how long a ping has been waiting, or zero
      */
     void heard(long unanswered, long now) {
-        long silence = Math.min(unanswered, now - heardAt);
+        long silence = silence(unanswered, now);
         if (silence > PAUSE) {
             pauses = followsPause(silence, now) ? pauses + 1 : 1;
             pauseEndedAt = now;
@@ -49,8 +49,12 @@ final class Stutter {
     }
 
     boolean isStuttering(long unanswered, long now) {
-        long silence = Math.min(unanswered, now - heardAt);
+        long silence = silence(unanswered, now);
         return followsPause(silence, now) && (pauses > 1 || silence > PAUSE);
+    }
+
+    long silence(long unanswered, long now) {
+        return Math.min(unanswered, now - heardAt);
     }
 
     private boolean followsPause(long silence, long now) {

@@ -33,6 +33,7 @@ public final class ShuffleStore {
     private static final int CROWDED_TIMES_SHARE = 4;
     private static final int LEAST_SHARE_ROWS = 2;
     private static final long MOST_QUICK_BYTES = 1 << 20;
+    private static final long MOST_QUICK_BYTES_WITH_MANY_CORES = 32 << 10;
     private static final int LEAST_PAGE_ROWS = 64;
     private static final long USUAL_BUCKET_BYTES = 32 << 10;
     private static final int LEAST_BUCKETS_PER_CORE = 4;
@@ -119,11 +120,11 @@ public final class ShuffleStore {
      */
     public void serve(int reader, Message.Fetch fetch) {
         if (isQuick(fetch)) {
-            post.send(reader, answer(fetch));
+            post.send(reader, answer(fetch, false));
         } else if (beingAnswered.add(fetch.request())) {
             host.read(() -> {
                 try {
-                    post.send(reader, answer(fetch));
+                    post.send(reader, answer(fetch, hasManyCores() && reader != host.self()));
                 } finally {
                     beingAnswered.remove(fetch.request());
                 }
@@ -145,12 +146,18 @@ public final class ShuffleStore {
         return Math.clamp(Math.max(bytes / USUAL_BUCKET_BYTES, forCores), Buckets.COUNT, HashIndex.MOST_BUCKETS);
     }
 
+    /** Copying and coding are a quarter of a shuffle's work, which is more than one thread can do for several cores. */
+    private boolean hasManyCores() {
+        return host.cores() > 1;
+    }
+
     private boolean isQuick(Message.Fetch fetch) {
+        long most = hasManyCores() ? MOST_QUICK_BYTES_WITH_MANY_CORES : MOST_QUICK_BYTES;
         long bytes = 0;
         for (Message.Fetch.Range range : fetch.ranges()) {
             for (Run run : runsOf(range).orElse(List.of())) {
                 bytes += run.bytesIn(fetch.selection());
-                if (run.isOnDisk() || bytes > MOST_QUICK_BYTES) {
+                if (run.isOnDisk() || bytes > most) {
                     return false;
                 }
             }
@@ -158,13 +165,13 @@ public final class ShuffleStore {
         return true;
     }
 
-    private Message.Fetched answer(Message.Fetch fetch) {
+    private Message.Fetched answer(Message.Fetch fetch, boolean encoded) {
         List<Part> parts = new ArrayList<>();
         long room = fetch.mostBytes();
         for (int next = 0; next < fetch.ranges().size() && room > 0; next++) {
             Part part = read(fetch.ranges().get(next), fetch.selection(), room);
             room -= part.pages().stream().mapToLong(Page::rowBytes).sum();
-            parts.add(part);
+            parts.add(encoded ? new Part(part.pages().stream().map(Page::encoded).toList(), part.cursor()) : part);
         }
         return new Message.Fetched(fetch.request(), parts);
     }
