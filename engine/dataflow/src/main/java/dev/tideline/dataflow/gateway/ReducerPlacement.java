@@ -107,7 +107,9 @@ final class ReducerPlacement {
         int seat = split % nodes.size();
         Stream<Integer> others;
         if (outOf >= 2 * nodes.size()) {
-            others = cellmates.isEmpty() ? Stream.concat(nodes.stream(), suspects.stream()) : cellmates.get(seat).stream();
+            others = cellmates.isEmpty()
+                    ? Stream.concat(nodes.stream(), suspects.stream())
+                    : cellmates.get(seat).stream();
         } else if (standIns.isEmpty()) {
             others = Stream.of(split + outOf, split + outOf + 1).map(next -> nodes.get(next % nodes.size()));
         } else {

@@ -1,7 +1,7 @@
 package dev.tideline.dataflow.protocol;
 
-import dev.tideline.columns.wire.Ignorable;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.wire.Ignorable;
 import java.util.List;
 
 /** All that nodes say to one another about queries. Any message may be lost, late or repeated. */

@@ -91,7 +91,9 @@ public final class FailureDetector {
     /** For how long a node that is being watched has said nothing at all. */
     long watchedSilence(int node) {
         boolean watched = host.nanos() - latestPing.getOrDefault(node, Long.MIN_VALUE / 2) < PROBE_AGAIN;
-        return watched && stutters.get(node) instanceof Stutter stutter ? stutter.silence(silence(node), host.nanos()) : 0;
+        return watched && stutters.get(node) instanceof Stutter stutter
+                ? stutter.silence(silence(node), host.nanos())
+                : 0;
     }
 
     /** The nodes that look throttled. None if many do, since then it is this node, the network or the whole cluster. */

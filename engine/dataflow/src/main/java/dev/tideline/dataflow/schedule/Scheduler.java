@@ -270,9 +270,10 @@ public final class Scheduler implements StageScheduler {
             }
             sender.owed.clear(split);
             weight += weights[split];
-            boolean covered = ledger.isCounted(split)
-                    || assignees.values().stream().anyMatch(other -> other.owed.get(split));
-            if (covered || !backlog.deal(split, node -> node == sender.node ? Rank.UNUSABLE : rank(assignees.get(node)))) {
+            boolean covered =
+                    ledger.isCounted(split) || assignees.values().stream().anyMatch(other -> other.owed.get(split));
+            if (covered
+                    || !backlog.deal(split, node -> node == sender.node ? Rank.UNUSABLE : rank(assignees.get(node)))) {
                 uncovered.set(split);
             }
         }

@@ -171,7 +171,8 @@ public final class ShuffleStore {
         for (int next = 0; next < fetch.ranges().size() && room > 0; next++) {
             Part part = read(fetch.ranges().get(next), fetch.selection(), room);
             room -= part.pages().stream().mapToLong(Page::rowBytes).sum();
-            parts.add(encoded ? new Part(part.pages().stream().map(Page::encoded).toList(), part.cursor()) : part);
+            parts.add(
+                    encoded ? new Part(part.pages().stream().map(Page::encoded).toList(), part.cursor()) : part);
         }
         return new Message.Fetched(fetch.request(), parts);
     }

@@ -30,11 +30,11 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -138,7 +138,8 @@ final class TaskQueue {
     synchronized void recall(Message.Recall recall) {
         Set<Integer> wanted = IntStream.of(recall.splits()).boxed().collect(Collectors.toSet());
         int unstarted = queue.size() + fetches.count();
-        int most = Math.min(recall.all() ? unstarted : Math.ceilDiv(unstarted, 2), unstarted - (host.cores() - running.get()));
+        int most = Math.min(
+                recall.all() ? unstarted : Math.ceilDiv(unstarted, 2), unstarted - (host.cores() - running.get()));
         List<Task> dropped = new ArrayList<>(fetches.dropLast(most, wanted));
         for (Iterator<Task> tail = queue.descendingIterator(); dropped.size() < most && tail.hasNext(); ) {
             Task task = tail.next();
@@ -150,8 +151,8 @@ final class TaskQueue {
             }
         }
         dropped.forEach(task -> queuedWeight -= task.work().weight());
-        post.reply(new Message.Recalled(
-                id, dropped.stream().mapToInt(Task::split).toArray(), queuedWeight));
+        post.reply(
+                new Message.Recalled(id, dropped.stream().mapToInt(Task::split).toArray(), queuedWeight));
     }
 
     /** Since when some core has had no task of this job. The future, if all have one. */

@@ -1,0 +1,89 @@
+package dev.tideline.dataflow;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.simulation.Client;
+import dev.tideline.dataflow.simulation.SimulatedCluster;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes that pause for their collectors, lose some speed, or are throttled, and telling those apart. In simulated time. */
+class UnevenNodesTest {
+    private static final String SCAN = "SELECT max(x + y) FROM t";
+    private static final String JOIN = "SELECT count(*), max(b.x) FROM t a JOIN t b ON a.x = b.y";
+
+    private record Outcome(long nanos, Client client, SimulatedCluster cluster) {}
+
+    /** Half a node of eight is 1.07 at best. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200, 400})
+    void idleNodesTakeTheQueueOfOneThatHasLostHalfItsSpeed(int moment) {
+        Outcome healthy = run(SCAN, _ -> {});
+        Outcome hindered = run(
+                SCAN,
+                cluster -> cluster.after(
+                        moment * MILLISECOND, () -> cluster.node(3).slowDown(2)));
+
+        assertThat(hindered.client().rows()).isEqualTo(healthy.client().rows());
+        assertThat(hindered.client().counts().hedges()).isZero();
+        assertThat((double) hindered.nanos() / healthy.nanos()).isLessThan(1.2);
+    }
+
+    /** Pauses on two nodes teach the gateway to excuse long waits, which must not shelter a third that is throttled. */
+    @ParameterizedTest
+    @ValueSource(ints = {900, 1300, 1700, 2100, 2500})
+    void aThrottledNodeIsNotMistakenForACollector(int moment) {
+        Consumer<SimulatedCluster> collections = cluster -> {
+            collect(cluster, 1, 200, 450);
+            collect(cluster, 2, 250, 450);
+        };
+        Outcome healthy = run(JOIN, collections);
+        Outcome hindered = run(
+                JOIN,
+                collections.andThen(cluster ->
+                        cluster.after(moment * MILLISECOND, () -> EightNodes.throttle(cluster, cluster.node(5)))));
+
+        assertThat(hindered.client().rows()).isEqualTo(healthy.client().rows());
+        assertThat((double) hindered.nanos() / healthy.nanos()).isLessThan(1.25);
+    }
+
+    @Test
+    void frequentCollectionsAreNotMistakenForThrottling() {
+        Outcome outcome =
+                run(JOIN, cluster -> IntStream.range(0, 6).forEach(turn -> collect(cluster, 4, 150 + turn * 150, 70)));
+
+        assertThat(outcome.client().counts().hedges()).isZero();
+    }
+
+    /** At some of these moments it is out of favour just when reducers are chosen. A reducer's traffic is twice a holder's. */
+    @ParameterizedTest
+    @ValueSource(ints = {1450, 1550, 1650, 1750})
+    void aNodeThatPausesAtTheEndOfTheScanStillReduces(int moment) {
+        SimulatedCluster cluster =
+                run(JOIN, nodes -> collect(nodes, 4, moment, 150)).cluster();
+
+        double share = (double) cluster.node(4).takeTraffic().bytes()
+                / cluster.node(3).takeTraffic().bytes();
+        assertThat(share).isGreaterThan(0.7);
+    }
+
+    private static void collect(SimulatedCluster cluster, int node, int atMillis, int forMillis) {
+        cluster.after(atMillis * MILLISECOND, () -> cluster.node(node).pause(forMillis * MILLISECOND));
+    }
+
+    private static Outcome run(String sql, Consumer<SimulatedCluster> trouble) {
+        Trial trial = EightNodes.trial(0);
+        trouble.accept(trial.cluster);
+        Client client = trial.start(sql, new QueryOptions(false, true, 0, Duration.ofSeconds(30)));
+        assertThat(trial.cluster.runUntil(client::isOver, 60 * SECOND)).isTrue();
+        assertThat(client.error()).isNull();
+        return new Outcome(trial.cluster.now(), client, trial.cluster);
+    }
+}
