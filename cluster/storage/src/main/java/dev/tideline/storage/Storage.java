@@ -167,9 +167,9 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 .mapToInt(List::size)
                 .sum();
         long underReplicated = table.pages()
+                .filter(page -> !page.isTogether() || isUnderReplicated(page.holders()))
                 .flatMap(page -> page.segments().stream())
-                .filter(segment ->
-                        segment.replicas().stream().filter(peers::isUp).count() < Placement.COPIES)
+                .filter(segment -> isUnderReplicated(segment.replicas()))
                 .count();
         return new TableHealth(
                 table.table().name(),
@@ -180,6 +180,10 @@ public final class Storage implements SegmentSource, AutoCloseable {
                         + toTile,
                 survey.moves().size(),
                 (int) underReplicated);
+    }
+
+    private boolean isUnderReplicated(List<Integer> replicas) {
+        return replicas.stream().filter(peers::isUp).count() < Placement.COPIES;
     }
 
     /** Until this node has caught up, its copy of the catalog is too old to act on. */

@@ -46,6 +46,9 @@ public enum CompactionPolicy {
     }
 
     private Run longestFrom(List<Segment> segments, long mostBytes, IntPredicate isUp) {
+        if ((long) segments.get(0).rows() + segments.get(1).rows() > Shards.STRETCH_ROWS) {
+            return null;
+        }
         Run longest = null;
         List<Integer> holders =
                 segments.getFirst().replicas().stream().filter(isUp::test).toList();

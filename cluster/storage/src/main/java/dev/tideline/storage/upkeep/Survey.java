@@ -12,8 +12,10 @@ import dev.tideline.storage.placement.Placement;
 import dev.tideline.storage.placement.Shards;
 import dev.tideline.storage.shipping.ReplicationFile;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -33,6 +35,12 @@ public final class Survey {
      */
     public record Move(
             int worker, Segment segment, List<Integer> home, boolean urgent, ReplicationFile.Targets targets) {}
+
+    /** Most of a partition's segments are in the same place, which need be judged only once. */
+    private record Place(int partition, int shard, List<Integer> replicas) {}
+
+    private record Standing(
+            List<Integer> sources, List<Integer> home, boolean urgent, boolean astray, ReplicationFile.Targets targets) {}
 
     private final Table table;
     private final Placement placement;
@@ -73,6 +81,7 @@ public final class Survey {
     private void survey(int partition, List<Segment> segments, CompactionPolicy policy) {
         int shards = Shards.count(rows(segments), tableRows, placement.nodes());
         List<CompactionPolicy.Run> runs = new ArrayList<>(policy.runs(segments, mergeBytes, peers::isUp));
+        Map<Place, Standing> standings = new HashMap<>();
         Set<Long> merging = new HashSet<>();
         long rowsBefore = 0;
         for (Segment segment : segments) {
@@ -82,26 +91,35 @@ public final class Survey {
                 int shard = Shards.of(rowsBefore, (int) rows(run.segments()), shards);
                 merges.add(new Merge(pick(run.holders(), partition), run.segments(), targets(partition, shard)));
             }
-            ReplicationFile.Targets targets = targets(partition, Shards.of(rowsBefore, segment.rows(), shards));
-            considerMove(segment, targets, merging.contains(segment.id()));
+            Standing standing = standings.computeIfAbsent(
+                    new Place(partition, Shards.of(rowsBefore, segment.rows(), shards), segment.replicas()), this::judge);
+            considerMove(segment, standing, merging.contains(segment.id()));
             rowsBefore += segment.rows();
         }
     }
 
-    private void considerMove(Segment segment, ReplicationFile.Targets targets, boolean aboutToMerge) {
-        List<Integer> replicas = segment.replicas();
-        List<Integer> sources = replicas.stream().filter(peers::isUp).toList();
+    private Standing judge(Place place) {
+        ReplicationFile.Targets targets = targets(place.partition(), place.shard());
+        List<Integer> replicas = place.replicas();
         List<Integer> home = targets.choose(COPIES, List.of(), node -> !peers.isGone(node));
-        boolean urgent = replicas.stream().filter(node -> !peers.isGone(node)).count() < COPIES;
-        boolean astray = !home.containsAll(replicas) && home.stream().allMatch(peers::isUp) && !aboutToMerge;
-        if (!sources.isEmpty() && (urgent || astray)) {
+        return new Standing(
+                replicas.stream().filter(peers::isUp).toList(),
+                home,
+                replicas.stream().filter(node -> !peers.isGone(node)).count() < COPIES,
+                !home.containsAll(replicas) && home.stream().allMatch(peers::isUp),
+                targets);
+    }
+
+    private void considerMove(Segment segment, Standing standing, boolean aboutToMerge) {
+        boolean urgent = standing.urgent();
+        if (!standing.sources().isEmpty() && (urgent || standing.astray() && !aboutToMerge)) {
             // Both survivors share a repair, since a node of a large cluster has only a few partitions.
             moves.add(new Move(
-                    pick(sources, segment.partition() + (urgent ? Long.hashCode(segment.checksum()) : 0)),
+                    pick(standing.sources(), segment.partition() + (urgent ? Long.hashCode(segment.checksum()) : 0)),
                     segment,
-                    home,
+                    standing.home(),
                     urgent,
-                    targets));
+                    standing.targets()));
         }
     }
 
