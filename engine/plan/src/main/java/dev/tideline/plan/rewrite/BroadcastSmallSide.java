@@ -49,7 +49,7 @@ record BroadcastSmallSide(Estimates estimates) {
                 yield pays(join) ? withUnmatched(JoinKind.LEFT, join) : join;
             }
             case NOT_IN ->
-                Expressions.isTrue(join.residual()) && isMany(join) && isRepeatable(join.right()) ? notIn(join) : join;
+                Expressions.isTrue(join.residual()) && isMany(join) && hasOneAnswer(join.right()) ? notIn(join) : join;
         };
     }
 
@@ -63,8 +63,8 @@ record BroadcastSmallSide(Estimates estimates) {
                 && (!readsManyTwice || StoredColumns.scanBeneath(join.right()).isPresent());
         // Without keys the many cannot even be shuffled.
         return (join.keys().isEmpty() || cheap && !isCoLocated(join))
-                && isRepeatable(join.left())
-                && (!readsManyTwice || isRepeatable(join.right()))
+                && hasOneAnswer(join.left())
+                && (!readsManyTwice || hasOneAnswer(join.right()))
                 && !leftColumnsUsed(join).isEmpty()
                 && !Regrouping.splitsGroups(join.residual())
                 && Witness.best(join).isEmpty();
@@ -161,11 +161,15 @@ record BroadcastSmallSide(Estimates estimates) {
         };
     }
 
-    private static boolean isRepeatable(Plan plan) {
+    /**
+     * Whether any two plans for it give the same rows, so that it may be read twice. That is more than that one plan is
+     * repeatable, since each copy is planned apart, and may settle a tie or a limit in its own way.
+     */
+    private static boolean hasOneAnswer(Plan plan) {
         boolean chooses = plan instanceof Plan.Limit
                 || plan instanceof Plan.Sort sort && sort.limit() != Plan.Sort.ALL
                 || plan instanceof Plan.Window window && !window.isRepeatable()
                 || plan instanceof Plan.Recursion recursion && recursion.best().isPresent();
-        return !chooses && plan.inputs().stream().allMatch(BroadcastSmallSide::isRepeatable);
+        return !chooses && plan.inputs().stream().allMatch(BroadcastSmallSide::hasOneAnswer);
     }
 }
