@@ -21,12 +21,16 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.util.LifeCycle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Feeds Raft's committed entries to the node's copy. What comes off the disk at a start is kept apart
  * until a leader's log agrees with it, since after an operator's override it may not.
  */
 final class CatalogMachine extends BaseStateMachine {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogMachine.class);
+
     private final LocalCatalog shared;
     private final SnapshotFiles snapshots;
     private final Runnable onLeaderReady;
@@ -156,6 +160,7 @@ final class CatalogMachine extends BaseStateMachine {
         if (last.getIndex() < 0 || !getLifeCycleState().isRunning()) {
             return RaftLog.INVALID_LOG_INDEX;
         }
+        long startedAt = System.nanoTime();
         List<byte[]> image = target.history().encode();
         try {
             snapshots.save(new SnapshotFiles.Content(last.getTerm(), last.getIndex(), version, configuration, image));
@@ -163,6 +168,10 @@ final class CatalogMachine extends BaseStateMachine {
             onFailure.accept(e);
             throw e;
         }
+        LOG.info(
+                "Saved a snapshot of the catalog: {} KB in {} ms",
+                image.stream().mapToLong(part -> part.length).sum() >> 10,
+                (System.nanoTime() - startedAt) / 1_000_000);
         return last.getIndex();
     }
 

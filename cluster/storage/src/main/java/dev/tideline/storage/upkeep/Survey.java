@@ -40,7 +40,11 @@ public final class Survey {
     private record Place(int partition, int shard, List<Integer> replicas) {}
 
     private record Standing(
-            List<Integer> sources, List<Integer> home, boolean urgent, boolean astray, ReplicationFile.Targets targets) {}
+            List<Integer> sources,
+            List<Integer> home,
+            boolean urgent,
+            boolean astray,
+            ReplicationFile.Targets targets) {}
 
     private final Table table;
     private final Placement placement;
@@ -92,7 +96,8 @@ public final class Survey {
                 merges.add(new Merge(pick(run.holders(), partition), run.segments(), targets(partition, shard)));
             }
             Standing standing = standings.computeIfAbsent(
-                    new Place(partition, Shards.of(rowsBefore, segment.rows(), shards), segment.replicas()), this::judge);
+                    new Place(partition, Shards.of(rowsBefore, segment.rows(), shards), segment.replicas()),
+                    this::judge);
             considerMove(segment, standing, merging.contains(segment.id()));
             rowsBefore += segment.rows();
         }

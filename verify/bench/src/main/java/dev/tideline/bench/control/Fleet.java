@@ -82,10 +82,11 @@ final class Fleet implements AutoCloseable {
         throw new IOException("Process " + process + " failed:\n"
                 + String.join(
                         "\n",
-                        Files.readAllLines(log(process)).reversed().stream()
-                                .limit(30)
-                                .toList()
-                                .reversed()));
+                        logged(process).reversed().stream().limit(30).toList().reversed()));
+    }
+
+    List<String> logged(int process) throws IOException {
+        return Files.readAllLines(log(process));
     }
 
     private Path log(int process) {

@@ -9,14 +9,17 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.protocol.SplitListing;
 import dev.tideline.dataflow.roster.ScanSplits;
 import dev.tideline.operators.expression.Evaluator;
-import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certify.Certifier;
-import dev.tideline.plan.estimate.Pruning;
+import dev.tideline.plan.physical.PhysicalPlan;
+import dev.tideline.plan.placement.LargeSteps;
+import dev.tideline.plan.placement.PhysicalPlanner;
 import dev.tideline.plan.rewrite.Rewriter;
+import dev.tideline.plan.source.ScanInput;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
@@ -26,6 +29,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -39,7 +44,9 @@ final class HugeTable {
             "SELECT COUNT(*) FROM shipment_events WHERE status = 'held' AND weight_kg > 100",
             "SELECT * FROM shipment_events WHERE shipment_id = 123456789012",
             "SELECT COUNT(*) FROM shipment_events WHERE event_time >= DATE '2026-02-01' AND event_time < DATE '2026-02-08'",
-            "SELECT COUNT(*) FROM shipment_events WHERE delay_minutes > 990000");
+            "SELECT COUNT(*) FROM shipment_events WHERE delay_minutes > 990000",
+            "SELECT shipment_id, MAX(event_time) FROM shipment_events GROUP BY 1",
+            "SELECT lag(event_time) OVER (PARTITION BY customer_id ORDER BY event_time) FROM shipment_events");
 
     private static final String NAME = "shipment_events";
     private static final long FIRST_MICROS =
@@ -48,51 +55,67 @@ final class HugeTable {
     private static final long ALL_SHIPMENTS = 375_000_000_000L;
     private static final long ALL_ROWS = 4_000_000_000_000L;
     private static final int BYTES_PER_ROW = 15;
-    private static final int FIRST_ABSENT_NODE = 100;
+
+    /** Nobody's, so that no node gives these uploads up for abandoned. */
+    private static final int UPLOAD_OWNER = 1000;
+
     private static final int NODES = 200;
     private static final int WRITERS = 8;
 
     private final Catalog catalog;
 
     /** How many segments of each partition make up the 60 TB. */
-    private int loads;
+    private final int loads;
 
-    HugeTable(Catalog catalog) {
+    /** The segments are on members that never start. A running node would report its copies missing. */
+    private final int firstAbsentNode;
+
+    HugeTable(Catalog catalog, int segments) {
         this.catalog = catalog;
+        this.loads = Math.ceilDiv(segments, Members.PARTITIONS);
+        this.firstAbsentNode = catalog.local().members().size();
     }
 
     /** Commits a segment to every partition, over and over. Gives the number of segments. */
-    int fill(int segments) {
-        loads = Math.ceilDiv(segments, Members.PARTITIONS);
+    int fill() {
+        for (int node = firstAbsentNode; node < NODES; node++) {
+            catalog.submit(new Command.Join("127.0.0.3", node)).orThrow();
+        }
         var create = (Statement.CreateTable)
                 Statements.parse(Freight.workload(1000, 1).definition(NAME));
         catalog.submit(new Command.CreateTable(NAME, create.columns(), List.of(0), Members.PARTITIONS))
                 .orThrow();
-        while (content().segmentCount() < segments) {
+        while (content().segmentCount() < loads * Members.PARTITIONS) {
             commit(Members.PARTITIONS);
         }
         return content().segmentCount();
     }
 
-    /** Of writes of this many segments each, from several threads. */
-    long commitsPerSecond(int segments) throws InterruptedException {
-        long before = content().arrivals();
+    /** Writes this many segments at a time from several threads. Gives writes a second, and the median and longest in microseconds. */
+    String commitFigures(int segments) throws InterruptedException {
+        Queue<Long> micros = new ConcurrentLinkedQueue<>();
         long startNanos = System.nanoTime();
         List<Thread> writers = new ArrayList<>();
         for (int writer = 0; writer < WRITERS; writer++) {
             writers.add(Thread.ofPlatform()
-                    .start(() -> IntStream.range(0, segments > 100 ? 10 : 200).forEach(_ -> commit(segments))));
+                    .start(() -> IntStream.range(0, segments > 100 ? 10 : 300).forEach(_ -> {
+                        long begunNanos = System.nanoTime();
+                        commit(segments);
+                        micros.add((System.nanoTime() - begunNanos) / 1000);
+                    })));
         }
         for (Thread writer : writers) {
             writer.join();
         }
-        return (content().arrivals() - before) / segments * 1_000_000_000L / (System.nanoTime() - startNanos);
+        List<Long> sorted = micros.stream().sorted().toList();
+        long perSecond = sorted.size() * 1_000_000_000L / (System.nanoTime() - startNanos);
+        return perSecond + " " + sorted.get(sorted.size() / 2) + " " + sorted.getLast();
     }
 
-    /** From text to certificate and numbered units, each time on a new snapshot: median wall and processor time, the
+    /** From text to a physical plan and numbered splits, each time on a new snapshot: median wall and processor time, the
      * segments left, and the first run's processor time. */
     String planningMicros(int query) {
-        long[] micros = new long[101];
+        long[] micros = new long[41];
         long[] processorMicros = new long[micros.length];
         int left = 0;
         for (int run = 0; run < micros.length; run++) {
@@ -105,8 +128,14 @@ final class HugeTable {
             Plan plan = Rewriter.rewrite(
                     new Planner(Evaluator::fold).plan((Statement.Query) Statements.parse(QUERIES.get(query)), context),
                     snapshot);
-            Certifier.certify(plan, snapshot, false);
-            SegmentList pruned = prune(plan, Expression.TRUE, snapshot.tables().get(NAME));
+            PhysicalPlan physical = PhysicalPlanner.plan(
+                    Certifier.certify(plan, snapshot, false),
+                    snapshot,
+                    Sizes.USUAL.capacity(NODES),
+                    false,
+                    LargeSteps.NONE);
+            SegmentList pruned =
+                    ((ScanInput.Segments) physical.scans().values().iterator().next()).segments();
             ScanSplits.byMorsel(pruned.slices(), SplitListing.Cut.AS_ARRIVED, NODES);
             left = pruned.size();
             processorMicros[run] =
@@ -119,24 +148,14 @@ final class HugeTable {
         return micros[micros.length / 2] + " " + processorMicros[micros.length / 2] + " " + left + " " + first;
     }
 
-    private static SegmentList prune(Plan plan, Expression condition, TableSnapshot table) {
-        return plan instanceof Plan.Scan scan
-                ? Pruning.segments(table, scan, condition)
-                : prune(
-                        plan.inputs().getFirst(),
-                        plan instanceof Plan.Filter filter ? filter.condition() : Expression.TRUE,
-                        table);
-    }
-
     private TableSnapshot content() {
         return catalog.local().table(NAME).orElseThrow();
     }
 
     private void commit(int count) {
         RandomGenerator random = ThreadLocalRandom.current();
-        long upload = catalog.submit(new Command.BeginUpload(FIRST_ABSENT_NODE))
-                .orThrow()
-                .id();
+        long upload =
+                catalog.submit(new Command.BeginUpload(UPLOAD_OWNER)).orThrow().id();
         long load = content().arrivals() / Members.PARTITIONS;
         int first = random.nextInt(Members.PARTITIONS);
         List<Segment> segments = IntStream.range(0, count)
@@ -190,7 +209,7 @@ final class HugeTable {
                         rows,
                         random.nextInt(590_000, 610_000),
                         random.nextInt(2000, 3000)));
-        int home = FIRST_ABSENT_NODE + partition % 198;
+        int home = firstAbsentNode + partition % (NODES - firstAbsentNode - 2);
         return new Segment(
                 id,
                 random.nextLong(),

@@ -54,6 +54,7 @@ public final class Members {
     private final List<Integer> numbers;
     private final Map<Integer, Member> members = new ConcurrentSkipListMap<>();
     private final Set<Integer> unplugged = ConcurrentHashMap.newKeySet();
+    private HugeTable hugeTable;
 
     private Members(Path directory, int port, int nodes, int process, int processes) {
         this.directory = directory;
@@ -124,9 +125,12 @@ public final class Members {
                                 .getHeapMemoryUsage()
                                 .getUsed();
             }
-            case "fill" -> "" + new HugeTable(first.catalog()).fill(argument);
-            case "commit" -> "" + new HugeTable(first.catalog()).commitsPerSecond(argument);
-            case "plan" -> new HugeTable(first.catalog()).planningMicros(argument);
+            case "fill" -> {
+                hugeTable = new HugeTable(first.catalog(), argument);
+                yield "" + hugeTable.fill();
+            }
+            case "commit" -> hugeTable.commitFigures(argument);
+            case "plan" -> hugeTable.planningMicros(argument);
             default -> throw new IllegalArgumentException(order);
         };
     }

@@ -46,12 +46,18 @@ public final class SegmentsCommand implements Callable<Integer> {
                         answer[3] / 1000.0);
             }
             System.out.print(plans);
+            printHealth("at first", fleet);
+            printHealth("again", fleet);
             restart(fleet, "a voter", VOTER);
             for (int each : new int[] {1, 8, Members.PARTITIONS}) {
+                long[] answer = fleet.ask(GATEWAY, "commit", each);
                 System.out.printf(
-                        "Eight writers, %d segments a write: %d writes a second.%n",
-                        each, fleet.ask(GATEWAY, "commit", each)[0]);
+                        "Eight writers, %d segments a write: %d writes a second, median %d ms, longest %d ms.%n",
+                        each, answer[0], answer[1] / 1000, answer[2] / 1000);
             }
+            fleet.logged(VOTER).stream()
+                    .filter(line -> line.contains("Saved a snapshot"))
+                    .forEach(System.out::println);
             printHeaps("After those", fleet);
             restart(fleet, "a worker", WORKER);
             restart(fleet, "a voter", VOTER);
@@ -72,6 +78,12 @@ public final class SegmentsCommand implements Callable<Integer> {
             fleet.askAll("start", 0);
         }
         System.out.printf("Killing and restarting %s: ready in %.1f s.%n", who, secondsSince(startNanos));
+    }
+
+    private static void printHealth(String when, Fleet fleet) throws IOException {
+        long startNanos = System.nanoTime();
+        fleet.ask(GATEWAY, "health", 0);
+        System.out.printf("What is left to repair or compact, %s: %.2f s.%n", when, secondsSince(startNanos));
     }
 
     private static void printHeaps(String when, Fleet fleet) throws IOException {
