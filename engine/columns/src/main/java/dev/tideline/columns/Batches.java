@@ -27,7 +27,8 @@ public final class Batches {
         return new Batch(size, columns);
     }
 
-    static List<Vector> column(List<Batch> batches, int column) {
+    /** One column of each batch. */
+public static List<Vector> column(List<Batch> batches, int column) {
         List<Vector> parts = new ArrayList<>(batches.size());
         for (Batch batch : batches) {
             parts.add(batch.column(column));

@@ -1,5 +1,6 @@
 package dev.tideline.columns;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -19,6 +20,30 @@ public record RadixPartitioner(char[] piles, int[] starts) {
     /** Laying strings out row after row may take this many times the room that they take with their codes. */
     private static final int MOST_GROWTH = 3;
 
+    /**
+     * The same order, with each pile cut into as many as the given starts say. Empty piles go.
+     *
+     * @param finerStarts strictly rising, and including all of {@link #starts}
+     */
+    public RadixPartitioner cutAt(int[] finerStarts) {
+        if (Arrays.equals(starts, finerStarts)) {
+            return this;
+        }
+        int[] current = new int[starts.length - 1];
+        Arrays.setAll(current, pile -> Arrays.binarySearch(finerStarts, starts[pile]));
+        int[] room = new int[finerStarts.length - 1];
+        Arrays.setAll(room, pile -> finerStarts[pile + 1] - finerStarts[pile]);
+        char[] finer = new char[piles.length];
+        for (int row = 0; row < finer.length; row++) {
+            int pile = current[piles[row]];
+            finer[row] = (char) pile;
+            if (--room[pile] == 0) {
+                current[piles[row]]++;
+            }
+        }
+        return new RadixPartitioner(finer, finerStarts);
+    }
+
     public Batch deal(List<Batch> batches) {
         List<Vector> columns = new ArrayList<>();
         for (int column = 0; column < batches.getFirst().columns().size(); column++) {
@@ -29,7 +54,7 @@ public record RadixPartitioner(char[] piles, int[] starts) {
         return new Batch(piles.length, columns);
     }
 
-    private Vector column(List<Vector> parts) {
+    public Vector column(List<Vector> parts) {
         boolean[] nulls = nulls(parts);
         return switch (parts.getFirst()) {
             case LongVector _ ->

@@ -1,5 +1,6 @@
 package dev.tideline.columns;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -13,8 +14,13 @@ public final class RowHash {
     private RowHash() {}
 
     public static long[] of(List<Vector> keys, int count) {
-        long[] hashes = new long[count];
-        for (Vector key : keys) {
+        return of(keys, count, new long[count]);
+    }
+
+    /** Likewise, but writes to the given array. */
+    public static long[] of(List<Vector> keys, int count, long[] hashes) {
+    Arrays.fill(hashes, 0, count, 0);
+    for (Vector key : keys) {
             long[] words = words(key, count);
             boolean[] nulls = key.nulls();
             if (nulls == null) {

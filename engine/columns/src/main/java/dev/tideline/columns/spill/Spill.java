@@ -36,7 +36,11 @@ public final class Spill implements AutoCloseable {
 
     /** A block for each batch, with one call to the disk. */
     public List<Block> writeAll(List<Batch> batches) throws IOException {
-        List<byte[]> encoded = batches.stream().map(BATCHES::encode).toList();
+        return writeEncoded(batches.stream().map(BATCHES::encode).toList());
+    }
+
+    /** Likewise for batches that are encoded already. */
+    public List<Block> writeEncoded(List<byte[]> encoded) throws IOException {
         ByteBuffer all = ByteBuffer.allocate(
                 encoded.stream().mapToInt(bytes -> bytes.length).sum());
         encoded.forEach(all::put);

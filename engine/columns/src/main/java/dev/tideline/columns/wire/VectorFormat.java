@@ -44,7 +44,27 @@ final class VectorFormat {
         return read(in, in.readCount());
     }
 
-    private static void write(WireWriter out, Vector vector, int size) {
+    /** What the {@link Codec} of batches writes before the first column. */
+    static byte[] headerOfBatch(int size, int columns) {
+        WireWriter out = new WireWriter();
+        // The batch is not null.
+        out.writeBoolean(true);
+        out.writeUnsigned(size);
+        out.writeUnsigned(columns);
+        return out.toBytes();
+    }
+
+    /** What comes before the numbers of a column of longs that has no NULL. */
+    static byte[] headerOfLongs(long least, long span) {
+        WireWriter out = new WireWriter();
+        out.writeBoolean(false);
+        out.writeByte(Type.Layout.LONG.ordinal());
+        out.writeSigned(least);
+        out.writeByte(WireWriter.width(span));
+        return out.toBytes();
+    }
+
+    static void write(WireWriter out, Vector vector, int size) {
         out.writeBoolean(vector.nulls() != null);
         if (vector.nulls() != null) {
             out.writeBits(vector.nulls(), size);

@@ -74,7 +74,7 @@ public final class WireWriter {
             least = Math.min(least, values[i]);
             greatest = Math.max(greatest, values[i]);
         }
-        int width = Long.BYTES - Long.numberOfLeadingZeros(greatest - least | 1) / Byte.SIZE;
+        int width = width(greatest - least);
         writeSigned(least);
         writeByte(width);
         makeRoom((long) count * width + Long.BYTES);
@@ -82,6 +82,11 @@ public final class WireWriter {
             LittleEndian.putLong(bytes, size + i * width, values[i] - least);
         }
         size += count * width;
+    }
+
+    /** The bytes that {@link #writeLongs} gives each number, if the greatest is this far from the least. */
+    static int width(long span) {
+        return Long.BYTES - Long.numberOfLeadingZeros(span | 1) / Byte.SIZE;
     }
 
     public void writeInts(int[] values, int count) {

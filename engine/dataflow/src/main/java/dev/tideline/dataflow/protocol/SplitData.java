@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.LongVector;
@@ -157,19 +158,29 @@ public sealed interface SplitData {
         /** The position of each row, which its keys' hash decides unless the keys are {@link #MARKED}. */
         public static int[] positions(Batch rows, List<Integer> keys) {
             int[] positions = new int[rows.size()];
-            if (keys.equals(MARKED)) {
-                long[] marks = ((LongVector) rows.columns().getLast()).values();
-                Arrays.setAll(positions, row -> (int) marks[row] * MARK_WIDTH);
-            } else {
-                long[] hashes = RowHash.of(rows.columns(keys), rows.size());
-                for (int row = 0; row < positions.length; row++) {
-                    positions[row] = position(hashes[row]);
-                }
-            }
-            return positions;
-        }
+    positions(rows, keys, positions, 0);
+    return positions;
+    }
 
-        public Selection.Hashes selection() {
+    /** Likewise, but writes them to an array, from the given place on. */
+    public static void positions(Batch rows, List<Integer> keys, int[] positions, int at) {
+        int count = rows.size();
+        if (keys.equals(MARKED)) {
+            long[] marks = ((LongVector) rows.columns().getLast()).values();
+            for (int row = 0; row < count; row++) {
+                positions[at + row] = (int) marks[row] * MARK_WIDTH;
+            }
+            return;
+        }
+        try (Scratchpad scratchpad = Scratchpad.open()) {
+            long[] hashes = RowHash.of(rows.columns(keys), count, scratchpad.longs(count));
+            for (int row = 0; row < count; row++) {
+                positions[at + row] = position(hashes[row]);
+            }
+        }
+    }
+
+public Selection.Hashes selection() {
             return new Selection.Hashes(from, to);
         }
 

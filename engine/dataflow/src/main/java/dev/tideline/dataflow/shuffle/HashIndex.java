@@ -23,34 +23,57 @@ record HashIndex(List<Integer> keys, int shift, int first, int[] starts, int pag
     static Indexed of(List<Batch> batches, List<Integer> keys, int mostBuckets, int leastPageRows) {
         int[] positions =
                 new int[Math.toIntExact(batches.stream().mapToLong(Batch::size).sum())];
-        int least = Integer.MAX_VALUE;
-        int greatest = 0;
         int rows = 0;
         for (Batch batch : batches) {
-            for (int position : Buckets.positions(batch, keys)) {
-                positions[rows++] = position;
-                least = Math.min(least, position);
-                greatest = Math.max(greatest, position);
-            }
+            Buckets.positions(batch, keys, positions, rows);
+            rows += batch.size();
         }
-        int shift = shiftFor(least, greatest, mostBuckets);
+        int least = least(positions);
+        int greatest = greatest(positions);
+
+int shift = shiftFor(least, greatest, mostBuckets);
         int first = least >> shift;
         int[] starts = new int[(greatest >> shift) - first + 2];
-        char[] buckets = new char[rows];
-        for (int row = 0; row < rows; row++) {
-            int bucket = (positions[row] >> shift) - first;
-            buckets[row] = (char) bucket;
-            starts[bucket + 1]++;
-        }
-        for (int bucket = 1; bucket < starts.length; bucket++) {
+        char[] buckets = countBuckets(positions, shift, first, starts);
+
+for (int bucket = 1; bucket < starts.length; bucket++) {
             starts[bucket] += starts[bucket - 1];
         }
         int pageShift = leastPageRows == 0
                 ? shift
                 : Math.max(shift, shiftFor(least, greatest, Math.max(1, rows / leastPageRows)));
         return new Indexed(
-                new RadixPartitioner(buckets, starts).deal(batches),
+                batches, new RadixPartitioner(buckets, starts),
                 new HashIndex(keys, shift, first, starts, pageShift));
+    }
+
+    // Each long loop has a method of its own, which the compiler takes up at once and finishes quickly.
+
+    private static int least(int[] positions) {
+        int least = Integer.MAX_VALUE;
+        for (int position : positions) {
+            least = Math.min(least, position);
+        }
+        return least;
+    }
+
+    private static int greatest(int[] positions) {
+        int greatest = 0;
+        for (int position : positions) {
+            greatest = Math.max(greatest, position);
+        }
+        return greatest;
+    }
+
+    /** Gives each row's bucket, and counts it in the place after the bucket's own. */
+    private static char[] countBuckets(int[] positions, int shift, int first, int[] counts) {
+        char[] buckets = new char[positions.length];
+        for (int row = 0; row < buckets.length; row++) {
+            int bucket = (positions[row] >> shift) - first;
+            buckets[row] = (char) bucket;
+            counts[bucket + 1]++;
+        }
+        return buckets;
     }
 
     /** The narrowest buckets of which so many reach from the least position to the greatest. */

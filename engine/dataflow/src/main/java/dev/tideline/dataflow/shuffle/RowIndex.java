@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.shuffle;
 
+import dev.tideline.columns.RadixPartitioner;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.dataflow.protocol.Selection;
@@ -8,8 +9,12 @@ import java.util.function.UnaryOperator;
 
 /** Finds selected rows among those of one run. It deals in row numbers, and knows nothing of where rows are stored. */
 interface RowIndex {
-    /** Rows in the order that their index needs. */
-    record Indexed(Batch rows, RowIndex index) {}
+    /** @param order puts the rows in the order that their index needs, or is null if they have it already */
+    record Indexed(List<Batch> batches, RadixPartitioner order, RowIndex index) {
+        Batch inOrder() {
+            return order == null ? Batches.concatenate(batches) : order.deal(batches);
+        }
+    }
 
     /** @param filter picks the selected rows, or is null if all are */
     record Span(int from, int to, UnaryOperator<Batch> filter) {}
@@ -25,8 +30,7 @@ interface RowIndex {
     /** For rows that are read whole, in the order in which they were made. */
     record InOrder(int rows) implements RowIndex {
         static Indexed of(List<Batch> batches) {
-            Batch rows = Batches.concatenate(batches);
-            return new Indexed(rows, new InOrder(rows.size()));
+            return new Indexed(batches, null, new InOrder(Math.toIntExact(batches.stream().mapToLong(Batch::size).sum())));
         }
 
         @Override

@@ -1,5 +1,8 @@
 package dev.tideline.dataflow.shuffle;
 
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.TextVector;
+import dev.tideline.columns.wire.PageDealer;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.spill.Spill;
@@ -12,35 +15,93 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Rows that were indexed together, in memory or in pages on disk. They never change, though they may move. Thread-safe. */
+/** Rows that were indexed together, in memory or on disk. Many rows are kept as encoded pages, which are a third of the size and ready to send. They never change, though they may move. Thread-safe. */
 public final class Run {
     static final int END = -1;
 
     private static final int BYTES_PER_WRITE = 1 << 20;
     private static final int BOOKKEEPING_BYTES_PER_PAGE = 40;
 
+    /** Smaller pages would reach the readers as batches too small to be quick. */
+    private static final int LEAST_ENCODED_PAGE_ROWS = 512;
+
+    /** Every page has its own copy of each string that it uses, so long strings are better left shared. */
+    private static final int MOST_ENCODED_TEXT_BYTES_PER_ROW = 64;
+
     private sealed interface Place {}
 
     private record InMemory(Batch rows) implements Place {}
 
-    /** Page {@code n} begins at row {@code starts[n]}. */
-    private record OnDisk(Spill file, int[] starts, List<Spill.Block> pages) implements Place {}
+    private sealed interface Paged extends Place {
+        /** Page {@code n} begins at row {@code starts[n]}. */
+        int[] starts();
 
-    private final RowIndex index;
+        List<byte[]> read(int fromPage, int toPage) throws IOException;
+    }
+
+    private record Encoded(int[] starts, List<byte[]> pages) implements Paged {
+        @Override
+        public List<byte[]> read(int fromPage, int toPage) {
+            return pages.subList(fromPage, toPage);
+        }
+    }
+
+    private record OnDisk(Spill file, int[] starts, List<Spill.Block> pages) implements Paged {
+        @Override
+        public List<byte[]> read(int fromPage, int toPage) throws IOException {
+            return file.readAll(pages.subList(fromPage, toPage));
+        }
+    }
+
+private final RowIndex index;
     private final int rows;
     private final long bytes;
+private final long retainedBytes;
     private final int mostPageRows;
     private volatile Place place;
 
     Run(RowIndex.Indexed indexed, long mostPageBytes) {
         this.index = indexed.index();
-        this.rows = indexed.rows().size();
-        this.bytes = Batches.bytes(indexed.rows());
-        this.mostPageRows = Math.clamp(mostPageBytes * rows / bytes, 1, Batch.USUAL_ROWS);
-        this.place = new InMemory(indexed.rows());
+        this.rows = Math.toIntExact(indexed.batches().stream().mapToLong(Batch::size).sum());
+        long looseBytes = Math.max(1, indexed.batches().stream().mapToLong(Batches::rowBytes).sum());
+        int[] starts = isWorthEncoding(indexed) ? pageStarts(pageRows(mostPageBytes, looseBytes)) : null;
+        if (starts != null && starts.length <= HashIndex.MOST_BUCKETS) {
+            List<byte[]> pages = PageDealer.deal(indexed.batches(), indexed.order().cutAt(starts));
+            this.bytes = looseBytes;
+            this.retainedBytes = pages.stream().mapToLong(page -> page.length + BOOKKEEPING_BYTES_PER_PAGE).sum();
+            this.place = new Encoded(starts, pages);
+        } else {
+            Batch all = indexed.inOrder();
+            this.bytes = Batches.bytes(all);
+            this.retainedBytes = bytes;
+            this.place = new InMemory(all);
+        }
+        this.mostPageRows = pageRows(mostPageBytes, bytes);
     }
 
-    RowIndex index() {
+    private int pageRows(long mostPageBytes, long allBytes) {
+        return Math.clamp(mostPageBytes * rows / allBytes, 1, Batch.USUAL_ROWS);
+    }
+
+    private boolean isWorthEncoding(RowIndex.Indexed indexed) {
+        return index instanceof HashIndex hashes
+                && hashes.pageShift() == hashes.shift()
+                && rows >= (long) LEAST_ENCODED_PAGE_ROWS * (hashes.starts().length - 1)
+                && indexed.batches().stream().flatMap(batch -> batch.columns().stream()).mapToLong(Run::textBytes).sum()
+                        <= (long) MOST_ENCODED_TEXT_BYTES_PER_ROW * rows;
+    }
+
+    private static long textBytes(Vector column) {
+        long bytes = 0;
+        if (column instanceof TextVector text) {
+            for (int row = 0; row < text.size(); row++) {
+                bytes += text.dictionary().length(text.codes()[row]);
+            }
+        }
+        return bytes;
+    }
+
+RowIndex index() {
         return index;
     }
 
@@ -48,8 +109,12 @@ public final class Run {
         return rows;
     }
 
-    long bytes() {
-        return bytes;
+    /** What its rows take once they are decoded. */
+    long bytes() { return bytes; }
+
+    /** What it takes until it moves to disk. */
+    long retainedBytes() {
+    return retainedBytes;
     }
 
     boolean isOnDisk() {
@@ -65,19 +130,26 @@ public final class Run {
 
     /** Returns the memory that its list of pages takes. */
     long moveTo(Spill file) throws IOException {
-        Batch all = ((InMemory) place).rows();
-        int[] starts = pageStarts();
+        int[] starts = place instanceof Encoded encoded ? encoded.starts() : pageStarts(mostPageRows);
         List<Spill.Block> pages = new ArrayList<>(starts.length - 1);
-        List<Batch> unwritten = new ArrayList<>();
-        for (int page = 0; page < starts.length - 1; page++) {
-            unwritten.add(Batches.slice(all, starts[page], starts[page + 1] - starts[page]));
-            if (starts[page + 1] == rows || bytesOf(starts[page + 1] - starts[pages.size()]) >= BYTES_PER_WRITE) {
-                pages.addAll(file.writeAll(unwritten));
-                unwritten.clear();
+        for (int end = 1; end < starts.length; end++) {
+            if (starts[end] == rows || bytesOf(starts[end] - starts[pages.size()]) >= BYTES_PER_WRITE) {
+                pages.addAll(write(file, starts, pages.size(), end));
             }
         }
-        place = new OnDisk(file, starts, pages);
+
+place = new OnDisk(file, starts, pages);
         return (long) BOOKKEEPING_BYTES_PER_PAGE * pages.size();
+    }
+
+    private List<Spill.Block> write(Spill file, int[] starts, int fromPage, int toPage) throws IOException {
+        if (place instanceof Encoded encoded) {
+            return file.writeEncoded(encoded.read(fromPage, toPage));
+        }
+        Batch all = ((InMemory) place).rows();
+        return file.writeAll(IntStream.range(fromPage, toPage)
+                .mapToObj(page -> Batches.slice(all, starts[page], starts[page + 1] - starts[page]))
+                .toList());
     }
 
     /**
@@ -98,7 +170,7 @@ public final class Run {
             int enough = (int) Math.min(span.to(), from + rowsLeft);
             int to = switch (place) {
                 case InMemory memory -> read(memory, span, from, enough, out);
-                case OnDisk disk -> read(disk, span, from, enough, out);
+                case Paged paged -> read(paged, span, from, enough, out);
             };
             if (to < span.to()) {
                 return to;
@@ -116,10 +188,10 @@ public final class Run {
     }
 
     /** Goes on to the end of a page, so that none is read twice. */
-    private int read(OnDisk disk, RowIndex.Span span, int from, int enough, Consumer<Page> out) throws IOException {
-        int[] starts = disk.starts();
+    private int read(Paged paged, RowIndex.Span span, int from, int enough, Consumer<Page> out) throws IOException {
+        int[] starts = paged.starts();
         int page = pageOf(starts, from);
-        for (byte[] encoded : disk.file().readAll(disk.pages().subList(page, pageOf(starts, enough - 1) + 1))) {
+        for (byte[] encoded : paged.read(page, pageOf(starts, enough - 1) + 1)) {
             int start = Math.max(from, starts[page]);
             int count = Math.min(span.to(), starts[page + 1]) - start;
             if (span.filter() == null && count == starts[page + 1] - starts[page]) {
@@ -139,7 +211,7 @@ public final class Run {
         }
     }
 
-    private int[] pageStarts() {
+    private int[] pageStarts(int mostPageRows) {
         int[] boundaries = index.boundaries();
         IntStream.Builder starts = IntStream.builder();
         for (int next = 1; next < boundaries.length; next++) {

@@ -43,7 +43,7 @@ final class RunStore {
         Run run = new Run(rows, mostPageBytes);
         budget.reserve(run.index().retainedBytes());
         if (!tryToKeep(run) && !tryToWrite(run)) {
-            budget.reserve(run.bytes());
+            budget.reserve(run.retainedBytes());
         }
         return run;
     }
@@ -51,12 +51,12 @@ final class RunStore {
     /** Nobody will read this run. Its part of the file stays until the end. */
     synchronized void drop(Run run) {
         if (inMemory.remove(run)) {
-            memory.resize(memory.bytes() - run.bytes());
+            memory.resize(memory.bytes() - run.retainedBytes());
         }
     }
 
     private synchronized boolean tryToKeep(Run run) {
-        long bytes = memory.bytes() + run.bytes();
+        long bytes = memory.bytes() + run.retainedBytes();
         return bytes <= mostMemoryBytes && !budget.isTight() && memory.tryResize(bytes) && inMemory.add(run);
     }
 
@@ -78,7 +78,7 @@ final class RunStore {
                 Run run = runs.next();
                 if (run.isOnDisk() || tryToWrite(run)) {
                     runs.remove();
-                    bytes -= run.bytes();
+                    bytes -= run.retainedBytes();
                 }
             }
             if (bytes < memory.bytes()) {

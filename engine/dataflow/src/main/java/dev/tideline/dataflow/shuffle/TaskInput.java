@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.shuffle;
 
+import dev.tideline.columns.Cancellation;
+import java.util.ArrayDeque;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
@@ -36,6 +38,14 @@ public final class TaskInput implements AutoCloseable {
 
     /** Each bucket is a page in each run, and a smaller page would be mostly its header. */
     private static final long LEAST_PAGE_BYTES = 2 << 10;
+
+    /** Tables for this much of an input stay in the processor's cache. */
+    private static final long CACHED_BYTES = 1 << 20;
+
+    /** Cutting an input costs about as much as the cache misses of tables this many times too large. */
+    private static final int LEAST_CACHED_SLICES = 4;
+
+    private static final int MOST_CACHED_SLICES = 64;
 
     private final Host host;
     private final MemoryBudget parent;
@@ -76,9 +86,10 @@ public final class TaskInput implements AutoCloseable {
      * all has arrived, on a thread that may wait for the disk.
      */
     public List<Map<Integer, Iterable<Batch>>> slices() {
-        if (!(selection instanceof Selection.Hashes range) || runs.isEmpty() && bufferedBytes <= 2 * sliceBytes) {
-            return List.of(select(selection));
-        }
+        if (!(selection instanceof Selection.Hashes range)) { return List.of(select(selection)); }
+    if (runs.isEmpty() && bufferedBytes <= 2 * sliceBytes) {
+        return cachedSlices(range);
+    }
         // What has fitted in memory so far may stay there.
         store = store != null ? store : new RunStore(host, budget, Long.MAX_VALUE);
         takeBuffer().run();
@@ -179,6 +190,44 @@ public final class TaskInput implements AutoCloseable {
         });
     }
 
+    /** For an input that fits in memory. Of two inputs, only the smaller need be in a table. */
+    private List<Map<Integer, Iterable<Batch>>> cachedSlices(Selection.Hashes range) {
+        long tableBytes = keys.keySet().stream().mapToLong(input -> rowBytes(buffered(input))).min().orElse(0);
+        int wanted = (int) Math.min(tableBytes / CACHED_BYTES, MOST_CACHED_SLICES);
+        if (wanted < LEAST_CACHED_SLICES || budget.isTight()) {
+            return List.of(select(selection));
+        }
+        store = new RunStore(host, budget, Long.MAX_VALUE);
+        int most = Integer.highestOneBit(wanted) * 2;
+        for (int input : keys.keySet()) {
+            storeInParts(input, most);
+        }
+        bufferedBytes = 0; int width = 1 << HashIndex.shiftFor(range.from(), range.to() - 1, most);
+        List<Map<Integer, Iterable<Batch>>> slices = new ArrayList<>();
+        for (int from = range.from(), to; from < range.to(); from = to) {
+            to = Math.min(range.to(), (from / width + 1) * width);
+            slices.add(select(new Selection.Hashes(from, to)));
+        }
+        return slices;
+    }
+
+    /** A run for each part that fills a page of every slice, so that few rows are ever decoded at once. */
+    private void storeInParts(int input, int slices) {
+        ArrayDeque<Page> pages = new ArrayDeque<>(buffered(input));
+        sources.stream().filter(source -> source.input == input).forEach(source -> source.pages.clear());
+        while (!pages.isEmpty()) {
+            List<Batch> part = new ArrayList<>();
+            long bytes = 0;
+            for (long rows = 0; !pages.isEmpty() && rows < slices * Batch.USUAL_ROWS / 2; rows += part.getLast().size()) {
+                bytes += pages.peek().retainedBytes();
+                part.add(pages.poll().rows());
+            }
+            Cancellation.check();
+            buffer.resize(buffer.bytes() - bytes);
+            runs.computeIfAbsent(input, _ -> new ArrayList<>()).add(store.add(HashIndex.of(part, keys.get(input), slices, 0)));
+        }
+    }
+
     private RowIndex.Indexed indexed(int input, List<Page> pages) {
         List<Batch> batches = pages.stream().map(Page::rows).toList();
         pages.clear();
@@ -197,16 +246,17 @@ public final class TaskInput implements AutoCloseable {
     private Map<Integer, Iterable<Batch>> select(Selection part) {
         Map<Integer, Iterable<Batch>> inputs = new TreeMap<>();
         for (int input : keys.keySet()) {
-            List<Page> buffered = sources.stream()
-                    .filter(source -> source.input == input)
-                    .flatMap(source -> source.pages.stream())
-                    .toList();
+            
             inputs.put(
                     input,
                     new RunReader(runs.getOrDefault(input, List.of()), part)
-                            .followedBy(buffered, Math.min(budget.workingBytes(), Fetcher.MOST_MESSAGE_BYTES)));
+                            .followedBy(buffered(input), Math.min(budget.workingBytes(), Fetcher.MOST_MESSAGE_BYTES)));
         }
         return inputs;
+    }
+
+    private List<Page> buffered(int input) {
+    return sources.stream().filter(source -> source.input == input).flatMap(source -> source.pages.stream()).toList();
     }
 
     private static long rowBytes(List<Page> pages) {

@@ -1,5 +1,7 @@
 package dev.tideline.operators.group;
 
+import java.util.function.Consumer;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.algebra.Aggregate;
 import dev.tideline.algebra.Aggregates;
 import dev.tideline.algebra.state.Accumulator;
@@ -23,6 +25,8 @@ final class Groups {
     private final Accumulator[] accumulators;
     private final int[] stateWidths;
     private int[] latest = Room.NO_INTS;
+private int[] known = Room.NO_INTS;
+private int[] unknown = Room.NO_INTS;
 
     private Groups(Plan.Grouped plan, List<Type> keyTypes, List<Aggregate> aggregates, boolean onlyKeys) {
         this.plan = plan;
@@ -65,11 +69,39 @@ final class Groups {
     /** Returns each row's group, in an array that lasts until the next call. A DISTINCT's array means nothing. */
     int[] addRows(Batch rows) {
         int[] groups = number(rows.columns(plan.keys()), rows.size());
-        for (int call = 0; call < accumulators.length; call++) {
-            accumulators[call].add(
-                    groups, rows.size(), rows.columns(plan.calls().get(call).arguments()));
+    accumulate(groups, rows);
+    return groups;
+    }
+
+    /** Makes no new group. The other rows are handed on, in arrays that last only for that call. */
+    void addRowsOfKnownKeys(Batch rows, GroupHashTable.Finder finder, Consumer<Batch> others) {
+        int count = rows.size();
+        int[] groups = latest = Room.ensure(latest, count);
+        int[] known = this.known = Room.ensure(this.known, count);
+        int[] unknown = this.unknown = Room.ensure(this.unknown, count);
+        finder.find(rows.columns(plan.keys()), count, groups);
+        int found = 0;
+        for (int row = 0; row < count; row++) {
+            int group = groups[row];
+            unknown[row - found] = row;
+            known[found] = row;
+            groups[found] = group;
+            found += ~group >>> 31;
         }
-        return groups;
+        try (Scratchpad scratchpad = Scratchpad.open()) {
+            if (found > 0 && accumulators.length > 0) {
+                accumulate(groups, scratchpad.gather(rows, known, found));
+            }
+            if (found < count) {
+                others.accept(found == 0 ? rows : scratchpad.gather(rows, unknown, count - found));
+            }
+        }
+    }
+
+    private void accumulate(int[] groups, Batch rows) {
+        for (int call = 0; call < accumulators.length; call++) {
+            accumulators[call].add(groups, rows.size(), rows.columns(plan.calls().get(call).arguments()));
+        }
     }
 
     int[] addPartials(Batch partials) {

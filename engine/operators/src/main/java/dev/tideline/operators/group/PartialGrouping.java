@@ -1,5 +1,6 @@
 package dev.tideline.operators.group;
 
+import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
@@ -13,63 +14,69 @@ import java.util.function.Supplier;
 
 /** Lifts and merges, but never finalizes: the half of a grouping that runs beside the data. */
 public final class PartialGrouping {
-    /** After this many rows, the repeats among them tell how many keys there are. */
-    private static final int SAMPLE_ROWS = 1 << 15;
+    
 
-    private final Supplier<Groups> factory;
+private final Supplier<Groups> factory;
     private final Reservation memory;
     private Groups groups;
 
-    /** States of single rows, which were not worth looking up. */
+    /** States that were not worth looking up. */
     private final List<Batch> unmerged = new ArrayList<>();
 
     private long unmergedBytes;
     private int unmergedRows;
-    private long rowsToPass;
-    private long sampledRows;
-    private boolean sampling;
+    /** Null unless merging may be given up. */
+    private MergeRate rate;
 
-    public PartialGrouping(Plan.Grouped plan, MemoryBudget budget) {
+    /** Not null once no more groups are made. Rows of those that there are still merge, so a hot key stays one state. */
+    private GroupHashTable.Finder frozen;
+
+public PartialGrouping(Plan.Grouped plan, MemoryBudget budget) {
         factory = Groups.factory(plan);
         memory = new Reservation(budget);
         groups = factory.get();
     }
 
-    /** For states that reducers will merge anyway. If text keys hardly repeat, it gives a key several states rather than hash it twice. */
+    /** For states that reducers will merge anyway. If keys hardly repeat, it gives a key several states rather than hash it twice. */
     public static PartialGrouping beforeShuffle(Plan.Grouped plan, MemoryBudget budget) {
         PartialGrouping grouping = new PartialGrouping(plan, budget);
-        grouping.sampling =
-                plan.keyColumns().stream().anyMatch(key -> key.type().layout() == Type.Layout.TEXT);
-        return grouping;
+        grouping.rate = new MergeRate();
+
+return grouping;
     }
 
     /** Keeps none of the batch's arrays, which a scan goes on to reuse. */
     public void addRows(Batch rows) {
-        if (unmergedRows < rowsToPass) {
-            unmerged.add(factory.get().lifted(rows));
-            unmergedRows += rows.size();
-            unmergedBytes += Batches.bytes(unmerged.getLast());
+        if (frozen != null) {
+            groups.addRowsOfKnownKeys(rows, frozen, others -> keepUnmerged(factory.get().lifted(others)));
         } else {
             groups.addRows(rows);
-            sample(rows.size());
+            freezeIfPoor(rows.size());
         }
-        memory.resizeTable(groups.retainedBytes() + unmergedBytes);
+        memory.resize(Reservation.withRoomToDouble(groups.retainedBytes()) + unmergedBytes);
     }
 
-    /** Among n rows drawn from k keys, about n² / 2k are repeats. Merging saves little until the rows are about as many as the keys. */
-    private void sample(int rows) {
-        sampledRows += rows;
-        if (sampling && sampledRows >= SAMPLE_ROWS) {
-            sampling = false;
-            long keys = sampledRows * sampledRows / (2 * (sampledRows - groups.size()) + 1);
-            rowsToPass = keys > 4 * sampledRows ? keys : 0;
+    private void freezeIfPoor(int moreRows) {
+        if (rate != null && rate.isPoor(moreRows, groups.size()) && !groups.table().isBitmap()) {
+            frozen = groups.table().finder();
         }
     }
 
-    /** Merges what another partial grouping of the same plan drained. */
+    private void keepUnmerged(Batch partials) {
+        unmerged.add(partials);
+        unmergedRows += partials.size();
+        unmergedBytes += Batches.bytes(partials);
+    }
+
+/** Merges what another partial grouping of the same plan drained. */
     public void addPartials(Batch partials) {
+        if (frozen != null) {
+        keepUnmerged(partials);
+    } else {
         groups.addPartials(partials);
-        memory.resizeTable(groups.retainedBytes() + unmergedBytes);
+        freezeIfPoor(partials.size());
+    }
+memory.resize(Reservation.withRoomToDouble(groups.retainedBytes()) + unmergedBytes);
     }
 
     /** The number of states. */
@@ -88,7 +95,9 @@ public final class PartialGrouping {
             partials.add(groups.partials(Room.sequence(from, count), count));
         }
         groups = factory.get();
-        memory.resize(0);
+frozen = null;
+rate = rate == null ? null : new MergeRate();
+memory.resize(0);
         return partials;
     }
 }

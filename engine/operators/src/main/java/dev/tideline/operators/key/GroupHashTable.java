@@ -23,7 +23,7 @@ public sealed interface GroupHashTable permits NoKeys, TextKeys, WordKeys {
         return of(types, 1 << 20, true);
     }
 
-    /** A table that only collects keys, and so may need just a bit for each. It has no finder, and tells no row its group. */
+    /** A table that only collects keys, and so may need just a bit for each. It tells no row its group, and has no finder while it {@link #isBitmap}. */
     static GroupHashTable forCollecting(List<Type> types) {
         return of(types, 0, false);
     }
@@ -39,6 +39,10 @@ public sealed interface GroupHashTable permits NoKeys, TextKeys, WordKeys {
     }
 
     int size();
+
+    default boolean isBitmap() {
+        return false;
+    }
 
     /** Writes each row's group to {@code groups}, making a group for each key not seen before. */
     void insert(List<Vector> keys, int count, int[] groups);

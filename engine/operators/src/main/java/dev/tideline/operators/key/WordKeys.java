@@ -46,8 +46,12 @@ final class WordKeys implements GroupHashTable {
 
     @Override
     public int size() {
-        return table.size();
-    }
+        return table.size(); }
+
+@Override
+public boolean isBitmap() {
+return table.isBitmap();
+}
 
     @Override
     public void insert(List<Vector> keys, int count, int[] groups) {

@@ -64,7 +64,11 @@ final class WordTable {
         return size;
     }
 
-    boolean hashes() {
+    boolean isBitmap() {
+return bitmap != null;
+}
+
+boolean hashes() {
         return index != null;
     }
 
