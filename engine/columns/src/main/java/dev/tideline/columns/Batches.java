@@ -28,7 +28,7 @@ public final class Batches {
     }
 
     /** One column of each batch. */
-public static List<Vector> column(List<Batch> batches, int column) {
+    public static List<Vector> column(List<Batch> batches, int column) {
         List<Vector> parts = new ArrayList<>(batches.size());
         for (Batch batch : batches) {
             parts.add(batch.column(column));

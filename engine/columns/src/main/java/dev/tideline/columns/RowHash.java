@@ -19,8 +19,8 @@ public final class RowHash {
 
     /** Likewise, but writes to the given array. */
     public static long[] of(List<Vector> keys, int count, long[] hashes) {
-    Arrays.fill(hashes, 0, count, 0);
-    for (Vector key : keys) {
+        Arrays.fill(hashes, 0, count, 0);
+        for (Vector key : keys) {
             long[] words = words(key, count);
             boolean[] nulls = key.nulls();
             if (nulls == null) {

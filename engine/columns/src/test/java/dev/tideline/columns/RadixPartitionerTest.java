@@ -3,6 +3,7 @@ package dev.tideline.columns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.wire.Codec;
+import dev.tideline.columns.wire.PageDealer;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,6 +54,51 @@ class RadixPartitionerTest {
                         .sorted(Comparator.comparingInt(row -> piles[row]))
                         .map(rows::get)
                         .toList());
+    }
+
+    /** Besides every layout with NULLs, there are whole numbers of every width without, and a constant. */
+    @Property(tries = 60)
+    void dealingIntoPagesGivesTheSameRowsInTheSameOrder(@ForAll long seed) {
+        Random random = new Random(seed);
+        long least = random.nextLong();
+        int bits = 1 + random.nextInt(Long.SIZE);
+        List<Batch> batches = new ArrayList<>();
+        for (int left = random.nextInt(4); left >= 0; left--) {
+            int size = 1 + random.nextInt(1000);
+            List<Vector> columns = new ArrayList<>(Batch.ofRows(
+                            TYPES,
+                            Stream.generate(() -> row(random, 20)).limit(size).toList())
+                    .columns());
+            columns.addFirst(Batches.constant(Type.BIGINT, least, size));
+            for (int bytes = 0; bytes < Long.BYTES; bytes++) {
+                int dropped = bytes * Byte.SIZE;
+                columns.add(new LongVector(
+                        random.longs(size).map(value -> value >> dropped).toArray(), null, size));
+            }
+            columns.add(new LongVector(
+                    random.longs(size).map(value -> least + (value >>> -bits)).toArray(), null, size));
+            batches.add(new Batch(size, columns));
+        }
+        char[] piles = new char[batches.stream().mapToInt(Batch::size).sum()];
+        int[] starts = new int[2 + random.nextInt(300)];
+        IntStream.range(0, piles.length).forEach(row -> piles[row] = (char) random.nextInt(starts.length - 1));
+        IntStream.range(0, piles.length).forEach(row -> starts[piles[row] + 1]++);
+        Arrays.parallelPrefix(starts, Integer::sum);
+        int[] pageStarts = IntStream.concat(IntStream.of(starts), random.ints(random.nextInt(50), 0, piles.length))
+                .distinct()
+                .sorted()
+                .toArray();
+        RadixPartitioner order = new RadixPartitioner(piles, starts);
+
+        List<Batch> pages = PageDealer.deal(batches, order.cutAt(pageStarts)).stream()
+                .map(CODEC::decode)
+                .toList();
+
+        assertThat(pages.stream().map(Batch::size))
+                .isEqualTo(IntStream.range(1, pageStarts.length)
+                        .mapToObj(end -> pageStarts[end] - pageStarts[end - 1])
+                        .toList());
+        assertThat(rows(Batches.concatenate(pages))).isEqualTo(rows(order.deal(batches)));
     }
 
     private static List<Object> row(Random random, int longest) {

@@ -121,7 +121,7 @@ final class Words {
                 && count <= shortcut.mostRows()
                 && groupCount <= shortcut.mostRows() / BRIEF_ROWS_PER_GROUP
                 && // If every row of the first batch has a group of its own, few groups will get many.
-(brief != null || count >= LEAST_BRIEF_ROWS && (count != groupCount || count < Batch.USUAL_ROWS / 4));
+                (brief != null || count >= LEAST_BRIEF_ROWS && (count != groupCount || count < Batch.USUAL_ROWS / 4));
     }
 
     private Words newBrief() {

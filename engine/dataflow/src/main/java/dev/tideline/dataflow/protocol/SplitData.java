@@ -1,13 +1,12 @@
 package dev.tideline.dataflow.protocol;
 
-import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.plan.source.SourceSplit;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -158,29 +157,29 @@ public sealed interface SplitData {
         /** The position of each row, which its keys' hash decides unless the keys are {@link #MARKED}. */
         public static int[] positions(Batch rows, List<Integer> keys) {
             int[] positions = new int[rows.size()];
-    positions(rows, keys, positions, 0);
-    return positions;
-    }
-
-    /** Likewise, but writes them to an array, from the given place on. */
-    public static void positions(Batch rows, List<Integer> keys, int[] positions, int at) {
-        int count = rows.size();
-        if (keys.equals(MARKED)) {
-            long[] marks = ((LongVector) rows.columns().getLast()).values();
-            for (int row = 0; row < count; row++) {
-                positions[at + row] = (int) marks[row] * MARK_WIDTH;
-            }
-            return;
+            positions(rows, keys, positions, 0);
+            return positions;
         }
-        try (Scratchpad scratchpad = Scratchpad.open()) {
-            long[] hashes = RowHash.of(rows.columns(keys), count, scratchpad.longs(count));
-            for (int row = 0; row < count; row++) {
-                positions[at + row] = position(hashes[row]);
+
+        /** Likewise, but writes them to an array, from the given place on. */
+        public static void positions(Batch rows, List<Integer> keys, int[] positions, int at) {
+            int count = rows.size();
+            if (keys.equals(MARKED)) {
+                long[] marks = ((LongVector) rows.columns().getLast()).values();
+                for (int row = 0; row < count; row++) {
+                    positions[at + row] = (int) marks[row] * MARK_WIDTH;
+                }
+                return;
+            }
+            try (Scratchpad scratchpad = Scratchpad.open()) {
+                long[] hashes = RowHash.of(rows.columns(keys), count, scratchpad.longs(count));
+                for (int row = 0; row < count; row++) {
+                    positions[at + row] = position(hashes[row]);
+                }
             }
         }
-    }
 
-public Selection.Hashes selection() {
+        public Selection.Hashes selection() {
             return new Selection.Hashes(from, to);
         }
 

@@ -31,20 +31,19 @@ record HashIndex(List<Integer> keys, int shift, int first, int[] starts, int pag
         int least = least(positions);
         int greatest = greatest(positions);
 
-int shift = shiftFor(least, greatest, mostBuckets);
+        int shift = shiftFor(least, greatest, mostBuckets);
         int first = least >> shift;
         int[] starts = new int[(greatest >> shift) - first + 2];
         char[] buckets = countBuckets(positions, shift, first, starts);
 
-for (int bucket = 1; bucket < starts.length; bucket++) {
+        for (int bucket = 1; bucket < starts.length; bucket++) {
             starts[bucket] += starts[bucket - 1];
         }
         int pageShift = leastPageRows == 0
                 ? shift
                 : Math.max(shift, shiftFor(least, greatest, Math.max(1, rows / leastPageRows)));
         return new Indexed(
-                batches, new RadixPartitioner(buckets, starts),
-                new HashIndex(keys, shift, first, starts, pageShift));
+                batches, new RadixPartitioner(buckets, starts), new HashIndex(keys, shift, first, starts, pageShift));
     }
 
     // Each long loop has a method of its own, which the compiler takes up at once and finishes quickly.

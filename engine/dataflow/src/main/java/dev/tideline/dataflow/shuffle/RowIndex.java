@@ -1,8 +1,8 @@
 package dev.tideline.dataflow.shuffle;
 
-import dev.tideline.columns.RadixPartitioner;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.RadixPartitioner;
 import dev.tideline.dataflow.protocol.Selection;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -30,7 +30,11 @@ interface RowIndex {
     /** For rows that are read whole, in the order in which they were made. */
     record InOrder(int rows) implements RowIndex {
         static Indexed of(List<Batch> batches) {
-            return new Indexed(batches, null, new InOrder(Math.toIntExact(batches.stream().mapToLong(Batch::size).sum())));
+            return new Indexed(
+                    batches,
+                    null,
+                    new InOrder(Math.toIntExact(
+                            batches.stream().mapToLong(Batch::size).sum())));
         }
 
         @Override

@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.shuffle;
 
-import dev.tideline.columns.Vector;
-import dev.tideline.columns.TextVector;
-import dev.tideline.columns.wire.PageDealer;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.TextVector;
+import dev.tideline.columns.Vector;
 import dev.tideline.columns.spill.Spill;
+import dev.tideline.columns.wire.PageDealer;
 import dev.tideline.dataflow.protocol.Page;
 import dev.tideline.dataflow.protocol.Selection;
 import java.io.IOException;
@@ -53,22 +53,27 @@ public final class Run {
         }
     }
 
-private final RowIndex index;
+    private final RowIndex index;
     private final int rows;
     private final long bytes;
-private final long retainedBytes;
+    private final long retainedBytes;
     private final int mostPageRows;
     private volatile Place place;
 
     Run(RowIndex.Indexed indexed, long mostPageBytes) {
         this.index = indexed.index();
-        this.rows = Math.toIntExact(indexed.batches().stream().mapToLong(Batch::size).sum());
-        long looseBytes = Math.max(1, indexed.batches().stream().mapToLong(Batches::rowBytes).sum());
+        this.rows = Math.toIntExact(
+                indexed.batches().stream().mapToLong(Batch::size).sum());
+        long looseBytes = Math.max(
+                1, indexed.batches().stream().mapToLong(Batches::rowBytes).sum());
         int[] starts = isWorthEncoding(indexed) ? pageStarts(pageRows(mostPageBytes, looseBytes)) : null;
         if (starts != null && starts.length <= HashIndex.MOST_BUCKETS) {
-            List<byte[]> pages = PageDealer.deal(indexed.batches(), indexed.order().cutAt(starts));
+            List<byte[]> pages =
+                    PageDealer.deal(indexed.batches(), indexed.order().cutAt(starts));
             this.bytes = looseBytes;
-            this.retainedBytes = pages.stream().mapToLong(page -> page.length + BOOKKEEPING_BYTES_PER_PAGE).sum();
+            this.retainedBytes = pages.stream()
+                    .mapToLong(page -> page.length + BOOKKEEPING_BYTES_PER_PAGE)
+                    .sum();
             this.place = new Encoded(starts, pages);
         } else {
             Batch all = indexed.inOrder();
@@ -87,7 +92,10 @@ private final long retainedBytes;
         return index instanceof HashIndex hashes
                 && hashes.pageShift() == hashes.shift()
                 && rows >= (long) LEAST_ENCODED_PAGE_ROWS * (hashes.starts().length - 1)
-                && indexed.batches().stream().flatMap(batch -> batch.columns().stream()).mapToLong(Run::textBytes).sum()
+                && indexed.batches().stream()
+                                .flatMap(batch -> batch.columns().stream())
+                                .mapToLong(Run::textBytes)
+                                .sum()
                         <= (long) MOST_ENCODED_TEXT_BYTES_PER_ROW * rows;
     }
 
@@ -101,7 +109,7 @@ private final long retainedBytes;
         return bytes;
     }
 
-RowIndex index() {
+    RowIndex index() {
         return index;
     }
 
@@ -110,11 +118,13 @@ RowIndex index() {
     }
 
     /** What its rows take once they are decoded. */
-    long bytes() { return bytes; }
+    long bytes() {
+        return bytes;
+    }
 
     /** What it takes until it moves to disk. */
     long retainedBytes() {
-    return retainedBytes;
+        return retainedBytes;
     }
 
     boolean isOnDisk() {
@@ -138,7 +148,7 @@ RowIndex index() {
             }
         }
 
-place = new OnDisk(file, starts, pages);
+        place = new OnDisk(file, starts, pages);
         return (long) BOOKKEEPING_BYTES_PER_PAGE * pages.size();
     }
 

@@ -1,13 +1,13 @@
 package dev.tideline.dataflow.shuffle;
 
-import dev.tideline.columns.Cancellation;
-import java.util.ArrayDeque;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Page;
 import dev.tideline.dataflow.protocol.Selection;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -86,10 +86,12 @@ public final class TaskInput implements AutoCloseable {
      * all has arrived, on a thread that may wait for the disk.
      */
     public List<Map<Integer, Iterable<Batch>>> slices() {
-        if (!(selection instanceof Selection.Hashes range)) { return List.of(select(selection)); }
-    if (runs.isEmpty() && bufferedBytes <= 2 * sliceBytes) {
-        return cachedSlices(range);
-    }
+        if (!(selection instanceof Selection.Hashes range)) {
+            return List.of(select(selection));
+        }
+        if (runs.isEmpty() && bufferedBytes <= 2 * sliceBytes) {
+            return cachedSlices(range);
+        }
         // What has fitted in memory so far may stay there.
         store = store != null ? store : new RunStore(host, budget, Long.MAX_VALUE);
         takeBuffer().run();
@@ -192,7 +194,10 @@ public final class TaskInput implements AutoCloseable {
 
     /** For an input that fits in memory. Of two inputs, only the smaller need be in a table. */
     private List<Map<Integer, Iterable<Batch>>> cachedSlices(Selection.Hashes range) {
-        long tableBytes = keys.keySet().stream().mapToLong(input -> rowBytes(buffered(input))).min().orElse(0);
+        long tableBytes = keys.keySet().stream()
+                .mapToLong(input -> rowBytes(buffered(input)))
+                .min()
+                .orElse(0);
         int wanted = (int) Math.min(tableBytes / CACHED_BYTES, MOST_CACHED_SLICES);
         if (wanted < LEAST_CACHED_SLICES || budget.isTight()) {
             return List.of(select(selection));
@@ -202,7 +207,8 @@ public final class TaskInput implements AutoCloseable {
         for (int input : keys.keySet()) {
             storeInParts(input, most);
         }
-        bufferedBytes = 0; int width = 1 << HashIndex.shiftFor(range.from(), range.to() - 1, most);
+        bufferedBytes = 0;
+        int width = 1 << HashIndex.shiftFor(range.from(), range.to() - 1, most);
         List<Map<Integer, Iterable<Batch>>> slices = new ArrayList<>();
         for (int from = range.from(), to; from < range.to(); from = to) {
             to = Math.min(range.to(), (from / width + 1) * width);
@@ -218,13 +224,16 @@ public final class TaskInput implements AutoCloseable {
         while (!pages.isEmpty()) {
             List<Batch> part = new ArrayList<>();
             long bytes = 0;
-            for (long rows = 0; !pages.isEmpty() && rows < slices * Batch.USUAL_ROWS / 2; rows += part.getLast().size()) {
+            for (long rows = 0;
+                    !pages.isEmpty() && rows < slices * Batch.USUAL_ROWS / 2;
+                    rows += part.getLast().size()) {
                 bytes += pages.peek().retainedBytes();
                 part.add(pages.poll().rows());
             }
             Cancellation.check();
             buffer.resize(buffer.bytes() - bytes);
-            runs.computeIfAbsent(input, _ -> new ArrayList<>()).add(store.add(HashIndex.of(part, keys.get(input), slices, 0)));
+            runs.computeIfAbsent(input, _ -> new ArrayList<>())
+                    .add(store.add(HashIndex.of(part, keys.get(input), slices, 0)));
         }
     }
 
@@ -246,7 +255,7 @@ public final class TaskInput implements AutoCloseable {
     private Map<Integer, Iterable<Batch>> select(Selection part) {
         Map<Integer, Iterable<Batch>> inputs = new TreeMap<>();
         for (int input : keys.keySet()) {
-            
+
             inputs.put(
                     input,
                     new RunReader(runs.getOrDefault(input, List.of()), part)
@@ -256,7 +265,10 @@ public final class TaskInput implements AutoCloseable {
     }
 
     private List<Page> buffered(int input) {
-    return sources.stream().filter(source -> source.input == input).flatMap(source -> source.pages.stream()).toList();
+        return sources.stream()
+                .filter(source -> source.input == input)
+                .flatMap(source -> source.pages.stream())
+                .toList();
     }
 
     private static long rowBytes(List<Page> pages) {

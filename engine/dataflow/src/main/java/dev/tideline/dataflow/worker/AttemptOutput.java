@@ -124,7 +124,9 @@ final class AttemptOutput implements AutoCloseable {
 
     private void startCombining() {
         combinedMemory = budget.child();
-        combined = output.form() instanceof OutputForm.Partials ? Collector.of(output, combinedMemory) : Collector.of(output.form(), combinedMemory);
+        combined = output.form() instanceof OutputForm.Partials
+                ? Collector.of(output, combinedMemory)
+                : Collector.of(output.form(), combinedMemory);
     }
 
     private void storePart(List<Batch> batches) {

@@ -1,13 +1,12 @@
 package dev.tideline.operators.group;
 
-import java.util.function.Consumer;
-import dev.tideline.columns.Scratchpad;
 import dev.tideline.algebra.Aggregate;
 import dev.tideline.algebra.Aggregates;
 import dev.tideline.algebra.state.Accumulator;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.key.GroupHashTable;
@@ -16,6 +15,7 @@ import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The keys of a grouping, and every aggregate's state for each of them. */
@@ -25,8 +25,8 @@ final class Groups {
     private final Accumulator[] accumulators;
     private final int[] stateWidths;
     private int[] latest = Room.NO_INTS;
-private int[] known = Room.NO_INTS;
-private int[] unknown = Room.NO_INTS;
+    private int[] known = Room.NO_INTS;
+    private int[] unknown = Room.NO_INTS;
 
     private Groups(Plan.Grouped plan, List<Type> keyTypes, List<Aggregate> aggregates, boolean onlyKeys) {
         this.plan = plan;
@@ -69,8 +69,8 @@ private int[] unknown = Room.NO_INTS;
     /** Returns each row's group, in an array that lasts until the next call. A DISTINCT's array means nothing. */
     int[] addRows(Batch rows) {
         int[] groups = number(rows.columns(plan.keys()), rows.size());
-    accumulate(groups, rows);
-    return groups;
+        accumulate(groups, rows);
+        return groups;
     }
 
     /** Makes no new group. The other rows are handed on, in arrays that last only for that call. */
@@ -100,7 +100,8 @@ private int[] unknown = Room.NO_INTS;
 
     private void accumulate(int[] groups, Batch rows) {
         for (int call = 0; call < accumulators.length; call++) {
-            accumulators[call].add(groups, rows.size(), rows.columns(plan.calls().get(call).arguments()));
+            accumulators[call].add(
+                    groups, rows.size(), rows.columns(plan.calls().get(call).arguments()));
         }
     }
 

@@ -1,10 +1,9 @@
 package dev.tideline.operators.group;
 
-import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
-import dev.tideline.columns.Type;
+import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.Plan;
@@ -14,9 +13,8 @@ import java.util.function.Supplier;
 
 /** Lifts and merges, but never finalizes: the half of a grouping that runs beside the data. */
 public final class PartialGrouping {
-    
 
-private final Supplier<Groups> factory;
+    private final Supplier<Groups> factory;
     private final Reservation memory;
     private Groups groups;
 
@@ -31,7 +29,7 @@ private final Supplier<Groups> factory;
     /** Not null once no more groups are made. Rows of those that there are still merge, so a hot key stays one state. */
     private GroupHashTable.Finder frozen;
 
-public PartialGrouping(Plan.Grouped plan, MemoryBudget budget) {
+    public PartialGrouping(Plan.Grouped plan, MemoryBudget budget) {
         factory = Groups.factory(plan);
         memory = new Reservation(budget);
         groups = factory.get();
@@ -42,13 +40,14 @@ public PartialGrouping(Plan.Grouped plan, MemoryBudget budget) {
         PartialGrouping grouping = new PartialGrouping(plan, budget);
         grouping.rate = new MergeRate();
 
-return grouping;
+        return grouping;
     }
 
     /** Keeps none of the batch's arrays, which a scan goes on to reuse. */
     public void addRows(Batch rows) {
         if (frozen != null) {
-            groups.addRowsOfKnownKeys(rows, frozen, others -> keepUnmerged(factory.get().lifted(others)));
+            groups.addRowsOfKnownKeys(
+                    rows, frozen, others -> keepUnmerged(factory.get().lifted(others)));
         } else {
             groups.addRows(rows);
             freezeIfPoor(rows.size());
@@ -57,7 +56,9 @@ return grouping;
     }
 
     private void freezeIfPoor(int moreRows) {
-        if (rate != null && rate.isPoor(moreRows, groups.size()) && !groups.table().isBitmap()) {
+        if (rate != null
+                && rate.isPoor(moreRows, groups.size())
+                && !groups.table().isBitmap()) {
             frozen = groups.table().finder();
         }
     }
@@ -68,15 +69,15 @@ return grouping;
         unmergedBytes += Batches.bytes(partials);
     }
 
-/** Merges what another partial grouping of the same plan drained. */
+    /** Merges what another partial grouping of the same plan drained. */
     public void addPartials(Batch partials) {
         if (frozen != null) {
-        keepUnmerged(partials);
-    } else {
-        groups.addPartials(partials);
-        freezeIfPoor(partials.size());
-    }
-memory.resize(Reservation.withRoomToDouble(groups.retainedBytes()) + unmergedBytes);
+            keepUnmerged(partials);
+        } else {
+            groups.addPartials(partials);
+            freezeIfPoor(partials.size());
+        }
+        memory.resize(Reservation.withRoomToDouble(groups.retainedBytes()) + unmergedBytes);
     }
 
     /** The number of states. */
@@ -95,9 +96,9 @@ memory.resize(Reservation.withRoomToDouble(groups.retainedBytes()) + unmergedByt
             partials.add(groups.partials(Room.sequence(from, count), count));
         }
         groups = factory.get();
-frozen = null;
-rate = rate == null ? null : new MergeRate();
-memory.resize(0);
+        frozen = null;
+        rate = rate == null ? null : new MergeRate();
+        memory.resize(0);
         return partials;
     }
 }

@@ -46,12 +46,13 @@ final class WordKeys implements GroupHashTable {
 
     @Override
     public int size() {
-        return table.size(); }
+        return table.size();
+    }
 
-@Override
-public boolean isBitmap() {
-return table.isBitmap();
-}
+    @Override
+    public boolean isBitmap() {
+        return table.isBitmap();
+    }
 
     @Override
     public void insert(List<Vector> keys, int count, int[] groups) {

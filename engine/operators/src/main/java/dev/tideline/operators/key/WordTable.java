@@ -65,10 +65,10 @@ final class WordTable {
     }
 
     boolean isBitmap() {
-return bitmap != null;
-}
+        return bitmap != null;
+    }
 
-boolean hashes() {
+    boolean hashes() {
         return index != null;
     }
 

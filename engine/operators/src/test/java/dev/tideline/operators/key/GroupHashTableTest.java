@@ -73,6 +73,30 @@ class GroupHashTableTest {
                 .isEqualTo(List.copyOf(expected.keySet()));
     }
 
+    /** Enough lookups come between insertions for a ranked bitmap to stand in for the array. */
+    @Property(tries = 10)
+    void findsKeysThatFillLittleOfTheirRange(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        GroupHashTable table = GroupHashTable.forManyLookups(List.of(Type.BIGINT));
+        GroupHashTable.Finder finder = table.finder();
+        Map<Long, Integer> expected = new LinkedHashMap<>();
+        for (int round = 0; round < 3; round++) {
+            long[] keys = random.longs(10_000, -100_000, 100_000).toArray();
+            table.insert(List.of(new LongVector(keys, null, keys.length)), keys.length, new int[keys.length]);
+            LongStream.of(keys).forEach(key -> expected.putIfAbsent(key, expected.size()));
+            long[] sought = LongStream.concat(
+                            LongStream.range(-200_000, 200_000),
+                            LongStream.of(Long.MIN_VALUE, 1L << 32, Long.MAX_VALUE))
+                    .toArray();
+            int[] groups = new int[sought.length];
+            finder.find(List.of(new LongVector(sought, null, sought.length)), sought.length, groups);
+            assertThat(groups)
+                    .isEqualTo(LongStream.of(sought)
+                            .mapToInt(key -> expected.getOrDefault(key, GroupHashTable.ABSENT))
+                            .toArray());
+        }
+    }
+
     /** Among 400,000 keys, about 18 pairs share a 32-bit tag. */
     @Example
     void tellsApartKeysThatShareATag() {

@@ -1,0 +1,126 @@
+package dev.tideline.dataflow.shuffle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.spill.Spill;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.protocol.Page;
+import dev.tideline.dataflow.protocol.Selection;
+import dev.tideline.dataflow.protocol.SplitData.Buckets;
+import dev.tideline.dataflow.simulation.SimulatedDisk;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.StreamSupport;
+import org.junit.jupiter.api.Test;
+
+/** The simulation's tables are too small for runs to be encoded in memory, or for an input to be cut to fit the cache. */
+class LargeRunsTest {
+    private static final int POSITIONS = Buckets.COUNT * Buckets.WIDTH;
+    private static final List<Integer> KEY = List.of(0);
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final MemoryBudget budget = new MemoryBudget(1L << 30).spillingTo(new SimulatedDisk()::newFile, 1L << 30);
+
+    @Test
+    void anyRangeOfAnEncodedRunHasItsOwnRowsInMemoryAndOnDisk() throws IOException {
+        List<Batch> rows = rows(80);
+        Run run = new Run(HashIndex.of(rows, KEY, Buckets.COUNT, 64), 256 << 10);
+        assertThat(run.retainedBytes()).isLessThan(run.bytes() / 2);
+        checkRanges(run, rows);
+        run.moveTo(new Spill(budget));
+        checkRanges(run, rows);
+    }
+
+    @Test
+    void eachKeyOfALargeInputIsInOneSlice() {
+        Host host = (Host) Proxy.newProxyInstance(
+                Host.class.getClassLoader(), new Class<?>[] {Host.class}, (_, _, _) -> Sizes.USUAL);
+        Selection.Hashes range = new Selection.Hashes(12_345, POSITIONS / 5 * 4);
+        Map<Integer, List<Batch>> inputs = Map.of(1, within(rows(120), range), 2, within(rows(150), range));
+        TaskInput input = new TaskInput(host, budget, range, Map.of(1, KEY, 2, KEY), 1);
+        inputs.forEach((id, rows) -> input.add(
+                new TaskInput.Source(id),
+                rows.stream().<Page>map(Page.Plain::new).toList()));
+
+        List<Map<Integer, Iterable<Batch>>> slices = input.slices();
+
+        assertThat(slices).hasSizeGreaterThan(2);
+        inputs.forEach((id, rows) -> assertThat(pairs(slices.stream()
+                        .flatMap(slice -> StreamSupport.stream(slice.get(id).spliterator(), false))
+                        .toList()))
+                .isEqualTo(pairs(rows)));
+        Set<Long> seen = new HashSet<>();
+        for (Map<Integer, Iterable<Batch>> slice : slices) {
+            slice.values().stream()
+                    .flatMapToLong(rows -> LongStream.of(pairs(rows)))
+                    .map(pair -> pair >> 32)
+                    .distinct()
+                    .forEach(key -> assertThat(seen.add(key)).isTrue());
+        }
+        input.close();
+        assertThat(budget.usedBytes()).isZero();
+    }
+
+    private void checkRanges(Run run, List<Batch> rows) {
+        for (int attempt = 0; attempt < 10; attempt++) {
+            int from = attempt == 0 ? 0 : random.nextInt(POSITIONS);
+            Selection.Hashes range =
+                    new Selection.Hashes(from, attempt == 0 ? POSITIONS : random.nextInt(from, POSITIONS) + 1);
+            assertThat(pairs(new RunReader(List.of(run), range).followedBy(List.of(), 100_000)))
+                    .isEqualTo(pairs(within(rows, range)));
+        }
+    }
+
+    /** One key has a fifth of the rows, so its bucket takes many pages. */
+    private List<Batch> rows(int batches) {
+        int size = Batch.USUAL_ROWS;
+        return IntStream.range(0, batches)
+                .mapToObj(_ -> new Batch(
+                        size,
+                        List.of(
+                                new LongVector(
+                                        random.longs(size, -50_000, 200_000)
+                                                .map(key -> Math.max(0, key))
+                                                .toArray(),
+                                        null,
+                                        size),
+                                new LongVector(random.longs(size, 0, 1000).toArray(), null, size))))
+                .toList();
+    }
+
+    private static List<Batch> within(List<Batch> batches, Selection.Hashes range) {
+        List<Batch> kept = new ArrayList<>();
+        for (Batch batch : batches) {
+            int[] positions = Buckets.positions(batch, KEY);
+            int[] rows = IntStream.range(0, batch.size())
+                    .filter(row -> positions[row] >= range.from() && positions[row] < range.to())
+                    .toArray();
+            kept.add(batch.gather(rows, rows.length));
+        }
+        return kept;
+    }
+
+    /** Each row as one number, its key above its value, in order. */
+    private static long[] pairs(Iterable<Batch> batches) {
+        LongStream.Builder pairs = LongStream.builder();
+        for (Batch batch : batches) {
+            for (int row = 0; row < batch.size(); row++) {
+                pairs.add((long) batch.column(0).get(row) << 32
+                        | (long) batch.column(1).get(row));
+            }
+        }
+        return pairs.build().sorted().toArray();
+    }
+}
