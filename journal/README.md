@@ -32,6 +32,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Shuffles in two hops](two-hop-shuffles.md): combiners in each district, so that no node talks to all the others.
 - [A shuffle of any size](a-shuffle-of-any-size.md): buckets follow the data, and a reducer cuts its input again on its own disk.
 - [Redo, or a second copy](redo-or-second-copy.md): judging a holder by what it delivers, and why its pieces are not pushed elsewhere.
+- [A storm of fetches](a-storm-of-fetches.md): readers that began again for pieces that they already had, and what still grows at the gateway.
 - [Naming work by catalog page](naming-work-by-page.md): the gateway neither makes nor sends a list of every morsel.
 - [Tuning the tree on a hundred machines](a-hundred-machines.md): relays that scan nothing, and what two hops are worth.
 - [Spread recursion](spread-recursion.md): over a large graph, the found rows go to the edges.

@@ -47,7 +47,7 @@ two attempts for each core are waiting. The node answers polls as busy meanwhile
 - **A low estimate was found out too late.** The gateway gathered up to 64 MB before starting over, and `create_table_as` missed its limit: 46 MB against 37. It now stops at the 500,000 rows that
   it would have been willing to store, which gave 24 MB against 32.
 - With 1,000 bytes for each reducer on 200 nodes, a seed passed the simulator's cap on messages, in fetches of six bytes. With the cap raised it ended with the right rows after 9.2 million. That
-  memory was then simulated on only up to 70 nodes, until an independent review put the seeds back. Seed 900 still fails, under `--long`; seed 300 passes since remaking backs off.
+  memory was then simulated on only up to 70 nodes, until an independent review put the seeds back. Seed 300 passed once remaking backed off, and seed 900 had [another cause](a-storm-of-fetches.md).
 
 ## Figures
 
