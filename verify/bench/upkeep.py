@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the scrub and a repair on five one-core nodes, and what they cost queries. Wants Linux, psql and pgbench."""
+"""Measures the scrub and a repair on five one-core nodes, and what they cost queries. Wants Linux, seven cores, psql and pgbench."""
 
 import argparse
 import os
@@ -53,6 +53,15 @@ def wait_until_settled():
 
 def pid(node):
     return int((options.dir / f"node-{node}.pid").read_text())
+
+
+def pin_nodes():
+    """Each gets a core, so that upkeep and queries must share it. The clients get the rest."""
+    cores = sorted(os.sched_getaffinity(0))
+    for node in range(NODES):
+        subprocess.run(["taskset", "-acp", str(cores[node]), str(pid(node))], stdout=subprocess.DEVNULL)
+    os.sched_setaffinity(0, cores[NODES:])
+    return cores
 
 
 def files(node):
@@ -136,7 +145,9 @@ try:
         load()
     tideline("up")
     wait_until_settled()
+    all_cores = pin_nodes()
     measure(logs)
+    os.sched_setaffinity(0, all_cores)
     tideline("up")
     wait_until_settled()
     time.sleep(3)  # The stand-in copies are deleted.
