@@ -36,6 +36,11 @@ public final class RowHash {
         return hashes;
     }
 
+    /** The hash of a row of one long. */
+    public static long of(long value) {
+        return extend(0, value);
+    }
+
     /** Mixes once more, so that the rows of one partition still differ in every bit of their hashes. */
     public static int partition(long hash, int partitions) {
         return (int) Math.unsignedMultiplyHigh(mix(hash), partitions);

@@ -16,6 +16,8 @@ final class StatisticsCollector {
     /** Longer bounds are left unknown, since every node keeps every segment's in memory. */
     private static final int MAX_BOUND_CHARACTERS = 64;
 
+    private record Extremes(Object least, Object greatest) {}
+
     /** A bit for each hash seen. The share left clear tells how many values were distinct. */
     private final long[] seen;
 
@@ -28,20 +30,21 @@ final class StatisticsCollector {
     }
 
     void add(Vector vector) {
-        int[] rows = new int[vector.size()];
-        boolean[] nulls = vector.nulls();
-        int count = 0;
-        for (int row = 0; row < rows.length; row++) {
-            rows[count] = row;
-            count += nulls != null && nulls[row] ? 0 : 1;
+        Vector values = withoutNulls(vector);
+        int count = values.size();
+        Extremes bounds = count == 0 ? new Extremes(null, null) : boundsOf(values);
+        if (values instanceof LongVector longs) {
+            // Most columns are of longs, and this makes no array of hashes.
+            for (int row = 0; row < count; row++) {
+                see(RowHash.of(longs.values()[row]));
+            }
+        } else {
+            for (long hash : RowHash.of(List.of(values), count)) {
+                see(hash);
+            }
         }
-        Vector values = count == rows.length ? vector : vector.gather(rows, count);
-        for (long hash : RowHash.of(List.of(values), count)) {
-            seen[(int) (hash >>> 32) & seen.length - 1] |= 1L << hash;
-        }
-        Object least = count == 0 ? null : bound(values, -1);
-        Object greatest = count == 0 ? null : bound(values, 1);
-        total = total.merge(new ColumnStatistics(least, greatest, rows.length, rows.length - count, 0));
+        total = total.merge(
+                new ColumnStatistics(bounds.least(), bounds.greatest(), vector.size(), vector.size() - count, 0));
     }
 
     ColumnStatistics finish() {
@@ -60,26 +63,52 @@ final class StatisticsCollector {
                 distinct);
     }
 
-    /** The least value if the direction is negative, or else the greatest. */
-    private static Object bound(Vector values, int direction) {
-        int row = switch (values) {
-            case LongVector longs -> extremeRow(longs, direction);
-            case DoubleVector doubles -> extremeRow(doubles, direction);
-            case WideVector wide -> extremeRow(wide, direction);
-            case TextVector text -> extremeRow(text, direction);
+    private void see(long hash) {
+        seen[(int) (hash >>> 32) & seen.length - 1] |= 1L << hash;
+    }
+
+    private static Vector withoutNulls(Vector vector) {
+        boolean[] nulls = vector.nulls();
+        if (nulls == null) {
+            return vector;
+        }
+        int[] rows = new int[vector.size()];
+        int count = 0;
+        for (int row = 0; row < rows.length; row++) {
+            rows[count] = row;
+            count += nulls[row] ? 0 : 1;
+        }
+        return vector.gather(rows, count);
+    }
+
+    private static Extremes boundsOf(Vector values) {
+        return switch (values) {
+            case LongVector longs -> boundsOf(longs.values(), longs.size());
+            case DoubleVector doubles -> boundsAt(values, extremeRow(doubles, -1), extremeRow(doubles, 1));
+            case WideVector wide -> boundsAt(values, extremeRow(wide, -1), extremeRow(wide, 1));
+            case TextVector text -> boundsAt(values, extremeRow(text, -1), extremeRow(text, 1));
         };
-        Object bound = values.get(row);
+    }
+
+    private static Extremes boundsOf(long[] values, int count) {
+        long least = values[0];
+        long greatest = least;
+        for (int row = 0; row < count; row++) {
+            least = Math.min(least, values[row]);
+            greatest = Math.max(greatest, values[row]);
+        }
+        return new Extremes(least, greatest);
+    }
+
+    private static Extremes boundsAt(Vector values, int leastRow, int greatestRow) {
+        return new Extremes(ifShort(values.get(leastRow)), ifShort(values.get(greatestRow)));
+    }
+
+    private static Object ifShort(Object bound) {
         return bound instanceof String text && text.length() > MAX_BOUND_CHARACTERS ? null : bound;
     }
 
-    private static int extremeRow(LongVector vector, int direction) {
-        int best = 0;
-        for (int row = 1; row < vector.size(); row++) {
-            best = Long.compare(vector.values()[row], vector.values()[best]) * direction > 0 ? row : best;
-        }
-        return best;
-    }
-
+    /** The row of the least value if the direction is negative, or else of the greatest. */
     private static int extremeRow(DoubleVector vector, int direction) {
         int best = 0;
         for (int row = 1; row < vector.size(); row++) {

@@ -140,6 +140,13 @@ public final class Estimates {
         for (int column = used.nextSetBit(0); column >= 0; column = used.nextSetBit(column + 1)) {
             values *= domain(input, column);
         }
+        if (expression instanceof Call(Function function, List<Expression> arguments, Type type)
+                && function == Function.MODULO
+                && type.isInteger()
+                && bounds.of(input, arguments.getLast()).high() instanceof Long divisor
+                && divisor > 0) {
+            values = Math.min(values, divisor);
+        }
         Range range = bounds.of(input, expression);
         return Math.min(
                 values, expression.type().kind() == Type.Kind.BOOLEAN ? 3 : width(range.low(), range.high()) + 1);
