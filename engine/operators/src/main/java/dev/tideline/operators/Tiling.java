@@ -19,8 +19,9 @@ record Tiling(Operation.Tile tiles, Sink out) implements Sink {
         Batch rows = RowChecks.admit(tiles.table(), batch);
         int[] partitions = tiles.table().partitionsOf(rows);
         long[] numbers = stretchesOf(rows);
+        int spacing = tiles.spacing();
         for (int row = 0; row < numbers.length; row++) {
-            numbers[row] += (long) partitions[row] * tiles.stretches();
+            numbers[row] = (numbers[row] + (long) partitions[row] * tiles.stretches()) * spacing;
         }
         List<Vector> columns = new ArrayList<>(rows.columns());
         columns.add(new LongVector(numbers, null, rows.size()));

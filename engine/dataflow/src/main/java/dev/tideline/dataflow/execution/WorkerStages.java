@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.execution;
 
+import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.gateway.Countdown;
 import dev.tideline.dataflow.gateway.Delivery;
@@ -211,8 +212,10 @@ final class WorkerStages {
             gateway.connectToWorkers(exchange, rows.inlet());
             return rows;
         }
-        OutputSpec output = new OutputSpec(
-                how.form(), new OutputSpec.Route.Hold(hashed.partitioning().columns()));
+        List<Integer> keys = exchange.input().operation() instanceof Operation.Tile tiles && tiles.isMarked()
+                ? Buckets.MARKED
+                : hashed.partitioning().columns();
+        OutputSpec output = new OutputSpec(how.form(), new OutputSpec.Route.Hold(keys));
         PhysicalNode reader = readers.isEmpty() ? null : readers.getFirst();
         Optional<Seal> seal = reader != null
                         && reader.operation() instanceof Operation.Sealable step

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.gateway;
 
+import java.util.Optional;
+import dev.tideline.plan.physical.Operation;
 import dev.tideline.columns.Batch;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
@@ -25,6 +27,7 @@ final class Reducers {
     /** Fetching and hashing a row costs about as much as scanning this many. */
     static final long WEIGHT_PER_ROW = 8;
 
+    private static final int LEAST_WRITERS_PER_CORE = 8;
     private static final int MOST_SPLITS_PER_CORE = 16;
     private static final int MOST_SPLITS_ANYWAY = 4096;
 
@@ -63,7 +66,10 @@ final class Reducers {
         long mostBytes = query.sizes().memory().mostReducerBytes();
         // Every node's result may reach the gateway at the same moment.
         boolean sendsRows = output.route() instanceof OutputSpec.Route.Send && output.form() instanceof OutputForm.Rows;
-        List<Buckets> work = cut(seats.size() * query.host().cores(), stripes, sendsRows ? mostBytes / 3 : mostBytes);
+        int cores = seats.size() * query.host().cores();
+        List<Buckets> work = markedTiles(output)
+                .map(tiles -> cutBetween(tiles, cores, mostBytes))
+                .orElseGet(() -> cut(cores, stripes, sendsRows ? mostBytes / 3 : mostBytes));
         if (atHomes) {
             return seats.atHomes(work);
         }
@@ -72,6 +78,34 @@ final class Reducers {
         // One key, or none, leaves most ranges without a row.
         splits.removeIf(split -> count > 1 && !mayHaveRows((Buckets) split.work()));
         return splits;
+    }
+
+    private static Optional<Operation.Tile> markedTiles(OutputSpec output) {
+        return output.route() instanceof OutputSpec.Route.Store store
+                ? store.write().tiles().filter(Operation.Tile::isMarked)
+                : Optional.empty();
+    }
+
+    /**
+     * Gives each writer the same number of whole tiles. Their weights are true, since a node that has drawn large tiles
+     * must not look slow: a second attempt at a write fills three more disks.
+     */
+    private List<Buckets> cutBetween(Operation.Tile tiles, int cores, long mostBytes) {
+        int places = Buckets.MARKS / tiles.spacing();
+        long needed = Math.max(Math.ceilDiv(bytes, mostBytes), (long) LEAST_WRITERS_PER_CORE * cores);
+        long wanted = Math.min(places, Math.ceilDiv(needed * places, tiles.count()));
+        int count = (int) Long.highestOneBit(2 * fittedToPages(wanted, cores) - 1);
+        int width = (1 << Buckets.POSITION_BITS) / count;
+        List<Buckets> work = new ArrayList<>();
+        for (int from = 0; work.size() < count; from += width) {
+            double itsBytes = IntStream.range(from / Buckets.WIDTH, Math.ceilDiv(from + width, Buckets.WIDTH))
+                            .mapToDouble(this::bytesIn)
+                            .sum()
+                    / Math.max(1, count / Buckets.COUNT);
+            long weight = 1 + (long) (WEIGHT_PER_ROW * rows * itsBytes / Math.max(1, bytes));
+            work.add(new Buckets(from, from + width, SplitData.Share.WHOLE, weight, (int) (itsBytes / mostBytes) + 2));
+        }
+        return work;
     }
 
     private List<Buckets> cut(int cores, int stripes, long mostBytes) {

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.plan.physical.Operation;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.LongVector;
@@ -146,7 +147,7 @@ public sealed interface SplitData {
         /** In place of keys, in a shuffle by ranges. Each row's last column is a mark, which says where its range begins. */
         public static final List<Integer> MARKED = List.of(-1);
 
-        public static final int MARKS = 1 << 16;
+        public static final int MARKS = Operation.Tile.MARKS;
         public static final int MARK_WIDTH = (1 << POSITION_BITS) / MARKS;
 
         /** Where a hash falls, from zero up to {@code COUNT * WIDTH}. */

@@ -101,7 +101,9 @@ public final class ShuffleStore {
         long rows = parts.stream().mapToLong(Run::rows).sum();
         long bytes = parts.stream().mapToLong(Run::bytes).sum();
         long crowded = CROWDED_TIMES_SHARE * Math.max(LEAST_SHARE_ROWS, rows / Math.max(1, to - from));
-        boolean uneven = Arrays.stream(rowsByBucket).anyMatch(count -> count > crowded);
+        // No hash has spread marked rows.
+        boolean uneven = Arrays.stream(rowsByBucket).anyMatch(count -> count > crowded)
+                || parts.getFirst().index() instanceof HashIndex index && index.keys().equals(Buckets.MARKED);
         return new TaskOutput.Held(
                 host.self(),
                 id,

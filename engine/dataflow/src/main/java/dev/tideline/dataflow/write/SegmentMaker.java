@@ -20,12 +20,11 @@ import dev.tideline.plan.SortKey;
 import dev.tideline.plan.physical.Operation;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
  * Turns one attempt's rows into segments. The plan sees to it that the rows of a partition come together, but only the
- * size of the segments depends on that: each row's partition is worked out here.
+ * size of the segments depends on that: each row's partition is worked out here, or was with its tile.
  */
 public final class SegmentMaker implements Sink {
 
@@ -62,7 +61,7 @@ public final class SegmentMaker implements Sink {
     @Override
     public void accept(Batch batch) {
         if (write.tiles().isEmpty()) {
-            addRuns(RowChecks.admit(table, batch), _ -> 0);
+            addUntiled(RowChecks.admit(table, batch));
         } else {
             sorter = sorter == null ? newSorter(write.tiles().get()) : sorter;
             sorter.accept(batch);
@@ -86,32 +85,41 @@ public final class SegmentMaker implements Sink {
                 .toList();
         Plan.Sort sort = new Plan.Sort(new Plan.RemoteSource(0, tiles.columns()), keys, Plan.Sort.ALL);
         MemoryBudget own = budget.child();
-        return new Sorter(
-                sort,
-                own,
-                Sink.of(
-                        sorted -> {
-                            long[] numbers = ((LongVector) sorted.column(tile)).values();
-                            addRuns(new Batch(sorted.size(), sorted.columns().subList(0, tile)), row ->
-                                    (int) (numbers[row] % tiles.stretches()));
-                        },
-                        own::close));
+        return new Sorter(sort, own, Sink.of(sorted -> addTiled(sorted, tiles), own::close));
     }
 
-    private void addRuns(Batch batch, IntUnaryOperator stretchOf) {
-        int[] partitions = table.partitionKey().isEmpty() ? new int[batch.size()] : table.partitionsOf(batch);
-        for (int from = 0, to; from < batch.size(); from = to) {
-            if (partitions[from] != partition || stretchOf.applyAsInt(from) != stretch) {
-                cut();
-                partition = partitions[from];
-                stretch = stretchOf.applyAsInt(from);
-            }
-            int end = Math.min(batch.size(), from + write.mostSegmentRows() - rows);
-            to = from + 1;
-            while (to < end && partitions[to] == partition && stretchOf.applyAsInt(to) == stretch) {
+    private void addTiled(Batch sorted, Operation.Tile tiles) {
+        long[] numbers = ((LongVector) sorted.column(types.size())).values();
+        Batch batch = new Batch(sorted.size(), sorted.columns().subList(0, types.size()));
+        for (int from = 0, to = 0; from < batch.size(); from = to) {
+            while (to < batch.size() && numbers[to] == numbers[from]) {
                 to++;
             }
-            add(Batches.slice(batch, from, to - from));
+            int tile = (int) (numbers[from] / tiles.spacing());
+            addRun(batch, from, to, tile / tiles.stretches(), tile % tiles.stretches());
+        }
+    }
+
+    private void addUntiled(Batch batch) {
+        int[] partitions = table.partitionKey().isEmpty() ? new int[batch.size()] : table.partitionsOf(batch);
+        for (int from = 0, to = 0; from < batch.size(); from = to) {
+            while (to < batch.size() && partitions[to] == partitions[from]) {
+                to++;
+            }
+            addRun(batch, from, to, partitions[from], 0);
+        }
+    }
+
+    private void addRun(Batch batch, int from, int to, int itsPartition, int itsStretch) {
+        if (itsPartition != partition || itsStretch != stretch) {
+            cut();
+            partition = itsPartition;
+            stretch = itsStretch;
+        }
+        for (int at = from; at < to; ) {
+            int count = Math.min(to - at, write.mostSegmentRows() - rows);
+            add(Batches.slice(batch, at, count));
+            at += count;
         }
     }
 

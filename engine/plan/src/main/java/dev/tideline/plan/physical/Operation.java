@@ -193,6 +193,26 @@ public sealed interface Operation {
      * @param bounds that column's least value in each stretch but the first
      */
     record Tile(Table table, int stretches, Optional<Integer> orderedBy, long[] bounds) implements Local {
+        /** As many numbers as a shuffle has marks. */
+        public static final int MARKS = 1 << 16;
+
+        public int count() {
+            return table.partitions() * stretches;
+        }
+
+        /**
+         * Whether the numbers are spaced out to serve as a shuffle's marks, which deals tiles evenly among reducers. More
+         * tiles than that are shuffled by hash, and are so many that they even out.
+         */
+        public boolean isMarked() {
+            return count() <= MARKS;
+        }
+
+        /** The distance between neighbouring tiles' numbers: a power of two, as the width of a shuffle's buckets is. */
+        public int spacing() {
+            return Math.max(1, Integer.highestOneBit(MARKS / count()));
+        }
+
         @Override
         public List<Column> columns() {
             List<Column> columns = new ArrayList<>(table.columns());
