@@ -1,5 +1,6 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentUnavailableException;
@@ -10,7 +11,7 @@ import java.util.Deque;
 
 /**
  * Fills the cache while it has room to spare. Queries warm only the copies that they usually read, and a
- * hedge goes to one of the others, at the moment when a slow read costs most.
+ * hedge goes to one of the others, at the moment when a slow read costs most. It leaves the disk alone while queries are reading it.
  */
 public final class Preloader {
     private static final long BYTES_PER_BEAT = 48 << 20;
@@ -24,6 +25,7 @@ public final class Preloader {
     private long changesSeen = -1;
     private int quietBeats;
     private int nextStripe;
+    private long diskNanosSeen;
 
     public Preloader(SegmentStore store, ChunkCache cache) {
         this.store = store;
@@ -39,6 +41,13 @@ public final class Preloader {
         } else if (++quietBeats == QUIET_BEATS && cache.hasRoomToSpare()) {
             unread.addAll(store.copies());
         }
+        if (DiskWatch.busyNanos() == diskNanosSeen) {
+            preloadSome();
+        }
+        diskNanosSeen = DiskWatch.busyNanos();
+    }
+
+    private void preloadSome() {
         long enough = cache.usedBytes() + BYTES_PER_BEAT;
         while (!unread.isEmpty() && cache.hasRoomToSpare() && cache.usedBytes() < enough) {
             if (!preloadStripe(unread.peek())) {
