@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.write;
 
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.dataflow.host.Host;
@@ -22,6 +23,9 @@ public final class WriteBehind {
 
     /** With more attempts than this waiting for replicas, no other begins. */
     private static final int ATTEMPTS_PER_CORE = 2;
+
+    /** Once some of an attempt's segments are stored, failing would waste them, and shows little about this node. */
+    private static final int MOST_TRIES = 4;
 
     private final Host host;
     private final SegmentSink sink;
@@ -80,7 +84,7 @@ public final class WriteBehind {
         Operation.Write write = route.write();
         var destination = new SegmentSink.Destination(route.upload(), write.table(), write.expectedRows());
         return CompletableFuture.supplyAsync(() -> nextParcel(segments), host::read)
-                .thenCompose(parcel -> sink.store(destination, parcel).thenAccept(shipped -> {
+                .thenCompose(parcel -> send(destination, parcel, stored.isEmpty() ? 1 : MOST_TRIES).thenAccept(shipped -> {
                     for (int index = 0; index < parcel.size(); index++) {
                         int stretch =
                                 write.tiles().isPresent() ? parcel.get(index).stretch() : 0;
@@ -88,6 +92,15 @@ public final class WriteBehind {
                     }
                 }))
                 .thenCompose(_ -> sendRest(route, segments, stored));
+    }
+
+    /** Each try stores its files under new ids, and those of a failed one are never committed. */
+    private CompletableFuture<List<Segment>> send(
+            SegmentSink.Destination destination, List<SegmentSink.NewSegment> parcel, int tries) {
+        return sink.store(destination, parcel)
+                .exceptionallyCompose(failure -> tries > 1 && !job.isClosed()
+                        ? send(destination, parcel, tries - 1)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private List<SegmentSink.NewSegment> nextParcel(UnsentSegments segments) {
