@@ -21,7 +21,14 @@ public final class TileIndex {
      *
      * @param exact whether all of them are in the range
      */
-    public record Span(int fromRow, int toRow, boolean exact) {}
+    public record Span(int fromRow, int toRow, boolean exact) {
+        /** If it has none of those rows, the result begins and ends at zero, and so touches no stripe. */
+        public Span within(int from, int to) {
+            int first = Math.max(from, fromRow);
+            int end = Math.min(to, toRow);
+            return first < end ? new Span(first, end, exact) : new Span(0, 0, exact);
+        }
+    }
 
     /** Each tile's first row, and then the segment's end. */
     private final int[] starts;

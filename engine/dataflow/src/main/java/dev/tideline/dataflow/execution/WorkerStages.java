@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.execution;
 
-import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.gateway.Countdown;
 import dev.tideline.dataflow.gateway.Delivery;
@@ -19,6 +18,7 @@ import dev.tideline.dataflow.gateway.Turns;
 import dev.tideline.dataflow.gateway.WrittenSegments;
 import dev.tideline.dataflow.measure.Analysis;
 import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import dev.tideline.dataflow.seal.Seal;
 import dev.tideline.dataflow.seal.SealFactory;
 import dev.tideline.plan.physical.Distribution;

@@ -1,19 +1,19 @@
 package dev.tideline.dataflow.gateway;
 
-import java.util.Optional;
-import dev.tideline.plan.physical.Operation;
 import dev.tideline.columns.Batch;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
+import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;

@@ -1,12 +1,12 @@
 package dev.tideline.dataflow.protocol;
 
-import dev.tideline.plan.physical.Operation;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.source.SourceSplit;
 import java.util.List;
 import java.util.Map;

@@ -103,7 +103,8 @@ public final class ShuffleStore {
         long crowded = CROWDED_TIMES_SHARE * Math.max(LEAST_SHARE_ROWS, rows / Math.max(1, to - from));
         // No hash has spread marked rows.
         boolean uneven = Arrays.stream(rowsByBucket).anyMatch(count -> count > crowded)
-                || parts.getFirst().index() instanceof HashIndex index && index.keys().equals(Buckets.MARKED);
+                || parts.getFirst().index() instanceof HashIndex index
+                        && index.keys().equals(Buckets.MARKED);
         return new TaskOutput.Held(
                 host.self(),
                 id,

@@ -1,13 +1,16 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.columns.segment.TileIndex;
 import dev.tideline.dataflow.protocol.SplitData;
 import java.util.Collection;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -72,10 +75,15 @@ final class ReadAhead {
 
     private synchronized CompletableFuture<?> startReads(Collection<Task> upcoming) {
         int most = budget.isTight() ? 1 : MORSELS_PER_CORE * cores;
-        upcoming.stream()
-                .flatMap(task -> morsels(task).stream())
-                .limit(most)
-                .forEach(morsel -> reads.computeIfAbsent(morsel, this::read));
+        for (Iterator<Task> tasks = upcoming.iterator(); most > 0 && tasks.hasNext(); ) {
+            if (tasks.next().work() instanceof SplitData.Scan scan) {
+                for (SplitData.Morsel morsel :
+                        scan.morsels().subList(0, Math.min(most, scan.morsels().size()))) {
+                    reads.computeIfAbsent(morsel, _ -> read(morsel, scan.range()));
+                    most--;
+                }
+            }
+        }
         return morsels(upcoming.iterator().next()).stream()
                 .map(reads::get)
                 .filter(read -> read != null && !read.isDone())
@@ -83,13 +91,13 @@ final class ReadAhead {
                 .orElse(null);
     }
 
-    private CompletableFuture<SegmentReader> read(SplitData.Morsel morsel) {
+    private CompletableFuture<SegmentReader> read(SplitData.Morsel morsel, KeyRange keys) {
         CompletableFuture<SegmentReader> read = new CompletableFuture<>();
         readers.execute(() -> {
             try {
                 // Each job reads ahead for itself, so many together could take the memory that their scans need.
                 if (!budget.isClosed() && !read.isDone() && !budget.isMostlyReserved()) {
-                    SegmentReader reader = load(morsel, columns);
+                    SegmentReader reader = load(morsel, keys, columns);
                     budget.reserve(reader.heldBytes());
                     if (!read.complete(reader)) {
                         budget.reserve(-reader.heldBytes());
@@ -105,15 +113,16 @@ final class ReadAhead {
     }
 
     /** Reserves first, since several threads read at once, and a chunk of long texts is tens of megabytes. */
-    private SegmentReader load(SplitData.Morsel morsel, List<Integer> wanted) {
+    private SegmentReader load(SplitData.Morsel morsel, KeyRange keys, List<Integer> wanted) {
         SegmentReader reader = segments.open(morsel.segment(), morsel.checksum());
-        long bytes = reader.storedBytes(morsel.fromRow(), morsel.toRow(), wanted);
+        TileIndex.Span span = reader.tiles().span(keys).within(morsel.fromRow(), morsel.toRow());
+        long bytes = reader.storedBytes(span.fromRow(), span.toRow(), wanted);
         if (bytes > budget.limitBytes() / LARGEST_SHARE) {
             return reader;
         }
         try (MemoryBudget decoding = budget.child()) {
             decoding.reserve(SegmentReader.COPIES_WHILE_DECODING * bytes);
-            return reader.holding(morsel.fromRow(), morsel.toRow(), wanted);
+            return reader.holding(span.fromRow(), span.toRow(), wanted);
         }
     }
 

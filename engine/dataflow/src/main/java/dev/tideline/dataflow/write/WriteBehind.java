@@ -1,8 +1,8 @@
 package dev.tideline.dataflow.write;
 
-import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.segment.SegmentSink;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.TaskOutput;
@@ -84,13 +84,15 @@ public final class WriteBehind {
         Operation.Write write = route.write();
         var destination = new SegmentSink.Destination(route.upload(), write.table(), write.expectedRows());
         return CompletableFuture.supplyAsync(() -> nextParcel(segments), host::read)
-                .thenCompose(parcel -> send(destination, parcel, stored.isEmpty() ? 1 : MOST_TRIES).thenAccept(shipped -> {
-                    for (int index = 0; index < parcel.size(); index++) {
-                        int stretch =
-                                write.tiles().isPresent() ? parcel.get(index).stretch() : 0;
-                        stored.add(new TaskOutput.Written.Stored(stretch, shipped.get(index)));
-                    }
-                }))
+                .thenCompose(parcel -> send(destination, parcel, stored.isEmpty() ? 1 : MOST_TRIES)
+                        .thenAccept(shipped -> {
+                            for (int index = 0; index < parcel.size(); index++) {
+                                int stretch = write.tiles().isPresent()
+                                        ? parcel.get(index).stretch()
+                                        : 0;
+                                stored.add(new TaskOutput.Written.Stored(stretch, shipped.get(index)));
+                            }
+                        }))
                 .thenCompose(_ -> sendRest(route, segments, stored));
     }
 

@@ -71,10 +71,10 @@ public final class Scanner {
             throw new IllegalArgumentException(
                     "Cannot scan rows " + fromRow + " to " + toRow + " of " + segment.rows());
         }
-        TileIndex.Span tiles = segment.tiles().span(keys);
-        int from = Math.max(fromRow, tiles.fromRow());
-        int to = Math.min(toRow, tiles.toRow());
-        for (int number = from / Chunk.MAX_ROWS; from < to && number < Math.ceilDiv(to, Chunk.MAX_ROWS); number++) {
+        TileIndex.Span tiles = segment.tiles().span(keys).within(fromRow, toRow);
+        int from = tiles.fromRow();
+        int to = tiles.toRow();
+        for (int number = from / Chunk.MAX_ROWS; number < Math.ceilDiv(to, Chunk.MAX_ROWS); number++) {
             Cancellation.checkBetweenBatches();
             stripe.moveTo(segmentId, segment, number, Math.min(Chunk.MAX_ROWS, to - number * Chunk.MAX_ROWS));
             stripe.selection.dropFirst(from - number * Chunk.MAX_ROWS);
