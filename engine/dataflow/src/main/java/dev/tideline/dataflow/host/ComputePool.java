@@ -17,8 +17,13 @@ import java.util.concurrent.atomic.AtomicInteger;
  * a lookup's, does not wait that long: after a moment it gets a thread that takes nothing else.
  */
 final class ComputePool {
-    private static final long LOOK_INTERVAL = 10 * MILLISECOND;
-    private static final int LOOKS_BEFORE_RELIEF = 10;
+    private static final long LOOK_INTERVAL = 4 * MILLISECOND;
+    private static final int LOOKS_BEFORE_RELIEF = 25;
+    private static final long SHORTEST_TURN = MILLISECOND / 2;
+    private static final long LONGEST_TURN = 40 * MILLISECOND;
+
+    /** The usual length of a task follows about this many of the latest. */
+    private static final int TASKS_REMEMBERED = 32;
 
     /** Beyond this the node is overloaded, and more threads would only take more memory. */
     private static final int MOST_RELIEVED_PER_CORE = 16;
@@ -45,7 +50,9 @@ final class ComputePool {
                 while (!relieved && !closed) {
                     Runnable task = waiting.takeFirst();
                     turns++;
+                    long startedAt = System.nanoTime();
                     task.run();
+                    usualNanos += (System.nanoTime() - startedAt - usualNanos) / TASKS_REMEMBERED;
                     turns++;
                 }
             } catch (InterruptedException closing) {
@@ -63,6 +70,9 @@ final class ComputePool {
     private volatile long looks;
     private volatile boolean closed;
 
+    /** Only an estimate, so an update that is lost in a race does no harm. */
+    private volatile long usualNanos;
+
     ComputePool(int cores, ScheduledExecutorService timer) {
         this.timer = timer;
         for (int core = 0; core < cores; core++) {
@@ -77,6 +87,14 @@ final class ComputePool {
 
     int backlog() {
         return waiting.size();
+    }
+
+    /**
+     * How long work that can stop at any time should keep a core. Beside tasks that take long, a short turn would be
+     * far less than a fair share. It is half of the usual length, so that turns shrink again once those have gone.
+     */
+    long turnNanos() {
+        return Math.clamp(usualNanos / 2, SHORTEST_TURN, LONGEST_TURN);
     }
 
     void addFirst(Runnable task) {

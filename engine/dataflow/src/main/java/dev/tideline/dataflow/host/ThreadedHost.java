@@ -28,7 +28,6 @@ public final class ThreadedHost implements Host, AutoCloseable {
         Snapshot latestSnapshot();
     }
 
-    private static final long TURN_NANOS = 500_000;
     /** Enough to keep a disk busy. With many more, a slow disk's answers would take so long that it passed for hung. */
     private static final int READERS_PER_CORE = 3;
 
@@ -128,7 +127,7 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
     @Override
     public boolean isTurnOver(long startedAt) {
-        return nanos() - startedAt > TURN_NANOS;
+        return nanos() - startedAt > pool.turnNanos();
     }
 
     @Override

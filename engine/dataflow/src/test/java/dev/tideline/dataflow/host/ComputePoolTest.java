@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,6 +45,24 @@ class ComputePoolTest {
         host.compute(release::join);
         host.computeFirst(() -> urgent.complete(Thread.currentThread()));
         urgent.get().join();
+    }
+
+    @Test
+    void turnsAreLongerBesideLongTasksAndShrinkWhenThoseHaveGone() throws Exception {
+        ComputePool pool = new ComputePool(1, loop);
+        long shortest = pool.turnNanos();
+        run(pool, 20, () -> LockSupport.parkNanos(20 * Durations.MILLISECOND));
+        long lengthened = pool.turnNanos();
+        assertThat(lengthened).isGreaterThan(4 * shortest);
+        run(pool, 2000, () -> {});
+        assertThat(pool.turnNanos()).isLessThan(lengthened);
+        pool.close();
+    }
+
+    private static void run(ComputePool pool, int times, Runnable task) throws Exception {
+        for (int done = 0; done < times; done++) {
+            CompletableFuture.runAsync(task, pool::addLast).get();
+        }
     }
 
     @Test
