@@ -176,7 +176,7 @@ public final class RangedExchange {
             Batch rows = new Batch(
                     sample.getFirst().size(),
                     sample.getFirst().columns().subList(0, exchange.columns().size()));
-            inlet.accept(RangeBounds.of(keys, rows, ranges).bounds());
+            inlet.accept(RangeBounds.choose(keys, rows, ranges));
         }
         inlet.finish();
     }

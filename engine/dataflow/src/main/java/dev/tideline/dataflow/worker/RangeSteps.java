@@ -19,7 +19,6 @@ import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** The steps on either side of a shuffle by ranges, for one split. */
@@ -62,14 +61,17 @@ record RangeSteps(Job job, SplitData work, MemoryBudget budget) {
 
     private Sink marking(List<SortKey> keys, Sink out) {
         List<Batch> bounds = job.broadcasts().get(Job.UNPLANNED);
+        RangeBounds cuts = bounds.isEmpty() ? null : new RangeBounds(keys, bounds.getFirst());
         long lot = lot();
         return Sink.of(
                 rows -> {
                     long[] marks = new long[rows.size()];
-                    for (Batch all : bounds) {
-                        int[] ranges = new RangeBounds(keys, all).rangesOf(rows, lot);
-                        long marksPerRange = SplitData.Buckets.MARKS / (all.size() + 1);
-                        Arrays.setAll(marks, row -> ranges[row] * marksPerRange);
+                    if (cuts != null) {
+                        int[] ranges = cuts.rangesOf(rows, lot);
+                        long marksPerRange = SplitData.Buckets.MARKS / (bounds.getFirst().size() + 1);
+                        for (int row = 0; row < marks.length; row++) {
+                            marks[row] = ranges[row] * marksPerRange;
+                        }
                     }
                     List<Vector> columns = new ArrayList<>(rows.columns());
                     columns.add(new LongVector(marks, null, marks.length));

@@ -1,55 +1,58 @@
 package dev.tideline.operators.sort;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.SortKey;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
 /**
- * Orders a batch's rows without comparing rows: it radix-sorts them by one {@linkplain SortWords word}
- * of one key, and then each run of ties by the next word. Runs that begin beyond the wanted rows are
- * left as they are.
+ * Orders a batch's rows without comparing rows. A {@link SortField} needs only as many bits as its values span, so
+ * several are packed into one long, above the row's number, and those longs are radix-sorted. Only rows that tie are
+ * sorted again, by the fields that did not fit.
  */
 public final class RowOrder {
-    /** Two arrays of rows and two of words. */
-    public static final int BYTES_PER_ROW = 24;
+    /** The row's number, and two words. */
+    public static final int BYTES_PER_ROW = 20;
 
-    private static final int INSERTION_SORT_ROWS = 24;
-    private static final int MAX_DIGIT_BITS = 11;
+    /** The first field that tells any of so few rows apart will probably settle them all. */
+    private static final int FEW_ROWS = 4;
 
-    /** Rows that are equal in all earlier keys, and in this key's words before {@code depth}. */
-    private record Ties(int from, int to, int key, int depth) {}
+    /** Rows that are sorted by all fields before this one. Their ties from {@code next} on are still to be settled. */
+    private static final class Stretch {
+        final int to;
+        final SortField field;
+        int next;
+
+        Stretch(int from, int to, SortField field) {
+            this.next = from;
+            this.to = to;
+            this.field = field;
+        }
+    }
 
     private final Batch batch;
     private final List<SortKey> keys;
     private final int wanted;
+    private final int rowBits;
     private final int[] rows;
+    private final long[] packed;
     private final long[] words;
-    private final int[] spareRows;
-    private final long[] spareWords;
-    private final Deque<Ties> unsorted = new ArrayDeque<>();
-
-    /** For each key that has a negative zero, last key first, the rows that do. */
-    private final List<boolean[]> negativeZeros = new ArrayList<>();
+    private final RadixSort radixSort;
+    private final Deque<Stretch> unsettled = new ArrayDeque<>();
 
     private RowOrder(Batch batch, List<SortKey> keys, int wanted) {
         this.batch = batch;
         this.keys = keys;
         this.wanted = wanted;
+        rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(batch.size());
         rows = Room.sequence(0, batch.size());
+        packed = new long[batch.size()];
         words = new long[batch.size()];
-        spareRows = new int[batch.size()];
-        spareWords = new long[batch.size()];
-        for (SortKey key : keys.reversed()) {
-            if (batch.column(key.column()) instanceof DoubleVector doubles) {
-                noteNegativeZeros(doubles);
-            }
-        }
+        radixSort = new RadixSort(packed, words, wanted);
     }
 
     /**
@@ -58,9 +61,11 @@ public final class RowOrder {
      */
     public static int[] of(Batch batch, List<SortKey> keys, int wanted) {
         RowOrder order = new RowOrder(batch, keys, wanted);
-        order.sortLater(0, batch.size(), 0, 0);
-        while (!order.unsorted.isEmpty()) {
-            order.sort(order.unsorted.pop());
+        if (batch.size() > 1) {
+            order.sort(0, batch.size(), SortField.FIRST.firstThatMatters(keys, batch));
+        }
+        while (!order.unsettled.isEmpty()) {
+            order.settleNextTie(order.unsettled.peek());
         }
         return order.rows;
     }
@@ -83,81 +88,85 @@ public final class RowOrder {
         return words;
     }
 
-    private void noteNegativeZeros(DoubleVector doubles) {
-        boolean[] flags = null;
-        for (int row = 0; row < batch.size(); row++) {
-            if (ValueOrder.isNegativeZero(doubles, row)) {
-                flags = flags == null ? new boolean[batch.size()] : flags;
-                flags[row] = true;
-            }
+    private void settleNextTie(Stretch stretch) {
+        int limit = Math.min(stretch.to - 1, wanted);
+        int from = stretch.next;
+        while (from < limit && !ties(from, from + 1)) {
+            from++;
         }
-        if (flags != null) {
-            negativeZeros.add(flags);
-        }
-    }
-
-    private void sortLater(int from, int to, int key, int depth) {
-        if (to - from < 2 || from >= wanted) {
+        if (from >= limit) {
+            unsettled.pop();
             return;
         }
-        if (key < keys.size()) {
-            unsorted.push(new Ties(from, to, key, depth));
-        } else {
-            for (boolean[] flags : negativeZeros) {
-                moveForward(flags, true, from, to);
-            }
+        int to = from + 2;
+        while (to < stretch.to && ties(from, to)) {
+            to++;
+        }
+        stretch.next = to;
+        sort(from, to, stretch.field);
+    }
+
+    private boolean ties(int one, int other) {
+        return (packed[one] ^ packed[other]) >>> rowBits == 0;
+    }
+
+    /** Sorts rows that are equal in all earlier fields by as many more as fit. */
+    private void sort(int from, int to, SortField first) {
+        if (to - from > Batch.USUAL_ROWS) {
+            Cancellation.check();
+        }
+        startWithRowNumbers(from, to);
+        SortField rest = pack(from, to, first);
+        radixSort.sort(from, to);
+        takeRowNumbers(from, to);
+        if (rest.exists(keys)) {
+            unsettled.push(new Stretch(from, to, rest));
         }
     }
 
-    private void sort(Ties ties) {
-        SortKey key = keys.get(ties.key);
-        Vector column = batch.column(key.column());
-        int from = ties.from;
-        int to = ties.to;
-        if (ties.depth == 0 && column.nulls() != null) {
-            int boundary = moveForward(column.nulls(), key.nullsFirst(), from, to);
-            if (key.nullsFirst()) {
-                sortLater(from, boundary, ties.key + 1, 0);
-                from = boundary;
-            } else {
-                sortLater(boundary, to, ties.key + 1, 0);
-                to = boundary;
-            }
+    /** Returns the first field that is not packed whole. */
+    private SortField pack(int from, int to, SortField first) {
+        int allRoom = Long.SIZE - 1 - rowBits;
+        int room = allRoom;
+        SortField field = first;
+        while (room > 0 && field.exists(keys) && (room == allRoom || to - from > FEW_ROWS)) {
+            boolean goesOn = field.spell(keys, batch, rows, from, to, words);
+            // A real value's word does not widen the field.
+            long blank = words[firstValue(field.column(keys, batch), from, to)];
+            field.blankNulls(keys, batch, rows, from, to, words, blank);
+            room -= append(from, to, room);
+            field = room < 0 ? field : field.next(goesOn).firstThatMatters(keys, batch);
         }
-        SortWords.spell(column, key.descending(), ties.depth, rows, from, to, words);
-        sortByWord(from, to);
-        for (int start = from, end; start < Math.min(to, wanted); start = end) {
-            end = start + 1;
-            while (end < to && words[end] == words[start]) {
-                end++;
-            }
-            if (end - start > 1) {
-                boolean continues = SortWords.continues(column, key.descending(), ties.depth, words[start]);
-                sortLater(start, end, continues ? ties.key : ties.key + 1, continues ? ties.depth + 1 : 0);
-            }
-        }
+        return field;
     }
 
-    /** Puts the rows that have this flag first, and returns where the others begin. */
-    private int moveForward(boolean[] flags, boolean flag, int from, int to) {
-        int boundary = from;
-        int others = 0;
+    private int firstValue(Vector column, int from, int to) {
+        boolean[] nulls = column.nulls();
+        int at = from;
+        while (nulls != null && at < to - 1 && nulls[rows[at]]) {
+            at++;
+        }
+        return at;
+    }
+
+    private void startWithRowNumbers(int from, int to) {
         for (int i = from; i < to; i++) {
-            if (flags[rows[i]] == flag) {
-                rows[boundary++] = rows[i];
-            } else {
-                spareRows[others++] = rows[i];
-            }
+            packed[i] = rows[i];
         }
-        System.arraycopy(spareRows, 0, rows, boundary, others);
-        return boundary;
     }
 
-    /** Deals the rows into buckets by the highest bits in which their words differ, then sorts each bucket. */
-    private void sortByWord(int from, int to) {
-        if (to - from <= INSERTION_SORT_ROWS) {
-            insertionSort(from, to);
-            return;
+    private void takeRowNumbers(int from, int to) {
+        long rowMask = (1L << rowBits) - 1;
+        for (int i = from; i < to; i++) {
+            rows[i] = (int) (packed[i] & rowMask);
+        }
+    }
+
+    /** Puts as many of the words' highest bits as there is room for beneath those packed so far. Returns how many they need. */
+    private int append(int from, int to, int room) {
+        long differences = RadixSort.differences(words, from, to);
+        if (differences == 0) {
+            return 0;
         }
         long least = Long.MAX_VALUE;
         long greatest = Long.MIN_VALUE;
@@ -165,52 +174,13 @@ public final class RowOrder {
             least = Math.min(least, words[i]);
             greatest = Math.max(greatest, words[i]);
         }
-        if (least == greatest) {
-            return;
-        }
-        int digitBits = Math.min(MAX_DIGIT_BITS, 31 - Integer.numberOfLeadingZeros(to - from));
-        int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(greatest - least) - digitBits);
-        int[] ends = deal(from, to, least, shift, (int) ((greatest - least) >>> shift) + 1);
-        for (int bucket = 0, start = from; shift > 0 && bucket < ends.length && start < wanted; bucket++) {
-            if (ends[bucket] - start > 1) {
-                sortByWord(start, ends[bucket]);
-            }
-            start = ends[bucket];
-        }
-    }
-
-    /** Returns where each bucket ends. */
-    private int[] deal(int from, int to, long least, int shift, int buckets) {
-        int[] positions = new int[buckets];
+        int sharedLowBits = Long.numberOfTrailingZeros(differences);
+        int bits = Long.SIZE - Long.numberOfLeadingZeros(greatest - least) - sharedLowBits;
+        int dropped = sharedLowBits + Math.max(0, bits - room);
+        int place = rowBits + Math.max(0, room - bits);
         for (int i = from; i < to; i++) {
-            positions[(int) ((words[i] - least) >>> shift)]++;
+            packed[i] |= (words[i] - least) >>> dropped << place;
         }
-        for (int bucket = 0, start = from; bucket < buckets; bucket++) {
-            int size = positions[bucket];
-            positions[bucket] = start;
-            start += size;
-        }
-        for (int i = from; i < to; i++) {
-            int position = positions[(int) ((words[i] - least) >>> shift)]++;
-            spareWords[position] = words[i];
-            spareRows[position] = rows[i];
-        }
-        System.arraycopy(spareWords, from, words, from, to - from);
-        System.arraycopy(spareRows, from, rows, from, to - from);
-        return positions;
-    }
-
-    private void insertionSort(int from, int to) {
-        for (int i = from + 1; i < to; i++) {
-            long word = words[i];
-            int row = rows[i];
-            int position = i;
-            for (; position > from && words[position - 1] > word; position--) {
-                words[position] = words[position - 1];
-                rows[position] = rows[position - 1];
-            }
-            words[position] = word;
-            rows[position] = row;
-        }
+        return bits;
     }
 }

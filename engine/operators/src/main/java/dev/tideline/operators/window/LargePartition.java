@@ -1,5 +1,6 @@
 package dev.tideline.operators.window;
 
+import dev.tideline.operators.sort.Changes;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
@@ -63,16 +64,15 @@ final class LargePartition {
         int count = sorted.size();
         long[] ranks = new long[count];
         long[] denseRanks = new long[count];
-        for (int row = 0; row < count; row++) {
-            int before = row > 0 || previous == null ? row - 1 : previous.size() - 1;
-            if (previous == null || Partitions.differ(orderColumns, previous, before, sorted, row)) {
-                rank = rows.size() + row + 1;
-                denseRank++;
-            }
-            ranks[row] = rank;
-            denseRanks[row] = denseRank;
-            previous = sorted;
+        byte[] peerStarts = Changes.in(sorted, orderColumns);
+        if (count > 0 && previous != null && !Changes.differ(orderColumns, previous, previous.size() - 1, sorted, 0)) {
+            peerStarts[0] = 0;
         }
+        for (int row = 0; row < count; row++) {
+            ranks[row] = rank = peerStarts[row] == 1 ? rows.size() + row + 1 : rank;
+            denseRanks[row] = denseRank += peerStarts[row];
+        }
+        previous = count > 0 ? sorted : previous;
         List<Vector> columns = new ArrayList<>(sorted.columns());
         columns.add(new LongVector(ranks, null, count));
         columns.add(new LongVector(denseRanks, null, count));
@@ -117,7 +117,7 @@ final class LargePartition {
                 };
             case WindowCall.Pick pick -> {
                 PagedRows.Reader reader = rows.reader();
-                yield framed(pick.frame(), (starts, ends) -> Windowing.pick(pick, reader, starts, ends));
+                yield framed(pick.frame(), (starts, ends) -> Picks.from(reader, pick, starts, ends));
             }
             case WindowCall.Total total ->
                 framed(

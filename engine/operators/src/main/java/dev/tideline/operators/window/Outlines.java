@@ -117,7 +117,7 @@ public final class Outlines {
             }
             hiddenRows[gap] = to - from - 1;
             hiddenPeerGroups[gap] =
-                    Math.max(0, partitions.peerStarts().get(from, to).cardinality() - 1);
+                    Math.max(0, count(partitions.peerStarts(), from, to) - 1);
             if (hasGaps) {
                 hiddenRows[gap] += Arrays.stream(hiddenRows(rows), from, to).sum();
                 hiddenPeerGroups[gap] +=
@@ -145,19 +145,27 @@ public final class Outlines {
         return new Batch(kept.length, columns);
     }
 
+    private static int count(byte[] starts, int from, int to) {
+        int count = 0;
+        for (int row = from; row < to; row++) {
+            count += starts[row];
+        }
+        return count;
+    }
+
     private BitSet toKeep(Batch rows, Partitions partitions) {
         int size = rows.size();
         BitSet kept = new BitSet();
         kept.set(size - 1);
         kept.set(0, Math.min(size, leadingRows));
-        for (BitSet starts : List.of(partitions.partitionStarts(), partitions.peerStarts())) {
-            int lastStart = starts.previousSetBit(size - 1);
-            kept.set(starts.nextSetBit(1) - 1);
+        for (byte[] starts : List.of(partitions.partitionStarts(), partitions.peerStarts())) {
+            int lastStart = Partitions.startOf(starts, size - 1);
+            kept.set(Partitions.endOf(starts, 0) - 1);
             kept.set(lastStart, Math.min(size, lastStart + leadingRows));
         }
         for (int column : boundColumns) {
-            keepExtremes(rows.column(column), 0, partitions.partitionStarts().nextSetBit(1), kept);
-            keepExtremes(rows.column(column), partitions.partitionStarts().previousSetBit(size - 1), size, kept);
+            keepExtremes(rows.column(column), 0, Partitions.endOf(partitions.partitionStarts(), 0), kept);
+            keepExtremes(rows.column(column), Partitions.startOf(partitions.partitionStarts(), size - 1), size, kept);
         }
         return kept;
     }

@@ -1,5 +1,6 @@
 package dev.tideline.operators.window;
 
+import dev.tideline.operators.sort.Changes;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
@@ -47,9 +48,7 @@ public final class RangeWindowing implements Sink {
         this.out = out;
         Map<WindowCall.Total, List<WantedRows.Gap>> gaps = new HashMap<>();
         for (Batch outline : before) {
-            int start = new Partitions(outline, window.partition(), List.of())
-                    .partitionStarts()
-                    .previousSetBit(outline.size() - 1);
+            int start = Partitions.startOf(Changes.in(outline, window.partition()), outline.size() - 1);
             open = Batches.slice(outline, start, outline.size() - start);
             outlines.addGaps(open, 0, gaps);
         }
@@ -76,12 +75,9 @@ public final class RangeWindowing implements Sink {
     }
 
     private void give(Batch rows) {
-        int continuing = 0;
-        while (open != null
-                && continuing < rows.size()
-                && !Partitions.differ(window.partition(), open, 0, rows, continuing)) {
-            continuing++;
-        }
+        int continuing = open == null || rows.size() == 0 || Changes.differ(window.partition(), open, 0, rows, 0)
+                ? 0
+                : Partitions.endOf(Changes.in(rows, window.partition()), 0);
         List<Vector> columns = new ArrayList<>(rows.columns());
         int firstCall = columns.size() - window.calls().size();
         for (int call = 0; call < window.calls().size() && continuing > 0; call++) {

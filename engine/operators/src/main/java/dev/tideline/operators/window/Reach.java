@@ -1,5 +1,6 @@
 package dev.tideline.operators.window;
 
+import dev.tideline.operators.sort.Changes;
 import dev.tideline.columns.Batch;
 import dev.tideline.plan.Frame;
 import dev.tideline.plan.Plan;
@@ -32,7 +33,7 @@ public final class Reach {
     public boolean needs(Batch own, Batch other, int direction, long rowsBetween) {
         int nearest = direction > 0 ? 0 : other.size() - 1;
         int[] samePartition = IntStream.range(0, own.size())
-                .filter(row -> !Partitions.differ(window.partition(), own, row, other, nearest))
+                .filter(row -> !Changes.differ(window.partition(), own, row, other, nearest))
                 .toArray();
         if (samePartition.length == 0) {
             return false;

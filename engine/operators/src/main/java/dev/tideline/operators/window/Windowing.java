@@ -1,5 +1,8 @@
 package dev.tideline.operators.window;
 
+import dev.tideline.operators.sort.Changes;
+import dev.tideline.plan.AggregateCall;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
@@ -8,7 +11,6 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Vector;
-import dev.tideline.columns.VectorBuilder;
 import dev.tideline.operators.sort.Sorter;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.WindowCall;
@@ -110,7 +112,7 @@ public final class Windowing implements Sink {
     }
 
     private boolean differ(Batch left, int leftRow, Batch right, int rightRow) {
-        return Partitions.differ(window.partition(), left, leftRow, right, rightRow);
+        return Changes.differ(window.partition(), left, leftRow, right, rightRow);
     }
 
     /** Adds rows to the one partition that is open. */
@@ -147,8 +149,10 @@ public final class Windowing implements Sink {
             held.clear();
             Batch all = compute(rows, wanted.after(done));
             done += rows.size();
-            for (int from = 0; from < all.size(); from += Batch.USUAL_ROWS) {
-                out.accept(Batches.slice(all, from, Math.min(Batch.USUAL_ROWS, all.size() - from)));
+            // The usual batch here is a little over the usual size, and cutting off that little would cost a copy.
+            for (int from = 0, count; from < all.size(); from += count) {
+                count = all.size() - from < 2 * Batch.USUAL_ROWS ? all.size() - from : Batch.USUAL_ROWS;
+                out.accept(Batches.slice(all, from, count));
             }
             forgetHeld();
         }
@@ -177,43 +181,31 @@ public final class Windowing implements Sink {
                         case WindowCall.Position position ->
                             new LongVector(cut.apply(partitions.number(position.kind())), null, to - from);
                         case WindowCall.Pick pick ->
-                            pick(
+                            Picks.from(
+                                    rows,
                                     pick,
-                                    PagedRows.of(rows).reader(),
                                     cut.apply(partitions.starts(pick.frame())),
                                     cut.apply(partitions.ends(pick.frame())));
                         case WindowCall.Total total ->
-                            new SegmentTree(
-                                            total.call(),
-                                            window.input().types(),
-                                            PagedRows.of(rows),
-                                            here.gapsOf(total),
-                                            this::grown)
-                                    .totals(
-                                            cut.apply(partitions.starts(total.frame())),
-                                            cut.apply(partitions.ends(total.frame())));
+                            totals(
+                                    total.call(),
+                                    rows,
+                                    here.gapsOf(total),
+                                    cut.apply(partitions.starts(total.frame())),
+                                    cut.apply(partitions.ends(total.frame())));
                     });
         }
         return new Batch(to - from, columns);
     }
 
-    private void grown(long treeBytes) {
-        memory.resize(neededBytes + treeBytes);
+    private Vector totals(AggregateCall call, Batch rows, List<WantedRows.Gap> gaps, long[] starts, long[] ends) {
+        List<Type> types = window.input().types();
+        return PrefixSums.totals(call, types, rows, gaps, starts, ends)
+                .orElseGet(
+                        () -> new SegmentTree(call, types, PagedRows.of(rows), gaps, this::grown).totals(starts, ends));
     }
 
-    /** A value from each of some frames. */
-    static Vector pick(WindowCall.Pick pick, PagedRows.Reader rows, long[] starts, long[] ends) {
-        VectorBuilder picked = new VectorBuilder(pick.result().type());
-        for (int frame = 0; frame < starts.length; frame++) {
-            long length = ends[frame] - starts[frame];
-            long index = pick.index() == WindowCall.Pick.LAST ? length - 1 : pick.index();
-            if (index >= 0 && index < length) {
-                long row = starts[frame] + index;
-                picked.add(rows.page(row).column(pick.column()), rows.offset(row));
-            } else {
-                picked.addNull();
-            }
-        }
-        return picked.build();
+    private void grown(long treeBytes) {
+        memory.resize(neededBytes + treeBytes);
     }
 }
