@@ -29,6 +29,23 @@ public sealed interface AggregateFunction {
     }
 
     /**
+     * An exact percentile. It has no state smaller than its values, so it is picked from them, and never accumulated.
+     *
+     * @param continuous whether to interpolate between the two nearest values
+     */
+    record Percentile(double fraction, boolean continuous, boolean descending) implements AggregateFunction {
+        /** Where it lies among so many values, counting from zero. One more value moves it by at most one. */
+        public double rank(long values) {
+            return continuous ? fraction * (values - 1) : Math.max(0, Math.ceil(fraction * values) - 1);
+        }
+
+        @Override
+        public String toString() {
+            return continuous ? "percentile_cont" : "percentile_disc";
+        }
+    }
+
+    /**
      * An analyst's own aggregate, whole, since workers have no catalog to look it up in.
      *
      * @param laws what was proved when it was created

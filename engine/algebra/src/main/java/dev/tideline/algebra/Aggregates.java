@@ -26,6 +26,7 @@ public final class Aggregates {
                 BuiltIns.requireAccepted(builtIn, argumentTypes);
                 yield ResultTypes.of(builtIn, argumentTypes);
             }
+            case AggregateFunction.Percentile _ -> argumentTypes.getFirst();
             case AggregateFunction.Defined defined ->
                 bindDefined(defined, argumentTypes).resultType();
         };
@@ -43,6 +44,10 @@ public final class Aggregates {
                 BOUND.computeIfAbsent(
                         new Signature(builtIn, List.copyOf(argumentTypes), resultType),
                         signature -> BuiltIns.bind(builtIn, signature.argumentTypes(), resultType));
+            case AggregateFunction.Percentile _ ->
+                new ProvedAggregate(resultType, List.of(), Set.of(), () -> {
+                    throw new IllegalStateException("A percentile has no accumulator");
+                });
             case AggregateFunction.Defined defined -> bindDefined(defined, argumentTypes);
         };
     }

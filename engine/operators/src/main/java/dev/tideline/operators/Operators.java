@@ -1,5 +1,9 @@
 package dev.tideline.operators;
 
+import dev.tideline.plan.PercentileStep;
+import dev.tideline.columns.Batch;
+import dev.tideline.operators.percentile.Percentiles;
+import java.util.function.UnaryOperator;
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -26,9 +30,12 @@ public final class Operators {
         return switch (operation) {
             case Operation.Filter(var step) -> taking(new Filter(step.condition(), out));
             case Operation.Project(var step) -> taking(new Projection(step.expressions(), out));
-            case Operation.Aggregate aggregate -> grouping(aggregate, budget, out);
+            case Operation.Aggregate aggregate ->
+                PercentileStep.of(aggregate.step()).isPresent()
+                        ? percentiles(aggregate, budget, out)
+                        : grouping(aggregate, budget, out);
             case Operation.Window(var step, var seal) ->
-                seal.isPresent() ? sealedWindow(step, budget, out) : taking(new Windowing(step, budget, out));
+                sorting(seal.isPresent(), sink -> new Windowing(step, budget, sink), budget, out);
             case Operation.Best(var step) -> taking(new BestSoFar(step.keys(), out));
             case Operation.Tile tiles -> taking(new Tiling(tiles, out));
             case Operation.Barrier _ -> taking(new Barrier(budget, out));
@@ -74,13 +81,29 @@ public final class Operators {
         return Expressions.and(decided);
     }
 
-    /** Each stretch of partitions is worked out once it is settled. */
-    private static Operator sealedWindow(Plan.Window step, MemoryBudget budget, Sink out) {
+    private static Operator percentiles(Operation.Aggregate aggregate, MemoryBudget budget, Sink out) {
+        PercentileStep step = new PercentileStep(aggregate.step());
+        Operator operator =
+                sorting(aggregate.seal().isPresent(), sink -> new Percentiles(step, budget, sink), budget, out);
+        if (aggregate.mergesStates()) {
+            return operator;
+        }
+        Sink in = operator.input(0);
+        List<Integer> operands = step.operands();
+        Sink selecting = Sink.of(rows -> in.accept(new Batch(rows.size(), rows.columns(operands))), in::finish);
+        return new Holding(List.of(selecting), operator::seal, () -> {});
+    }
+
+    /** A step that sorts all its rows before it gives any. If it is sealed, it runs for each stretch of keys once that is settled. */
+    private static Operator sorting(boolean sealed, UnaryOperator<Sink> step, MemoryBudget budget, Sink out) {
+        if (!sealed) {
+            return taking(step.apply(out));
+        }
         WaitingRows waiting = new WaitingRows(budget);
         Consumer<Expression> release = settled -> {
-            Sink windows = new Windowing(step, budget, Sink.of(out::accept, () -> {}));
-            waiting.take(settled, windows::accept);
-            windows.finish();
+            Sink stretch = step.apply(Sink.of(out::accept, () -> {}));
+            waiting.take(settled, stretch::accept);
+            stretch.finish();
         };
         Runnable finish = () -> {
             release.accept(Expression.TRUE);

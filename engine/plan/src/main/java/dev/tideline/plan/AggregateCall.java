@@ -26,6 +26,12 @@ public record AggregateCall(AggregateFunction function, List<Integer> arguments,
     public String print(List<Column> input) {
         String names =
                 arguments.stream().map(argument -> input.get(argument).name()).collect(Collectors.joining(", "));
-        return function.toString().toLowerCase(Locale.ROOT) + "(" + (arguments.isEmpty() ? "*" : names) + ")";
+        return print(function, arguments.isEmpty() ? "*" : names);
+    }
+
+    public static String print(AggregateFunction function, String arguments) {
+        return function instanceof AggregateFunction.Percentile percentile
+                ? "%s(%s) of %s%s".formatted(function, percentile.fraction(), arguments, percentile.descending() ? " DESC" : "")
+                : function.toString().toLowerCase(Locale.ROOT) + "(" + arguments + ")";
     }
 }

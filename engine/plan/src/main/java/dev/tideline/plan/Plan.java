@@ -1,5 +1,6 @@
 package dev.tideline.plan;
 
+import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -56,10 +57,13 @@ public sealed interface Plan {
             return keys().stream().map(input().columns()::get).toList();
         }
 
-        /** The first aggregate whose merge laws are not proved. If there is one, a group's rows must meet in one place. */
+        /**
+         * The first aggregate whose merge laws are not proved. If there is one, a group's rows must meet in one place.
+         * Percentiles are not among them, since {@linkplain PercentileStep counted values} merge.
+         */
         default Optional<AggregateCall> unmergeable() {
             return calls().stream()
-                    .filter(call -> !call.bind(input()).mergeable())
+                    .filter(call -> !(call.function() instanceof AggregateFunction.Percentile) && !call.bind(input()).mergeable())
                     .findFirst();
         }
 

@@ -115,6 +115,7 @@ public final class GatewayOperators {
                     Operation.KeysSoFar _,
                     Operation.Partners _,
                     Operation.OfRanges _,
+                    Operation.Narrow _,
                     Operation.Rounds _,
                     Operation.FoundRows _ -> throw new IllegalArgumentException("Only workers run " + node.operation());
         }

@@ -173,7 +173,7 @@ public final class Replanning {
         return new Plan.Limit(limit.input(), limit.offset() - skipped, Math.max(0, limit.count() - (seen - skipped)));
     }
 
-    /** A window that is shuffled by hash has a key too large for one reducer. If it can, this starts over with ranges. */
+    /** A window or percentile that is shuffled by hash has a key too large for one reducer. If it can, this starts over with ranges. */
     void foundHotKey(PhysicalNode window) {
         Plan step = window.origin().step().orElseThrow();
         if (!past.large().isSkewed(step) && canStartOver()) {

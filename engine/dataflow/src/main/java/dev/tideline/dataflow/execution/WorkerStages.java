@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.execution;
 
+import dev.tideline.plan.PercentileStep;
+import dev.tideline.dataflow.gateway.BracketSearch;
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.gateway.Countdown;
 import dev.tideline.dataflow.gateway.Delivery;
@@ -135,6 +137,13 @@ final class WorkerStages {
      * @param readers the nodes above it in its fragment, nearest first
      */
     private List<Pipeline> branches(PhysicalNode node, List<PhysicalNode> readers) {
+        if (node.operation() instanceof Operation.Narrow narrow) {
+            List<Pipeline> input = pipelines(node.input());
+            GatewayRows edges = new BracketSearch(query, narrow, input).edges();
+            return input.stream()
+                    .map(pipeline -> pipeline.beneath(node.id(), narrow, edges))
+                    .toList();
+        }
         List<Pipeline.Input> inputs = switch (node.operation()) {
             case Operation.Exchange exchange ->
                 List.of(new Pipeline.Input(node.id(), side(node, readers), exchange.eager()));
@@ -194,6 +203,13 @@ final class WorkerStages {
                 : ranged.forSort();
     }
 
+    private static boolean suffersFromHotKey(PhysicalNode reader, PhysicalNode exchange) {
+        return reader.operation() instanceof Operation.Window
+                || reader.operation() instanceof Operation.Aggregate grouping
+                        && PercentileStep.of(grouping.step()).isPresent()
+                        && !(exchange.input().operation() instanceof Operation.Narrow);
+    }
+
     private Side side(PhysicalNode exchange, List<PhysicalNode> readers) {
         Operation.Exchange how = (Operation.Exchange) exchange.operation();
         if (how.to() instanceof Distribution.Ranged) {
@@ -233,7 +249,7 @@ final class WorkerStages {
         if (seal.isEmpty()) {
             Turns.ifWide(query, stages);
         }
-        if (reader != null && reader.operation() instanceof Operation.Window && !how.eager()) {
+        if (reader != null && !how.eager() && suffersFromHotKey(reader, exchange)) {
             shuffle.watch(new HotKeyWatch(query, () -> replanning.foundHotKey(reader)));
         }
         return shuffle;

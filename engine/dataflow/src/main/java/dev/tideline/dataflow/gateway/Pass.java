@@ -182,7 +182,7 @@ public final class Pass {
 
     private void run(Pieces pieces, Runnable whenDone) {
         splits = job.output().form() instanceof OutputForm.Sample
-                ? RangedExchange.toSample(chooseSplits.get(), query)
+                ? Sampling.splitsAmong(chooseSplits.get(), query)
                 : chooseSplits.get();
         shuffledBytes = holdings().mapToLong(holding -> holding.held().bytes()).sum();
         BiConsumer<TaskOutput, int[]> given = (piece, counted) -> pieces.accept(this, piece, counted);

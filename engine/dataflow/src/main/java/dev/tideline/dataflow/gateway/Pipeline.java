@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import java.util.ArrayList;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.plan.JoinKind;
@@ -18,6 +19,13 @@ import java.util.Set;
 public record Pipeline(PlanFragment fragment, List<Split> scanSplits, List<Input> inputs) {
     /** @param piecemeal more of it only adds rows, so it can be taken in parts */
     public record Input(int id, Side side, boolean piecemeal) {}
+
+    /** This pipeline under one more step, to which the gateway broadcasts some rows by that step's id. */
+    public Pipeline beneath(int id, Operation step, GatewayRows broadcast) {
+        List<Input> all = new ArrayList<>(inputs);
+        all.add(new Input(id, broadcast, false));
+        return new Pipeline(new PlanFragment(id, step, List.of(fragment)), scanSplits, all);
+    }
 
     boolean scansTable() {
         return fragment.table().isPresent();

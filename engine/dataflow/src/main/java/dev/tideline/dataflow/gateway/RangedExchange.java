@@ -37,8 +37,6 @@ import java.util.stream.IntStream;
 public final class RangedExchange {
     private static final int SAMPLED_ROWS_PER_RANGE = 16;
     private static final int LEAST_SAMPLED_ROWS_PER_RANGE = 2;
-    private static final int SAMPLES_PER_DRAFT = 8;
-    private static final int TEXT_BYTES = 64;
 
     /** A window's outlines bring a few whole rows of each range to the gateway, and those should take little of its memory. */
     private static final int ROWS_OF_ROOM_PER_RANGE = 64;
@@ -46,8 +44,6 @@ public final class RangedExchange {
     private static final int RANGES_PER_SPLIT = 8;
     private static final int LEAST_RANGES = 256;
     private static final int MOST_RANGES = 8192;
-    private static final int SPLITS_PER_SAMPLED = 8;
-    private static final int LEAST_SAMPLED_PER_CORE = 4;
 
     private final Query query;
     private final PhysicalNode exchange;
@@ -102,82 +98,31 @@ public final class RangedExchange {
         return surveyed(new Operation.OutlineRanges(window), outlines -> cuts.forWindow(window, outlines));
     }
 
-    /** Bounds only decide who does how much, so a part of a large input will do. It is picked at random, lest the data have a period. */
-    static List<Split> toSample(List<Split> all, Query query) {
-        int count = Math.max(LEAST_SAMPLED_PER_CORE * query.cores(), all.size() / SPLITS_PER_SAMPLED);
-        if (count >= all.size()) {
-            return all;
-        }
-        return IntStream.range(0, count)
-                .mapToObj(part -> {
-                    int from = (int) ((long) part * all.size() / count);
-                    int to = (int) ((part + 1L) * all.size() / count);
-                    return all.get(from + Math.floorMod(RowHash.mix(part), to - from));
-                })
-                .toList();
-    }
-
     private void sample(List<Pipeline> pipelines) {
-        int size = Math.min(SAMPLED_ROWS_PER_RANGE * wantedRanges(), mostSampledRows());
+        int size = Math.min(SAMPLED_ROWS_PER_RANGE * wantedRanges(), Sampling.mostRows(query, markedColumns()));
         int mostRanges = Math.min(wantedRanges(), size / LEAST_SAMPLED_ROWS_PER_RANGE);
-        MemoryBudget budget = query.budget().child();
-        RowSample sample = new RowSample(size, budget);
-        List<Stage> stages = new ArrayList<>();
-        Runnable whenSampled = () -> {
-            fixBounds(sample.drain(), mostRanges);
-            budget.close();
-        };
-        Sink sink = Sink.of(
-                rows -> {
-                    boolean wasFull = sample.rows() == size;
-                    sample.merge(rows);
-                    if (enough != Plan.Sort.ALL && !wasFull && sample.rows() == size) {
-                        query.decide(() -> stages.forEach(Stage::rollCall));
-                    }
-                },
-                new Countdown(pipelines.size(), whenSampled));
-        OutputSpec output =
-                new OutputSpec(new OutputForm.Sample(size), new OutputSpec.Route.Send(enough != Plan.Sort.ALL));
-        pipelines.forEach(
-                pipeline -> stages.add(new Stage(query, pipeline, output, new Delivery(query, sink, _ -> {}))));
-        Turns.ifWide(query, stages);
-    }
-
-    /** A sample is kept in memory, on every core. */
-    private int mostSampledRows() {
-        long bytes = query.sizes().memory().mostDraftBytes() / SAMPLES_PER_DRAFT;
-        return Math.clamp(bytes / rowBytes(), LEAST_RANGES, Integer.MAX_VALUE);
-    }
-
-    /** A guess. */
-    private long rowBytes() {
-        return markedColumns().stream()
-                .mapToLong(column -> column.type().layout() == Type.Layout.TEXT ? TEXT_BYTES : Long.BYTES)
-                .sum();
+        Sampling.start(query, pipelines, size, enough != Plan.Sort.ALL, sample -> fixBounds(sample, mostRanges));
     }
 
     private int wantedRanges() {
         double rows = Math.min(exchange.origin().rows(), enough);
         double splits = Math.max(
                 Math.min(query.cores(), rows / query.sizes().leastReducerRows()),
-                rows * rowBytes() / query.sizes().memory().mostReducerBytes());
+                rows * Sampling.rowBytes(markedColumns()) / query.sizes().memory().mostReducerBytes());
         return Integer.highestOneBit(Math.clamp((long) (2 * RANGES_PER_SPLIT * splits), LEAST_RANGES, MOST_RANGES));
     }
 
-    /** @param sample at most one batch, with columns of its own after those of the rows */
-    private void fixBounds(List<Batch> sample, int mostRanges) {
+    private void fixBounds(Optional<Batch> sample, int mostRanges) {
         ranges = 1;
-        for (Batch rows : sample) {
-            long affordable = query.budget().limitBytes() / ROWS_OF_ROOM_PER_RANGE / (1 + RowSample.rowBytes(rows));
-            ranges = Integer.highestOneBit(Math.clamp(affordable, 1, Math.min(rows.size(), mostRanges)));
-        }
         Sink inlet = bounds.inlet();
-        if (ranges > 1) {
-            Batch rows = new Batch(
-                    sample.getFirst().size(),
-                    sample.getFirst().columns().subList(0, exchange.columns().size()));
-            inlet.accept(RangeBounds.choose(keys, rows, ranges));
-        }
+        sample.ifPresent(found -> {
+            long affordable = query.budget().limitBytes() / ROWS_OF_ROOM_PER_RANGE / (1 + RowSample.rowBytes(found));
+            ranges = Integer.highestOneBit(Math.clamp(affordable, 1, Math.min(found.size(), mostRanges)));
+            if (ranges > 1) {
+                Batch rows = new Batch(found.size(), found.columns().subList(0, exchange.columns().size()));
+                inlet.accept(RangeBounds.choose(keys, rows, ranges));
+            }
+        });
         inlet.finish();
     }
 
@@ -185,12 +130,8 @@ public final class RangedExchange {
         List<Stage> stages = new ArrayList<>();
         shuffle.stopAt(enough, () -> stages.forEach(Stage::rollCall));
         for (Pipeline pipeline : pipelines) {
-            PlanFragment marking = new PlanFragment(
-                    Job.UNPLANNED, new Operation.MarkRanges(keys, markedColumns()), List.of(pipeline.fragment()));
-            List<Pipeline.Input> inputs = new ArrayList<>(pipeline.inputs());
-            inputs.add(new Pipeline.Input(Job.UNPLANNED, bounds, false));
-            stages.add(
-                    new Stage(query, new Pipeline(marking, pipeline.scanSplits(), inputs), shuffle.output(), shuffle));
+            Pipeline marking = pipeline.beneath(Job.UNPLANNED, new Operation.MarkRanges(keys, markedColumns()), bounds);
+            stages.add(new Stage(query, marking, shuffle.output(), shuffle));
         }
         Turns.ifWide(query, stages);
     }

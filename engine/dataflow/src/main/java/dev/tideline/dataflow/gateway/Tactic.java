@@ -18,6 +18,8 @@ public enum Tactic {
     RANGES,
     /** Workers kept only the first rows of each key. */
     TOP_PER_KEY,
+    /** Workers kept only the values near a percentile. */
+    BRACKETS,
     CO_PARTITIONED_JOIN,
     /** Rows may leave once the partitions or segments that could affect them are in. */
     SEAL,
@@ -48,6 +50,7 @@ public enum Tactic {
                 when exchange.to() instanceof Distribution.Ranged -> tactics.add(RANGES);
                 case Operation.Join join when join.method().isCoLocated() -> tactics.add(CO_PARTITIONED_JOIN);
                 case Operation.Sealable step when step.seal().isPresent() -> tactics.add(SEAL);
+                case Operation.Narrow _ -> tactics.add(BRACKETS);
                 case Operation.Write _ -> tactics.add(WRITE);
                 case Operation.Lookup _ -> tactics.add(LOOKUP);
                 case Operation.Rounds _ -> tactics.add(ROUNDS);

@@ -90,9 +90,9 @@ public final class Analysis {
         return each -> onGateway.charge(consumer, () -> news.accept(each));
     }
 
-    /** A sample's rows are made again, and counted then. */
+    /** The rows of a sample, or of a search for a percentile's brackets, are made again, and counted then. */
     public JobMeter meter(PlanFragment fragment, OutputForm form) {
-        if (this == OFF || form instanceof OutputForm.Sample) {
+        if (this == OFF || form instanceof OutputForm.Sample || fragment.operation() instanceof Operation.CountSlots) {
             return JobMeter.OFF;
         }
         StepAccount consumer = form instanceof OutputForm.Rows ? null : consumerOf(fragment);

@@ -80,6 +80,8 @@ final class Fragment {
                     Operation.Project _,
                     Operation.Tile _,
                     Operation.MarkRanges _,
+                    Operation.CountSlots _,
+                    Operation.Narrow _,
                     Operation.Best _ -> false;
             default -> true;
         });

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.plan.PercentileStep;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.KeyRange;
@@ -97,6 +98,8 @@ final class FragmentRun {
             }
             case Operation.Union _ -> run(node.input(), keepsRows, out);
             case Operation.Join join -> join(node, join, keepsRows, out);
+            case Operation.Narrow _, Operation.CountSlots _ ->
+                run(node.input(), false, gauges.taking(node, BracketSteps.input(node, fragment.job(), out)));
             case Operation _ when shuffled.comeInPasses(node) -> shuffled.runPass(node, out);
             case Operation operation
             when RangeSteps.runs(node) ->
@@ -108,7 +111,7 @@ final class FragmentRun {
                 Operator operator = Operators.of(local, budget, out);
                 boolean keeps = switch (local) {
                     case Operation.Filter _, Operation.Project _ -> keepsRows;
-                    case Operation.Aggregate _ -> false;
+                    case Operation.Aggregate grouping -> PercentileStep.of(grouping.step()).isPresent();
                     default -> true;
                 };
                 for (int input = node.inputs().size() - 1; input >= 0; input--) {

@@ -13,7 +13,7 @@ import java.time.LocalDate;
 import java.util.function.DoubleUnaryOperator;
 
 /** Functions of intervals. The planner has turned the commonest uses into arithmetic on microseconds. */
-final class IntervalFunctions {
+public final class IntervalFunctions {
     private static final long YEAR = 365 * DAY + DAY / 4;
 
     private IntervalFunctions() {}
@@ -30,6 +30,15 @@ final class IntervalFunctions {
                 throw Interval.outOfRange();
             }
         };
+    }
+
+    /** The interval that lies this share of the way from one to another. */
+    public static Interval between(Interval low, Interval high, double share) {
+        try {
+            return add(low, scale(add(high, negate(low)), part -> part * share));
+        } catch (ArithmeticException _) {
+            throw Interval.outOfRange();
+        }
     }
 
     private static Interval interval(Function function, Object[] values) {

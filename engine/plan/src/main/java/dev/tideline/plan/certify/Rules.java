@@ -4,6 +4,7 @@ import static dev.tideline.plan.certify.Verdict.afterRight;
 import static dev.tideline.plan.certify.Verdict.atEnd;
 import static dev.tideline.plan.certify.Verdict.streams;
 
+import dev.tideline.plan.PercentileStep;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Plan;
@@ -61,6 +62,9 @@ final class Rules {
         if (grouped.unmergeable().orElse(null) instanceof AggregateCall call) {
             return atEnd("the laws of " + call.function()
                     + " are not proved, so its rows are merged in order, in one place");
+        }
+        if (PercentileStep.of(grouped).isPresent()) {
+            return Seals.byPartition(grouped).orElse(atEnd("any partition may hold a value that moves a percentile"));
         }
         if (grouped.keys().isEmpty()) {
             return Frontiers.ofExtremes(grouped, snapshot).orElse(atEnd("every partition adds to its one row"));

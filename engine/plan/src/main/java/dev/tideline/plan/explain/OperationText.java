@@ -44,6 +44,9 @@ final class OperationText {
                                                 + tiles.table().column(column).name())
                                         .orElse(""));
             case Operation.Write write -> "Add to " + write.table().name() + " the segments";
+            case Operation.Narrow narrow ->
+                "Keep the values near a percentile and count the rest, after a sample and a count in %d ranges"
+                        .formatted(narrow.ranges());
             case Operation.Union _ -> "Union all";
             case Operation.Barrier _ -> "Hold all rows until the last";
             case Operation.Lookup _ -> "Send the found rows to the edges";

@@ -40,7 +40,7 @@ final class Distributions {
                         inputs.getFirst().operation() instanceof Operation.Sort
                                 ? inputs.getFirst().gives()
                                 : SINGLE);
-            case Operation.OfRanges _ -> List.of(ARBITRARY);
+            case Operation.OfRanges _, Operation.Narrow _ -> List.of(ARBITRARY);
             case Operation.Best _, Operation.Barrier _ -> List.of(SINGLE);
             case Operation.Join join -> ofJoin(join);
             case Operation.SetOperation(var step) -> {
@@ -64,6 +64,7 @@ final class Distributions {
             case Operation.Scan scan -> ofScan(scan);
             case Operation.Exchange exchange -> exchange.to();
             case Operation.Partners _ -> REPLICATED;
+            case Operation.Narrow _ -> ARBITRARY;
             case Operation.Rounds rounds -> rounds.eager() ? ARBITRARY : Distribution.shuffledBy(rounds.keys(), false);
             case Operation.FoundRows found -> Distribution.shuffledBy(found.keys(), true);
             case Operation.NewRows _ -> inputs.getLast().gives();

@@ -1,5 +1,6 @@
 package dev.tideline.plan.physical;
 
+import dev.tideline.plan.PercentileStep;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
@@ -119,6 +120,25 @@ public sealed interface Operation {
         @Override
         public List<Column> columns() {
             return window.input().columns();
+        }
+    }
+
+    /**
+     * Gives counted values that have the same percentiles as its input, but are far fewer. To find out which values it can
+     * rule out, the gateway first has that input sampled, and then counted in so many ranges.
+     */
+    record Narrow(PercentileStep step, int ranges) implements Operation {
+        @Override
+        public List<Column> columns() {
+            return step.counting().columns();
+        }
+    }
+
+    /** Does that count. Like the parts of an exchange by ranges, it is in no plan. */
+    record CountSlots(PercentileStep step) implements OfRanges {
+        @Override
+        public List<Column> columns() {
+            return List.of(new Column("slot", Type.BIGINT, false), new Column("count", Type.BIGINT, false));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.plan.placement;
 
+import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Release;
@@ -34,7 +35,7 @@ final class GroupingPlacement {
     }
 
     static OutputForm partials(Plan.Grouped grouped) {
-        return new OutputForm.Partials(Plans.detached(grouped));
+        return new OutputForm.Partials(PercentileStep.statesOf(Plans.detached(grouped)));
     }
 
     PhysicalNode place() {
@@ -48,6 +49,9 @@ final class GroupingPlacement {
             if (step.early() || !chain.hasScattered()) {
                 return chain.place();
             }
+        }
+        if (PercentileStep.of(grouped).isPresent()) {
+            return new PercentilePlacement(planner, step).place();
         }
         if (step.decidesTruths() && hasFewGroups()) {
             return onGateway(planner.place(step.input()), OnSight.DECIDED, Optional.empty());

@@ -16,7 +16,7 @@ public final class LargeSteps {
 
     private final Set<Plan> steps = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    /** Windows with one key that has too many of their rows for a shuffle by hash. */
+    /** Windows and percentiles with one key that has too many of their rows for a shuffle by hash. */
     private final Set<Plan> skewed = Collections.newSetFromMap(new IdentityHashMap<>());
 
     private final boolean overflowedGateway;

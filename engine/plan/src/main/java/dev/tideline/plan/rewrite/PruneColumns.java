@@ -1,5 +1,6 @@
 package dev.tideline.plan.rewrite;
 
+import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
@@ -44,6 +45,7 @@ final class PruneColumns {
     private static Plan filter(Plan.Filter filter, List<Integer> wanted) {
         if (filter.input() instanceof Plan.Aggregate grouping
                 && !grouping.calls().isEmpty()
+                && PercentileStep.of(grouping).isEmpty()
                 && (wanted.isEmpty() || wanted.getLast() < grouping.keys().size())) {
             return grouped(
                     new Plan.Having(grouping.input(), grouping.keys(), grouping.calls(), filter.condition()), wanted);

@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.algebra.AggregateFunction.Percentile;
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.AggregateFunction.Defined;
@@ -130,7 +131,7 @@ final class AggregateCalls {
             arguments.replaceAll(
                     argument -> Conditions.choose(condition, argument, new Literal(null, argument.type())));
         }
-        return Compound.of(new Measure(measure.function(), arguments, measure.distinct(), measure.percentile()));
+        return Compound.of(new Measure(measure.function(), arguments, measure.distinct()));
     }
 
     static boolean isChangedByRepeats(AggregateFunction function) {
@@ -146,8 +147,7 @@ final class AggregateCalls {
             return new Measure(
                     function,
                     StringAggregate.arguments(call.getOperandList(), distinct, scope, windowOrder),
-                    distinct,
-                    null);
+                    distinct);
         }
         int expected = function instanceof Defined defined
                 ? defined.definition().parameters().size()
@@ -166,7 +166,7 @@ final class AggregateCalls {
                 .map(operand -> new ExpressionBinder(scope).term(operand).value())
                 .toList();
 
-        return new Measure(function, arguments, distinct && isChangedByRepeats(function), null);
+        return new Measure(function, arguments, distinct && isChangedByRepeats(function));
     }
 
     /** {@code median(x)}, or {@code percentile_cont} or {@code percentile_disc} WITHIN GROUP. */
@@ -200,10 +200,6 @@ final class AggregateCalls {
             throw new SqlException(SqlState.OVERFLOW, "percentile value " + fraction + " is not between 0 and 1");
         }
         Expression value = continuous && !Intervals.is(sorted) ? Coercions.assign(sorted, number) : sorted.value();
-        return new Measure(
-                key.descending() ? BuiltIn.MAX : BuiltIn.MIN,
-                List.of(value),
-                false,
-                new Percentile(fraction, continuous));
+        return new Measure(new Percentile(fraction, continuous, key.descending()), List.of(value));
     }
 }

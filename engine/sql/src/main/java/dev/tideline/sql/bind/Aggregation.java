@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.algebra.AggregateFunction.Percentile;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
 final class Aggregation {
     private Aggregation() {}
 
-    /** Measures that need different preparation, such as DISTINCT on different arguments, are computed apart, and their groups are joined. */
+    /** Measures that need different preparation, such as percentiles, or DISTINCT on different arguments, are computed apart, and their groups are joined. */
     static Relation.With of(Relation input, List<Expression> keys, List<Measure> measures) {
         Map<List<Object>, List<Measure>> byPreparation = new LinkedHashMap<>();
         for (Measure measure : measures) {
@@ -43,9 +44,7 @@ final class Aggregation {
         List<Expression> values = new ArrayList<>();
         Map<Measure, Expression> results = new HashMap<>();
         for (List<Measure> alike : byPreparation.values()) {
-            Relation.With part = alike.getFirst().percentile() != null
-                    ? Percentile.of(shared, keys, alike)
-                    : alike.getFirst().distinct() ? distinct(shared, keys, alike) : plain(shared, keys, alike);
+            Relation.With part = alike.getFirst().distinct() ? distinct(shared, keys, alike) : plain(shared, keys, alike);
             if (joined == null) {
                 joined = part.relation();
                 values.addAll(part.values().subList(0, keys.size()));
@@ -80,8 +79,8 @@ final class Aggregation {
     }
 
     private static List<Object> preparation(Measure measure) {
-        if (measure.percentile() != null) {
-            return List.of(measure.arguments(), measure.function());
+        if (measure.function() instanceof Percentile percentile) {
+            return List.of(measure.arguments(), percentile.descending());
         }
         return measure.distinct() ? List.of(measure.arguments()) : List.of();
     }
@@ -168,7 +167,7 @@ final class Aggregation {
             String of = positions.isEmpty()
                     ? "*"
                     : columns.get(positions.getFirst()).name();
-            String name = measure.function().toString().toLowerCase(Locale.ROOT) + "(" + of + ")";
+            String name = AggregateCall.print(measure.function(), of);
             calls.add(new AggregateCall(
                     measure.function(),
                     positions,

@@ -10,16 +10,12 @@ import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import java.util.List;
 
-/**
- * An aggregate of some expressions.
- *
- * @param percentile null unless it is one; the function is then MIN or MAX, for the first in its order
- */
-record Measure(AggregateFunction function, List<Expression> arguments, boolean distinct, Percentile percentile) {
+/** An aggregate of some expressions. */
+record Measure(AggregateFunction function, List<Expression> arguments, boolean distinct) {
     static final Measure ROW_COUNT = new Measure(BuiltIn.COUNT, List.of());
 
     Measure(AggregateFunction function, List<Expression> arguments) {
-        this(function, arguments, false, null);
+        this(function, arguments, false);
     }
 
     static Measure of(BuiltIn function, Expression argument) {

@@ -1,0 +1,2 @@
+/** Exact percentiles: picking them from sorted rows, and ruling out beforehand the values that cannot be one. */
+package dev.tideline.operators.percentile;

@@ -1,0 +1,109 @@
+package dev.tideline.plan.placement;
+
+import dev.tideline.plan.PercentileStep;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.physical.Distribution;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.Operation.Aggregate.OnSight;
+import dev.tideline.plan.physical.OutputForm;
+import dev.tideline.plan.physical.PhysicalNode;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A group's values must meet to give its percentiles: on the gateway if they are few, and else on reducers. Values that
+ * repeat are counted before they travel. Groups that are too few or too uneven to spread by hash are first narrowed to
+ * the values near their percentiles.
+ */
+final class PercentilePlacement {
+    /** Counting costs a lookup for each row, which only many repeats repay. */
+    private static final int LEAST_REPEATS = 8;
+
+    /** Narrowing leaves a few ranges of each group, so there must be many more ranges than groups. */
+    private static final int MOST_NARROWED_GROUPS = 256;
+
+    private static final int LEAST_RANGES = 16;
+    private static final int MOST_RANGES = 8192;
+    private static final int MOST_ROUNDS = 3;
+
+    /** What one node sorts should be this much less than its share of a further round's rows. */
+    private static final int SHARES_PER_SORT = 16;
+
+    private final PhysicalPlanner planner;
+    private final Step step;
+    private final Plan.Grouped grouped;
+    private final PercentileStep detached;
+    private final double rows;
+    private final double groups;
+
+    PercentilePlacement(PhysicalPlanner planner, Step step) {
+        this.planner = planner;
+        this.step = step;
+        this.grouped = (Plan.Grouped) step.plan();
+        this.detached = new PercentileStep(Plans.detached(grouped));
+        this.rows = planner.estimates.rows(grouped.input());
+        this.groups = planner.estimates.distinct(grouped.input(), grouped.keys());
+    }
+
+    PhysicalNode place() {
+        PhysicalNode input = planner.place(step.input().wanted(false));
+        boolean keyed = !grouped.keys().isEmpty();
+        boolean large = planner.large.contains(grouped);
+        if (input.isOnGateway() && (!keyed || !large || planner.mustStay(input))) {
+            return node(input, false).thinkingSmall(keyed ? List.of(grouped) : List.of());
+        }
+        if (keyed
+                && !input.isOnGateway()
+                && !step.early()
+                && input.gives().satisfies(Distribution.together(grouped.keys()))) {
+            return node(input, false);
+        }
+        double values = planner.estimates.distinct(grouped.input(), detached.operands());
+        boolean counts = values * LEAST_REPEATS <= rows;
+        double travelling = counts ? values : rows;
+        OutputForm form = counts ? GroupingPlacement.partials(grouped) : OutputForm.Rows.ALL;
+        if (!large && (keyed ? travelling <= planner.capacity.mostGatewayRows() : !planner.isWorthRanges(travelling))) {
+            return node(planner.nodes.gather(input, form, false), counts).thinkingSmall(List.of(grouped));
+        }
+        boolean fewLargeGroups = groups <= MOST_NARROWED_GROUPS && planner.isWorthRanges(travelling);
+        if (!keyed || !input.isOnGateway() && (fewLargeGroups || planner.large.isSkewed(grouped))) {
+            PhysicalNode near = narrowed(input);
+            return node(
+                    keyed
+                            ? planner.nodes.shuffle(near, OutputForm.Rows.ALL, keysOfStates(), false)
+                            : planner.nodes.gather(near, OutputForm.Rows.ALL, false),
+                    true);
+        }
+        return node(planner.nodes.shuffle(input, form, counts ? keysOfStates() : grouped.keys(), false), counts);
+    }
+
+    /** One round leaves so little that only a very large cluster gains from another. */
+    private PhysicalNode narrowed(PhysicalNode input) {
+        PhysicalNode node = Plans.select(detached.grouping().input(), detached.operands()) instanceof Plan.Project operands
+                ? planner.nodes.helper(new Operation.Project(operands), rows, List.of(input))
+                : input;
+        // The ranges' bounds are broadcast. More of them cost a larger sample, and fewer a larger sort.
+        long mostRanges = Math.clamp(planner.capacity.mostBroadcastRows(), LEAST_RANGES, MOST_RANGES);
+        int ranges = (int) Math.clamp(Math.sqrt(rows * groups) / 4, LEAST_RANGES, mostRanges);
+        // A group keeps a range at either end, and about two for each percentile.
+        double keptShare = Math.min(1, 2.0 * (1 + grouped.calls().size()) / ranges);
+        double mostLeft = Math.max(planner.capacity.mostSplitRows(), rows / planner.capacity.nodes() / SHARES_PER_SORT);
+        double left = rows;
+        for (int round = 0; round == 0 || round < MOST_ROUNDS && left > mostLeft; round++) {
+            left *= keptShare;
+            node = planner.nodes.helper(
+                    new Operation.Narrow(detached, ranges), Math.min(rows, left * groups), List.of(node));
+        }
+        return node;
+    }
+
+    private List<Integer> keysOfStates() {
+        return Plans.positions(0, grouped.keys().size());
+    }
+
+    private PhysicalNode node(PhysicalNode input, boolean counted) {
+        return planner.nodes.of(
+                grouped, new Operation.Aggregate(detached.grouping(), counted, OnSight.NONE, Optional.empty()), input);
+    }
+}
