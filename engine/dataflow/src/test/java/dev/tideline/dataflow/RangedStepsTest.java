@@ -65,19 +65,41 @@ class RangedStepsTest {
                     + ZEROS + " WHERE z = 0) a GROUP BY n) b",
             "SELECT count(*), sum(k) FROM (SELECT max(k) AS k FROM (SELECT k, row_number() OVER (ORDER BY day) AS n FROM facts) a GROUP BY n) b");
 
+    /** Over scans, unions, joins and groups; with few groups, a hot key, and by the partition key. */
+    private static final List<String> PERCENTILES = List.of(
+            "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY k * v), percentile_disc(0.9) WITHIN GROUP (ORDER BY k * v) FROM facts",
+            "SELECT percentile_disc(0.3) WITHIN GROUP (ORDER BY k) FROM facts WHERE v > 100000",
+            "SELECT v > 0, percentile_disc(0.25) WITHIN GROUP (ORDER BY CAST(k * v AS TEXT)), count(*) FROM facts GROUP BY v > 0",
+            "SELECT g, percentile_disc(0.75) WITHIN GROUP (ORDER BY v), percentile_disc(0) WITHIN GROUP (ORDER BY k) FROM facts GROUP BY g",
+            "SELECT k, CAST(2 * percentile_cont(0.5) WITHIN GROUP (ORDER BY CAST(v AS DOUBLE PRECISION)) AS BIGINT) FROM facts GROUP BY k",
+            "SELECT h, percentile_disc(0.5) WITHIN GROUP (ORDER BY v) FROM (SELECT v, CASE WHEN k % 2 = 0 THEN -1 ELSE k * 1000 + v END AS h FROM facts) a GROUP BY h",
+            "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY x) FROM (SELECT v AS x FROM facts UNION ALL SELECT dst FROM edges UNION ALL SELECT 3) a",
+            "SELECT percentile_disc(0.6) WITHIN GROUP (ORDER BY f.v * d.w) FROM facts f LEFT JOIN dimensions d ON d.g = f.g",
+            "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY n) FROM (SELECT sum(k) AS n FROM facts GROUP BY g, v) a",
+            "SELECT day FROM facts GROUP BY day HAVING percentile_disc(0.5) WITHIN GROUP (ORDER BY v) > 0");
+
     static final List<String> QUERIES = Stream.of(SORTED, LIMITS, WINDOWS, FIRST_ROWS, TIES)
             .flatMap(List::stream)
             .toList();
 
     @Test
     void faultsNeverChangeAnAnswer() {
+        playAll(QUERIES);
+    }
+
+    @Test
+    void norAPercentile() {
+        playAll(PERCENTILES);
+    }
+
+    private static void playAll(List<String> queries) {
         var failures = new ConcurrentLinkedQueue<String>();
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                 .parallel()
                 .filter(seed -> seed % 200 != 0)
                 .forEach(seed -> {
                     try {
-                        play(seed);
+                        play(seed, queries);
                     } catch (AssertionError | RuntimeException failure) {
                         failures.add("Seed %d: %.600s".formatted(seed, failure));
                     }
@@ -88,17 +110,17 @@ class RangedStepsTest {
 
     @Test
     void aResultThatIsDamagedOnTheGatewayAndLostOnItsWorkerIsMadeAgain() {
-        play(1995);
+        play(1995, QUERIES);
     }
 
-    private static void play(long seed) {
+    private static void play(long seed, List<String> queries) {
         SplittableRandom random = new SplittableRandom(~seed);
         Memory memory = new Memory(
                 random.nextBoolean() ? 2000 : 1 << 20,
                 random.nextInt(3) * 500,
                 random.nextBoolean() ? 1500 : 20_000,
                 new int[] {300, 3000, 1 << 20}[random.nextInt(3)]);
-        Scenario scenario = new Scenario(seed, random.nextInt(3) == 0 ? memory.spillingPast(500) : memory, QUERIES);
+        Scenario scenario = new Scenario(seed, random.nextInt(3) == 0 ? memory.spillingPast(500) : memory, queries);
         scenario.planDiskFaults(random, 100 * MILLISECOND);
         scenario.play();
     }

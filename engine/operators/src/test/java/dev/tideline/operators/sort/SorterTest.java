@@ -2,6 +2,7 @@ package dev.tideline.operators.sort;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
@@ -57,6 +58,31 @@ class SorterTest {
                 .isEqualTo(rows.stream().sorted(order(total)).limit(limit).toList());
         assertThat(small.usedBytes()).isZero();
         assertThat(disk.openFiles).isZero();
+    }
+
+    @Property(tries = 300)
+    void rowsFallBetweenTheRightBounds(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        List<Type> types = random.types(3);
+        List<SortKey> keys = Stream.generate(() -> new SortKey(random.below(3), random.coin(), random.coin()))
+                .limit(random.below(4))
+                .toList();
+        List<List<Object>> rows = random.any(types, 500, 500);
+        List<List<Object>> bounds = Stream.concat(rows.stream(), random.any(types, 100, 100).stream())
+                .filter(_ -> random.below(5) == 0)
+                .sorted(order(keys))
+                .toList();
+        RangeBounds cuts = new RangeBounds(keys, Batch.ofRows(types, bounds));
+
+        for (Batch batch : random.batches(types, rows)) {
+            int[] ranges = cuts.rangesOf(batch, seed);
+            for (int row = 0; row < batch.size(); row++) {
+                List<List<Object>> neighbours = new ArrayList<>(
+                        bounds.subList(Math.max(0, ranges[row] - 1), Math.min(bounds.size(), ranges[row] + 1)));
+                neighbours.add(Math.min(1, ranges[row]), batch.row(row));
+                assertThat(neighbours).isSortedAccordingTo(order(keys));
+            }
+        }
     }
 
     @Example

@@ -2,6 +2,10 @@ package dev.tideline.operators.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import net.jqwik.api.Example;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Vector;
+import java.util.stream.LongStream;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
@@ -158,6 +162,38 @@ class WindowingTest {
                 })
                 .toList();
         assertThat(firstRows.getLast()).isEqualTo(firstRows.getFirst());
+    }
+
+    @Example
+    void rowsThatAreNoLongerLookedUpAreAllKept() {
+        List<WindowCall> calls = List.of(new WindowCall.Position(WindowCall.Position.Kind.ROW_NUMBER, RESULT));
+        Plan.Window window =
+                new Plan.Window(RandomRows.input(List.of(Type.BIGINT)), List.of(0), List.of(), List.of(), calls);
+        TopPerKey top = new TopPerKey(window, 1, new MemoryBudget(1L << 30));
+        for (int from = 0; from < 400_000; from += 1000) {
+            top.add(new Batch(1000, List.of(new LongVector(LongStream.range(from, from + 1000).toArray(), null, 1000))));
+        }
+        assertThat(((LongVector) Batches.concatenate(top.drain()).column(0)).values())
+                .hasSize(400_000)
+                .satisfies(keys -> assertThat(LongStream.of(keys).distinct().count()).isEqualTo(400_000));
+    }
+
+    /** Prefix sums must agree with the segment tree, and must leave to it the totals that would wrap. */
+    @Property(tries = 300)
+    void prefixSumsAreTheSegmentTrees(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        List<Type> types = List.of(Type.BIGINT);
+        Batch rows = Batch.ofRows(types, random.coin() ? random.awkward(types, 50) : random.varied(types, 50));
+        AggregateCall call = random.coin()
+                ? new AggregateCall(BuiltIn.SUM, List.of(0), new Column("r", Type.decimal(38, 0), true))
+                : new AggregateCall(BuiltIn.COUNT, random.coin() ? List.of() : List.of(0), RESULT);
+        long[] starts = LongStream.generate(() -> random.below(51)).limit(100).toArray();
+        long[] ends = LongStream.generate(() -> random.below(51)).limit(100).toArray();
+
+        PrefixSums.totals(call, types, rows, List.of(), starts, ends).ifPresent(totals -> {
+            Vector expected = new SegmentTree(call, types, PagedRows.of(rows), List.of(), _ -> {}).totals(starts, ends);
+            IntStream.range(0, 100).forEach(frame -> assertThat(totals.get(frame)).isEqualTo(expected.get(frame)));
+        });
     }
 
     /** One partition has half the rows. Bounds waver, as they do when months are added to times. */
