@@ -265,8 +265,7 @@ class LargeStateTest {
                 "SELECT count(*) FROM (SELECT DISTINCT y FROM (SELECT y FROM t LIMIT 500000) s) d",
                 "SELECT count(*) FROM (SELECT y, rank() OVER (ORDER BY y) AS n FROM t) w WHERE n = y + 1 AND n % 2 = 0",
                 "SELECT count(*) FROM (SELECT x, row_number() OVER (PARTITION BY hot ORDER BY x) AS n FROM t) w WHERE x = 2 * n - 2",
-                "SELECT max(n) FROM (SELECT count(*) OVER (PARTITION BY hot) AS n FROM t) w",
-                "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY y + 1) FROM t"
+                "SELECT max(n) FROM (SELECT count(*) OVER (PARTITION BY hot) AS n FROM t) w"
             })
     void noNodeHandlesTwiceItsShareOfAnOrderedStep(String sql) {
         assertThat(answer(sql)).containsExactly(List.of(ROWS / 2));
@@ -276,6 +275,25 @@ class LargeStateTest {
         assertThat(LongStream.of(bytes).max().orElseThrow())
                 .as(Arrays.toString(bytes))
                 .isLessThan(2 * LongStream.of(bytes).sum() / NODES);
+    }
+
+    /** A shuffle of these rows would bring each node several times as much. */
+    @Test
+    void fewOfAPercentilesValuesTravel() {
+        Client client = start(
+                "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY y + 1) FROM t", segment -> replicas(segment, NODES));
+        assertThat(finish(client)).containsExactly(List.of(ROWS / 2));
+        assertThat(client.tactics()).contains(Tactic.BRACKETS);
+        assertThat(cluster.nodes()).allMatch(node -> node.takeTraffic().bytes() < ROWS / 2);
+    }
+
+    @Test
+    void aPercentileWithAHotKeyStartsOverAndNarrowsIt() {
+        Client client = start(
+                "SELECT count(*), max(m) FROM (SELECT hot, percentile_disc(1) WITHIN GROUP (ORDER BY x) AS m FROM t GROUP BY hot) g WHERE m <> hot",
+                segment -> replicas(segment, NODES));
+        assertThat(finish(client)).containsExactly(List.of(1L, ROWS - 2));
+        assertThat(client.tactics()).contains(Tactic.START_OVER, Tactic.BRACKETS);
     }
 
     @Test

@@ -69,7 +69,7 @@ class RangedStepsTest {
     private static final List<String> PERCENTILES = List.of(
             "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY k * v), percentile_disc(0.9) WITHIN GROUP (ORDER BY k * v) FROM facts",
             "SELECT percentile_disc(0.3) WITHIN GROUP (ORDER BY k) FROM facts WHERE v > 100000",
-            "SELECT v > 0, percentile_disc(0.25) WITHIN GROUP (ORDER BY CAST(k * v AS TEXT)), count(*) FROM facts GROUP BY v > 0",
+            "SELECT v % 2, percentile_disc(0.25) WITHIN GROUP (ORDER BY CAST(k * v AS TEXT)), count(*) FROM facts GROUP BY v % 2",
             "SELECT g, percentile_disc(0.75) WITHIN GROUP (ORDER BY v), percentile_disc(0) WITHIN GROUP (ORDER BY k) FROM facts GROUP BY g",
             "SELECT k, CAST(2 * percentile_cont(0.5) WITHIN GROUP (ORDER BY CAST(v AS DOUBLE PRECISION)) AS BIGINT) FROM facts GROUP BY k",
             "SELECT h, percentile_disc(0.5) WITHIN GROUP (ORDER BY v) FROM (SELECT v, CASE WHEN k % 2 = 0 THEN -1 ELSE k * 1000 + v END AS h FROM facts) a GROUP BY h",

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 final class Sampling {
     private static final int SAMPLES_PER_DRAFT = 8;
     private static final int LEAST_ROWS = 256;
+    private static final int LEAST_PIECES = 4;
     private static final int TEXT_BYTES = 64;
     private static final int SPLITS_PER_SAMPLED = 8;
     private static final int LEAST_SAMPLED_PER_CORE = 4;
@@ -49,7 +50,9 @@ final class Sampling {
                     whenSampled.accept(sample.drain().stream().findFirst());
                     budget.close();
                 }));
-        OutputSpec output = new OutputSpec(new OutputForm.Sample(size), new OutputSpec.Route.Send(anyWillDo));
+        // The pieces of a large input are many, and need not each fill the sample.
+        int rowsPerPiece = anyWillDo ? size : Math.min(size, Math.max(LEAST_ROWS, size / LEAST_PIECES));
+        OutputSpec output = new OutputSpec(new OutputForm.Sample(rowsPerPiece), new OutputSpec.Route.Send(anyWillDo));
         pipelines.forEach(
                 pipeline -> stages.add(new Stage(query, pipeline, output, new Delivery(query, sink, _ -> {}))));
         Turns.ifWide(query, stages);

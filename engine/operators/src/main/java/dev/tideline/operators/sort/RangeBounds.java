@@ -1,5 +1,7 @@
 package dev.tideline.operators.sort;
 
+import java.util.Collections;
+import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RowHash;
 import dev.tideline.operators.state.Room;
@@ -21,8 +23,29 @@ public final class RangeBounds {
      */
     private record Runs(long[] words, int[] firstBound, int[] runOfBound, boolean goesOn) {}
 
-    /** Each row comes after the bounds before its first, and equals those from there up to its last. */
-    private record Places(int[] first, int[] last) {}
+    /** Each row comes after the bounds before its first, and equals those from there up to its last, in the fields so far. */
+    private static final class Places {
+        final int[] first;
+        final int[] last;
+
+        /** The rows that still equal some bound. */
+        final int[] open;
+
+        int openCount;
+        SortField next = SortField.FIRST;
+
+        /** Those of the field before the next. */
+        Runs runs;
+
+        Places(int rows) {
+            first = new int[rows];
+            last = new int[rows];
+            open = new int[rows];
+        }
+    }
+
+    /** A dictionary is placed instead of its rows if it is this many times smaller. */
+    private static final int LEAST_ROWS_PER_ENTRY = 4;
 
     private final List<SortKey> keys;
     private final Batch bounds;
@@ -70,30 +93,65 @@ public final class RangeBounds {
     }
 
     private Places place(Batch rows) {
-        Places places = new Places(new int[rows.size()], new int[rows.size()]);
-        Arrays.fill(places.last, bounds.size());
-        int[] open = Room.sequence(0, rows.size());
-        long[] words = new long[rows.size()];
-        int count = bounds.size() == 0 ? 0 : rows.size();
-        Runs earlier = null;
-        for (SortField field = SortField.FIRST; count > 0 && field.exists(keys); ) {
-            Runs these = runs(field, earlier);
-            if (field.matters(keys, rows) || field.matters(keys, bounds)) {
-                field.spell(keys, rows, open, 0, count, words);
-                field.blankNulls(keys, rows, open, 0, count, words, 0);
-                count = narrow(places, these, open, words, count);
-            }
-            earlier = these;
-            field = field.next(these.goesOn);
-        }
+        Places places = !keys.isEmpty()
+                        && rows.column(keys.getFirst().column()) instanceof TextVector text
+                        && text.nulls() == null
+                        && text.dictionary().size() <= rows.size() / LEAST_ROWS_PER_ENTRY
+                ? byDictionary(text, rows.columns().size())
+                : anywhere(rows.size());
+        advanceTo(Integer.MAX_VALUE, places, rows);
         return places;
+    }
+
+    private Places anywhere(int rows) {
+        Places places = new Places(rows);
+        Arrays.fill(places.last, bounds.size());
+        for (int row = 0; row < rows; row++) {
+            places.open[row] = row;
+        }
+        places.openCount = bounds.size() == 0 ? 0 : rows;
+        return places;
+    }
+
+    /** The places by the first key alone. */
+    private Places byDictionary(TextVector text, int width) {
+        int size = text.dictionary().size();
+        Places entries = anywhere(size);
+        advanceTo(1, entries, new Batch(size, Collections.nCopies(width, TextVector.oneForEachRow(text.dictionary(), null))));
+        Places places = new Places(text.size());
+        int count = 0;
+        for (int row = 0; row < text.size(); row++) {
+            int first = places.first[row] = entries.first[text.codes()[row]];
+            int last = places.last[row] = entries.last[text.codes()[row]];
+            places.open[count] = row;
+            count += (first - last) >>> 31;
+        }
+        places.openCount = count;
+        places.next = entries.next;
+        places.runs = entries.runs;
+        return places;
+    }
+
+    /** Goes through the fields that come before those of the given key. */
+    private void advanceTo(int key, Places places, Batch rows) {
+        long[] words = new long[places.openCount];
+        while (places.openCount > 0 && places.next.key() < key && places.next.exists(keys)) {
+            SortField field = places.next;
+            places.runs = runs(field, places.runs);
+            if (field.matters(keys, rows) || field.matters(keys, bounds)) {
+                field.spell(keys, rows, places.open, 0, places.openCount, words);
+                field.blankNulls(keys, rows, places.open, 0, places.openCount, words, 0);
+                narrow(places, words);
+            }
+            places.next = field.next(places.runs.goesOn);
+        }
     }
 
     private Runs runs(SortField field, Runs earlier) {
         return runs.computeIfAbsent(field, _ -> {
             int size = bounds.size();
             int[] all = Room.sequence(0, size);
-            long[] words = new long[size];
+            long[] words = new long[size + 1];
             boolean goesOn = field.spell(keys, bounds, all, 0, size, words);
             field.blankNulls(keys, bounds, all, 0, size, words, 0);
             int[] firstBound = new int[size + 1];
@@ -114,42 +172,39 @@ public final class RangeBounds {
         });
     }
 
-    /** Keeps, for each open row, the bounds that it equals in one more field. Returns how many rows still have some. */
-    private static int narrow(Places places, Runs runs, int[] open, long[] words, int count) {
-        int[] at = new int[count];
-        int[] end = new int[count];
-        int widest = 0;
-        for (int i = 0; i < count; i++) {
-            at[i] = runs.runOfBound[places.first[open[i]]];
-            end[i] = runs.runOfBound[places.last[open[i]]];
-            widest = Math.max(widest, end[i] - at[i]);
+    /** Keeps, for each open row, the bounds that it equals in one more field. */
+    private static void narrow(Places places, long[] words) {
+        Runs runs = places.runs;
+        int[] at = new int[places.openCount];
+        int[] end = new int[places.openCount];
+        int widths = 0;
+        for (int i = 0; i < at.length; i++) {
+            at[i] = runs.runOfBound[places.first[places.open[i]]];
+            end[i] = runs.runOfBound[places.last[places.open[i]]];
+            widths |= end[i] - at[i];
         }
-        for (int stride = Integer.highestOneBit(widest); stride > 0; stride >>= 1) {
+        for (int stride = Integer.highestOneBit(widths); stride > 0; stride >>= 1) {
             advance(at, end, stride, runs.words, words);
         }
         int stillOpen = 0;
-        for (int i = 0; i < count; i++) {
-            int row = open[i];
-            int equal = at[i] < end[i] && runs.words[at[i]] == words[i] ? 1 : 0;
+        for (int i = 0; i < at.length; i++) {
+            int row = places.open[i];
+            long difference = runs.words[at[i]] ^ words[i];
+            int equal = (at[i] - end[i]) >>> 31 & (int) (~(difference | -difference) >>> 63);
             places.first[row] = runs.firstBound[at[i]];
             places.last[row] = runs.firstBound[at[i] + equal];
-            open[stillOpen] = row;
+            places.open[stillOpen] = row;
             stillOpen += equal;
         }
-        return stillOpen;
+        places.openCount = stillOpen;
     }
 
-    /** One step of every row's binary search. It has no branch to guess wrong, and no row waits for another's load. */
+    /** One step of every row's binary search. No row waits for another's load, and the choice compiles to no branch. */
     private static void advance(int[] at, int[] end, int stride, long[] limits, long[] words) {
         for (int i = 0; i < at.length; i++) {
-            int probe = Math.min(at[i] + stride, end[i]);
-            at[i] += probe - at[i] & allOnesIfLess(limits[probe - 1], words[i]);
+            int from = at[i];
+            int probe = Math.min(from + stride, end[i]);
+            at[i] = limits[probe - 1] < words[i] ? probe : from;
         }
-    }
-
-    /** The sign of the difference, put right if that overflowed. */
-    private static int allOnesIfLess(long left, long right) {
-        long difference = left - right;
-        return (int) ((difference ^ (left ^ right) & (difference ^ left)) >> 63);
     }
 }

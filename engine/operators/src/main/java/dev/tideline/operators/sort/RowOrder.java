@@ -18,8 +18,8 @@ public final class RowOrder {
     /** The row's number, and two words. */
     public static final int BYTES_PER_ROW = 20;
 
-    /** The first field that tells any of so few rows apart will probably settle them all. */
-    private static final int FEW_ROWS = 4;
+    /** Tied rows lie all over the batch, so each field of theirs is dear. So many more bits than they need will do. */
+    private static final int SPARE_BITS = 3;
 
     /** Rows that are sorted by all fields before this one. Their ties from {@code next} on are still to be settled. */
     private static final class Stretch {
@@ -48,7 +48,7 @@ public final class RowOrder {
         this.batch = batch;
         this.keys = keys;
         this.wanted = wanted;
-        rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(batch.size());
+        rowBits = bitsFor(batch.size());
         rows = Room.sequence(0, batch.size());
         packed = new long[batch.size()];
         words = new long[batch.size()];
@@ -127,9 +127,10 @@ public final class RowOrder {
     /** Returns the first field that is not packed whole. */
     private SortField pack(int from, int to, SortField first) {
         int allRoom = Long.SIZE - 1 - rowBits;
+        int enough = to - from == batch.size() ? allRoom : Math.min(allRoom, bitsFor(to - from) + SPARE_BITS);
         int room = allRoom;
         SortField field = first;
-        while (room > 0 && field.exists(keys) && (room == allRoom || to - from > FEW_ROWS)) {
+        while (allRoom - room < enough && field.exists(keys)) {
             boolean goesOn = field.spell(keys, batch, rows, from, to, words);
             // A real value's word does not widen the field.
             long blank = words[firstValue(field.column(keys, batch), from, to)];
@@ -138,6 +139,10 @@ public final class RowOrder {
             field = room < 0 ? field : field.next(goesOn).firstThatMatters(keys, batch);
         }
         return field;
+    }
+
+    private static int bitsFor(int count) {
+        return Integer.SIZE - Integer.numberOfLeadingZeros(count);
     }
 
     private int firstValue(Vector column, int from, int to) {

@@ -23,12 +23,20 @@ final class PercentilePlacement {
     /** Narrowing leaves a few ranges of each group, so there must be many more ranges than groups. */
     private static final int MOST_NARROWED_GROUPS = 256;
 
-    private static final int LEAST_RANGES = 16;
-    private static final int MOST_RANGES = 8192;
-    private static final int MOST_ROUNDS = 3;
+    /** A round leaves each group a range at either end, and about three for each percentile. */
+    private static final int RANGES_LEFT_AT_ENDS = 2;
 
-    /** What one node sorts should be this much less than its share of a further round's rows. */
-    private static final int SHARES_PER_SORT = 16;
+    private static final int RANGES_LEFT_PER_PERCENTILE = 3;
+
+    /** What a round aims to divide the rows by. More would take a larger sample, and a longer search for each row. */
+    private static final int SHRINKAGE = 50;
+
+    private static final int LEAST_RANGES = 32;
+    private static final int MOST_RANGES = 8192;
+    private static final int MOST_ROUNDS = 6;
+
+    /** Sorting this many on the gateway takes less time than another round's stages. */
+    private static final int TIMES_USUAL_GATEWAY_ROWS = 10;
 
     private final PhysicalPlanner planner;
     private final Step step;
@@ -78,24 +86,33 @@ final class PercentilePlacement {
         return node(planner.nodes.shuffle(input, form, counts ? keysOfStates() : grouped.keys(), false), counts);
     }
 
-    /** One round leaves so little that only a very large cluster gains from another. */
+    /** What one round leaves is spread over the workers for the next, so only the first reads the whole input. */
     private PhysicalNode narrowed(PhysicalNode input) {
-        PhysicalNode node = Plans.select(detached.grouping().input(), detached.operands()) instanceof Plan.Project operands
-                ? planner.nodes.helper(new Operation.Project(operands), rows, List.of(input))
-                : input;
-        // The ranges' bounds are broadcast. More of them cost a larger sample, and fewer a larger sort.
+        double rangesLeft = groups * (RANGES_LEFT_AT_ENDS + RANGES_LEFT_PER_PERCENTILE * grouped.calls().size());
         long mostRanges = Math.clamp(planner.capacity.mostBroadcastRows(), LEAST_RANGES, MOST_RANGES);
-        int ranges = (int) Math.clamp(Math.sqrt(rows * groups) / 4, LEAST_RANGES, mostRanges);
-        // A group keeps a range at either end, and about two for each percentile.
-        double keptShare = Math.min(1, 2.0 * (1 + grouped.calls().size()) / ranges);
-        double mostLeft = Math.max(planner.capacity.mostSplitRows(), rows / planner.capacity.nodes() / SHARES_PER_SORT);
-        double left = rows;
-        for (int round = 0; round == 0 || round < MOST_ROUNDS && left > mostLeft; round++) {
-            left *= keptShare;
+        int ranges = (int) Math.min(SHRINKAGE * rangesLeft, mostRanges);
+        double shareLeft = Math.min(1, rangesLeft / ranges);
+        double fewEnough = grouped.keys().isEmpty()
+                ? TIMES_USUAL_GATEWAY_ROWS * planner.capacity.mostGatewayRows()
+                : groups * planner.capacity.mostBroadcastRows();
+
+        Operation narrow = new Operation.Narrow(detached, ranges);
+        double left = rows * shareLeft;
+        PhysicalNode node = planner.nodes.helper(narrow, left, List.of(operands(input)));
+        // Of many groups only the hot ones shrink, and further rounds would shuffle all the others again.
+        for (int round = 1; round < MOST_ROUNDS && shareLeft < 0.25 && left > fewEnough; round++) {
+            List<Integer> keysAndValue = Plans.positions(0, grouped.keys().size() + 1);
+            left *= shareLeft;
             node = planner.nodes.helper(
-                    new Operation.Narrow(detached, ranges), Math.min(rows, left * groups), List.of(node));
+                    narrow, left, List.of(planner.nodes.shuffle(node, OutputForm.Rows.ALL, keysAndValue, false)));
         }
         return node;
+    }
+
+    private PhysicalNode operands(PhysicalNode input) {
+        return Plans.select(detached.grouping().input(), detached.operands()) instanceof Plan.Project operands
+                ? planner.nodes.helper(new Operation.Project(operands), rows, List.of(input))
+                : input;
     }
 
     private List<Integer> keysOfStates() {
