@@ -67,6 +67,11 @@ public sealed interface Plan {
                     .findFirst();
         }
 
+        /** Whether some of a group's rows can be replaced by one partial state. */
+        default boolean hasOneStatePerGroup() {
+            return unmergeable().isEmpty() && PercentileStep.of(this).isEmpty();
+        }
+
         /** A finalized group: its keys, then its aggregates. */
         default List<Column> groupColumns() {
             List<Column> columns = new ArrayList<>(keyColumns());

@@ -38,7 +38,7 @@ record PassInput(PlanFragment node, List<Integer> key) {
         boolean isPiled = node.operation() instanceof Operation.Scan
                 || mayGroup
                         && node.operation() instanceof Operation.Aggregate aggregate
-                        && aggregate.step().unmergeable().isEmpty()
+                        && aggregate.step().hasOneStatePerGroup()
                         && isScanned(node.input());
         return isPiled
                 ? Stream.of(new PassInput(node, partitioning(node).columns()))

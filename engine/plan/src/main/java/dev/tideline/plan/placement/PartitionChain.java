@@ -1,5 +1,6 @@
 package dev.tideline.plan.placement;
 
+import dev.tideline.plan.PercentileStep;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.Table;
@@ -142,8 +143,12 @@ final class PartitionChain {
             return false;
         }
         boolean streams = early && steps.getFirst().release() instanceof Release.AtOnce;
-        return planner.estimates.distinct(grouped.input(), grouped.keys())
+        return states(grouped)
                 <= (streams ? TIMES_USUAL_GROUPS : 1) * planner.capacity.mostGatewayGroups();
+    }
+
+    private double states(Plan.Grouped grouped) {
+        return planner.estimates.distinct(grouped.input(), PercentileStep.statesOf(grouped).keys());
     }
 
     private Table table() {
@@ -157,7 +162,7 @@ final class PartitionChain {
         Table table = table();
         SegmentList segments = planner.scans.segmentsOf(rows);
         double kept = lowest instanceof Plan.Grouped grouped
-                ? planner.estimates.distinct(grouped.input(), grouped.keys())
+                ? states(grouped)
                         * PartitionSize.of(List.of(segments)).size()
                         / table.partitions()
                 : planner.estimates.rows(lowest.input())

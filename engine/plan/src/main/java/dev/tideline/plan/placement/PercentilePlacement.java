@@ -61,11 +61,14 @@ final class PercentilePlacement {
         if (input.isOnGateway() && (!keyed || !large || planner.mustStay(input))) {
             return node(input, false).thinkingSmall(keyed ? List.of(grouped) : List.of());
         }
-        if (keyed
-                && !input.isOnGateway()
-                && !step.early()
-                && input.gives().satisfies(Distribution.together(grouped.keys()))) {
-            return node(input, false);
+        // In place, groups leave as their splits end, which only a client that is not waiting for them cannot see.
+        if (keyed && !input.isOnGateway() && !step.early()) {
+            Optional<PhysicalNode> together = input.gives().satisfies(Distribution.together(grouped.keys()))
+                    ? Optional.of(input)
+                    : new CoLocation(planner, !planner.isSmall(grouped.input())).together(input, grouped.keys());
+            if (together.isPresent()) {
+                return node(together.get(), false);
+            }
         }
         double values = planner.estimates.distinct(grouped.input(), detached.operands());
         boolean counts = values * LEAST_REPEATS <= rows;

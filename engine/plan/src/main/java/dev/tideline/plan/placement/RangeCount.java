@@ -31,7 +31,7 @@ final class RangeCount {
             case Operation.Scan _ -> node.origin().rows();
             case Operation.Exchange _ -> 0;
             case Operation.Aggregate grouping
-            when grouping.step().unmergeable().isEmpty() && isScanned(node.input()) ->
+            when grouping.step().hasOneStatePerGroup() && isScanned(node.input()) ->
                 node.origin().rows();
             default -> node.inputs().stream().mapToDouble(RangeCount::rowsLeft).sum();
         };
