@@ -281,7 +281,8 @@ class LargeStateTest {
     @Test
     void fewOfAPercentilesValuesTravel() {
         Client client = start(
-                "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY y + 1) FROM t", segment -> replicas(segment, NODES));
+                "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY y + 1) FROM t",
+                segment -> replicas(segment, NODES));
         assertThat(finish(client)).containsExactly(List.of(ROWS / 2));
         assertThat(client.tactics()).contains(Tactic.BRACKETS);
         assertThat(cluster.nodes()).allMatch(node -> node.takeTraffic().bytes() < ROWS / 2);

@@ -1,26 +1,26 @@
 package dev.tideline.operators;
 
-import dev.tideline.plan.PercentileStep;
-import dev.tideline.columns.Batch;
-import dev.tideline.operators.percentile.Percentiles;
-import java.util.function.UnaryOperator;
 import dev.tideline.algebra.AggregateFunction;
+import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.operators.group.Grouping;
 import dev.tideline.operators.join.HashJoin;
 import dev.tideline.operators.join.SetOperator;
+import dev.tideline.operators.percentile.Percentiles;
 import dev.tideline.operators.recursion.NoveltyFilter;
 import dev.tideline.operators.sort.BestSoFar;
 import dev.tideline.operators.window.Windowing;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
+import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Makes the operator for an operation. The gateway and the workers both get theirs here. */
 public final class Operators {

@@ -31,7 +31,8 @@ public record AggregateCall(AggregateFunction function, List<Integer> arguments,
 
     public static String print(AggregateFunction function, String arguments) {
         return function instanceof AggregateFunction.Percentile percentile
-                ? "%s(%s) of %s%s".formatted(function, percentile.fraction(), arguments, percentile.descending() ? " DESC" : "")
+                ? "%s(%s) of %s%s"
+                        .formatted(function, percentile.fraction(), arguments, percentile.descending() ? " DESC" : "")
                 : function.toString().toLowerCase(Locale.ROOT) + "(" + arguments + ")";
     }
 }

@@ -63,7 +63,8 @@ public sealed interface Plan {
          */
         default Optional<AggregateCall> unmergeable() {
             return calls().stream()
-                    .filter(call -> !(call.function() instanceof AggregateFunction.Percentile) && !call.bind(input()).mergeable())
+                    .filter(call -> !(call.function() instanceof AggregateFunction.Percentile)
+                            && !call.bind(input()).mergeable())
                     .findFirst();
         }
 

@@ -1,8 +1,7 @@
 package dev.tideline.dataflow.execution;
 
-import dev.tideline.plan.PercentileStep;
-import dev.tideline.dataflow.gateway.BracketSearch;
 import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.gateway.BracketSearch;
 import dev.tideline.dataflow.gateway.Countdown;
 import dev.tideline.dataflow.gateway.Delivery;
 import dev.tideline.dataflow.gateway.GatewayRows;
@@ -23,6 +22,7 @@ import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import dev.tideline.dataflow.seal.Seal;
 import dev.tideline.dataflow.seal.SealFactory;
+import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;

@@ -1,12 +1,12 @@
 package dev.tideline.dataflow.gateway;
 
-import java.util.ArrayList;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PlanFragment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 

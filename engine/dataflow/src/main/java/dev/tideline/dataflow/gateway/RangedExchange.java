@@ -4,13 +4,10 @@ import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
-import dev.tideline.columns.MemoryBudget;
-import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Type;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
-import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import dev.tideline.operators.sort.RangeBounds;
@@ -27,7 +24,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * A shuffle by ranges, in three steps. Some of the splits are run for a sample, from which the gateway fixes the bounds.
@@ -108,7 +104,9 @@ public final class RangedExchange {
         double rows = Math.min(exchange.origin().rows(), enough);
         double splits = Math.max(
                 Math.min(query.cores(), rows / query.sizes().leastReducerRows()),
-                rows * Sampling.rowBytes(markedColumns()) / query.sizes().memory().mostReducerBytes());
+                rows
+                        * Sampling.rowBytes(markedColumns())
+                        / query.sizes().memory().mostReducerBytes());
         return Integer.highestOneBit(Math.clamp((long) (2 * RANGES_PER_SPLIT * splits), LEAST_RANGES, MOST_RANGES));
     }
 
@@ -119,7 +117,9 @@ public final class RangedExchange {
             long affordable = query.budget().limitBytes() / ROWS_OF_ROOM_PER_RANGE / (1 + RowSample.rowBytes(found));
             ranges = Integer.highestOneBit(Math.clamp(affordable, 1, Math.min(found.size(), mostRanges)));
             if (ranges > 1) {
-                Batch rows = new Batch(found.size(), found.columns().subList(0, exchange.columns().size()));
+                Batch rows = new Batch(
+                        found.size(),
+                        found.columns().subList(0, exchange.columns().size()));
                 inlet.accept(RangeBounds.choose(keys, rows, ranges));
             }
         });

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.plan.PercentileStep;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.KeyRange;
@@ -18,6 +17,7 @@ import dev.tideline.operators.scan.RuntimeFilter;
 import dev.tideline.operators.scan.Scanner;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PlanFragment;
@@ -111,7 +111,8 @@ final class FragmentRun {
                 Operator operator = Operators.of(local, budget, out);
                 boolean keeps = switch (local) {
                     case Operation.Filter _, Operation.Project _ -> keepsRows;
-                    case Operation.Aggregate grouping -> PercentileStep.of(grouping.step()).isPresent();
+                    case Operation.Aggregate grouping ->
+                        PercentileStep.of(grouping.step()).isPresent();
                     default -> true;
                 };
                 for (int input = node.inputs().size() - 1; input >= 0; input--) {

@@ -68,7 +68,8 @@ record RangeSteps(Job job, SplitData work, MemoryBudget budget) {
                     long[] marks = new long[rows.size()];
                     if (cuts != null) {
                         int[] ranges = cuts.rangesOf(rows, lot);
-                        long marksPerRange = SplitData.Buckets.MARKS / (bounds.getFirst().size() + 1);
+                        long marksPerRange =
+                                SplitData.Buckets.MARKS / (bounds.getFirst().size() + 1);
                         for (int row = 0; row < marks.length; row++) {
                             marks[row] = ranges[row] * marksPerRange;
                         }

@@ -112,7 +112,8 @@ final class RankPicker {
             Vector low = picked.get(2 * call).build();
             result.add(
                     percentiles.get(call).continuous()
-                            ? between(low, picked.get(2 * call + 1).build(), (DoubleVector) shares.get(call).build())
+                            ? between(low, picked.get(2 * call + 1).build(), (DoubleVector)
+                                    shares.get(call).build())
                             : low);
         }
         Batch rows = new Batch(groups, result);

@@ -41,7 +41,8 @@ public final class SlotCounter implements Sink {
             count += totals[count] > 0 ? 1 : 0;
         }
         if (count > 0) {
-            out.accept(new Batch(count, List.of(new LongVector(slots, null, count), new LongVector(totals, null, count))));
+            out.accept(
+                    new Batch(count, List.of(new LongVector(slots, null, count), new LongVector(totals, null, count))));
         }
         out.finish();
     }

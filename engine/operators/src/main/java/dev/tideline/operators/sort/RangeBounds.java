@@ -1,12 +1,12 @@
 package dev.tideline.operators.sort;
 
-import java.util.Collections;
-import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RowHash;
+import dev.tideline.columns.TextVector;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.SortKey;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,7 +117,10 @@ public final class RangeBounds {
     private Places byDictionary(TextVector text, int width) {
         int size = text.dictionary().size();
         Places entries = anywhere(size);
-        advanceTo(1, entries, new Batch(size, Collections.nCopies(width, TextVector.oneForEachRow(text.dictionary(), null))));
+        advanceTo(
+                1,
+                entries,
+                new Batch(size, Collections.nCopies(width, TextVector.oneForEachRow(text.dictionary(), null))));
         Places places = new Places(text.size());
         int count = 0;
         for (int row = 0; row < text.size(); row++) {

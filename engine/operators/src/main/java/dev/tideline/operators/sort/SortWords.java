@@ -34,7 +34,8 @@ final class SortWords {
         switch (column) {
             case LongVector longs -> copy(longs.values(), flip, rows, from, to, words);
             case DoubleVector doubles -> spellDoubles(doubles.values(), flip, rows, from, to, words);
-            case WideVector wide when depth == 0 -> {
+            case WideVector wide
+            when depth == 0 -> {
                 copy(wide.high(), flip, rows, from, to, words);
                 return true;
             }

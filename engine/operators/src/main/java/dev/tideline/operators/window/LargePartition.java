@@ -1,6 +1,5 @@
 package dev.tideline.operators.window;
 
-import dev.tideline.operators.sort.Changes;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
@@ -8,6 +7,7 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.spill.BlockStore;
+import dev.tideline.operators.sort.Changes;
 import dev.tideline.plan.Frame;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.SortKey;

@@ -116,8 +116,7 @@ public final class Outlines {
                 gapOfDropped[count++] = gap;
             }
             hiddenRows[gap] = to - from - 1;
-            hiddenPeerGroups[gap] =
-                    Math.max(0, count(partitions.peerStarts(), from, to) - 1);
+            hiddenPeerGroups[gap] = Math.max(0, count(partitions.peerStarts(), from, to) - 1);
             if (hasGaps) {
                 hiddenRows[gap] += Arrays.stream(hiddenRows(rows), from, to).sum();
                 hiddenPeerGroups[gap] +=

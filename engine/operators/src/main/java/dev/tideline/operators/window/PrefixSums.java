@@ -45,7 +45,8 @@ final class PrefixSums {
         }
         boolean[] nulls = argument == null ? null : argument.nulls();
         if (!sums) {
-            return Optional.of(new LongVector(over(counts(nulls, rows.size()), addends, starts, ends), null, starts.length));
+            return Optional.of(
+                    new LongVector(over(counts(nulls, rows.size()), addends, starts, ends), null, starts.length));
         }
         LongVector terms = (LongVector) argument;
         if (mayOverflow(terms, addends)) {
@@ -80,7 +81,9 @@ final class PrefixSums {
         for (int row = 0; row < terms.size(); row++) {
             greatest |= terms.isNull(row) ? 0 : terms.values()[row] ^ terms.values()[row] >> 63;
         }
-        double hidden = addends.stream().mapToDouble(gap -> Math.abs((double) gap.value)).sum();
+        double hidden = addends.stream()
+                .mapToDouble(gap -> Math.abs((double) gap.value))
+                .sum();
         return (greatest + 1.0) * terms.size() + hidden >= SAFE_TOTAL;
     }
 

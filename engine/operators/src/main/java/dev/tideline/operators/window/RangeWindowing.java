@@ -1,12 +1,12 @@
 package dev.tideline.operators.window;
 
-import dev.tideline.operators.sort.Changes;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Vector;
+import dev.tideline.operators.sort.Changes;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.WindowCall;
 import java.util.ArrayList;

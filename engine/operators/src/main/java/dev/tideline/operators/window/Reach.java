@@ -1,7 +1,7 @@
 package dev.tideline.operators.window;
 
-import dev.tideline.operators.sort.Changes;
 import dev.tideline.columns.Batch;
+import dev.tideline.operators.sort.Changes;
 import dev.tideline.plan.Frame;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.WindowCall;

@@ -1,8 +1,8 @@
 package dev.tideline.operators.window;
 
-import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Vector;
@@ -168,7 +168,8 @@ public final class TopPerKey {
 
     /** When one row of each key is wanted, the cutoffs are always exact, and only ties call for a sort. */
     private void cutBack() {
-        Candidates all = joined(limit == 1 ? held.stream().map(this::withinCutoffs).toList() : held);
+        Candidates all =
+                joined(limit == 1 ? held.stream().map(this::withinCutoffs).toList() : held);
         held.clear();
         heldRows = 0;
         heldBytes = 0;

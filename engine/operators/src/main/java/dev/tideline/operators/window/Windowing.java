@@ -1,8 +1,5 @@
 package dev.tideline.operators.window;
 
-import dev.tideline.operators.sort.Changes;
-import dev.tideline.plan.AggregateCall;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
@@ -10,8 +7,11 @@ import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
+import dev.tideline.operators.sort.Changes;
 import dev.tideline.operators.sort.Sorter;
+import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.WindowCall;
 import java.util.ArrayList;

@@ -68,7 +68,8 @@ class PercentilesTest {
     @Example
     void narrowingLeavesFewRowsEvenIfOneValueIsMostOfThem() {
         List<Type> types = List.of(Type.BIGINT, Type.BIGINT);
-        PercentileStep step = step(types, List.of(new Percentile(0.5, false, false), new Percentile(0.9, false, false)));
+        PercentileStep step =
+                step(types, List.of(new Percentile(0.5, false, false), new Percentile(0.9, false, false)));
         List<List<Object>> rows = LongStream.range(0, 100_000)
                 .mapToObj(row -> List.<Object>of(row % 3, row % 5 < 3 ? 0 : row))
                 .toList();

@@ -2,7 +2,6 @@ package dev.tideline.operators.sort;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
@@ -13,6 +12,7 @@ import dev.tideline.operators.samples.RandomRows;
 import dev.tideline.operators.samples.Recording;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.SortKey;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;

@@ -2,17 +2,15 @@ package dev.tideline.operators.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import net.jqwik.api.Example;
-import dev.tideline.columns.LongVector;
-import dev.tideline.columns.Vector;
-import java.util.stream.LongStream;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
 import dev.tideline.operators.samples.FakeDisk;
 import dev.tideline.operators.samples.RandomRows;
 import dev.tideline.operators.samples.Recording;
@@ -31,7 +29,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -171,11 +171,14 @@ class WindowingTest {
                 new Plan.Window(RandomRows.input(List.of(Type.BIGINT)), List.of(0), List.of(), List.of(), calls);
         TopPerKey top = new TopPerKey(window, 1, new MemoryBudget(1L << 30));
         for (int from = 0; from < 400_000; from += 1000) {
-            top.add(new Batch(1000, List.of(new LongVector(LongStream.range(from, from + 1000).toArray(), null, 1000))));
+            top.add(new Batch(
+                    1000,
+                    List.of(new LongVector(LongStream.range(from, from + 1000).toArray(), null, 1000))));
         }
         assertThat(((LongVector) Batches.concatenate(top.drain()).column(0)).values())
                 .hasSize(400_000)
-                .satisfies(keys -> assertThat(LongStream.of(keys).distinct().count()).isEqualTo(400_000));
+                .satisfies(keys ->
+                        assertThat(LongStream.of(keys).distinct().count()).isEqualTo(400_000));
     }
 
     /** Prefix sums must agree with the segment tree, and must leave to it the totals that would wrap. */
@@ -192,7 +195,8 @@ class WindowingTest {
 
         PrefixSums.totals(call, types, rows, List.of(), starts, ends).ifPresent(totals -> {
             Vector expected = new SegmentTree(call, types, PagedRows.of(rows), List.of(), _ -> {}).totals(starts, ends);
-            IntStream.range(0, 100).forEach(frame -> assertThat(totals.get(frame)).isEqualTo(expected.get(frame)));
+            IntStream.range(0, 100)
+                    .forEach(frame -> assertThat(totals.get(frame)).isEqualTo(expected.get(frame)));
         });
     }
 

@@ -4,9 +4,9 @@ import static dev.tideline.plan.certify.Verdict.afterRight;
 import static dev.tideline.plan.certify.Verdict.atEnd;
 import static dev.tideline.plan.certify.Verdict.streams;
 
-import dev.tideline.plan.PercentileStep;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.AggregateCall;
+import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.EdgeType;

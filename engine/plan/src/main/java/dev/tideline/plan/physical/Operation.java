@@ -1,10 +1,10 @@
 package dev.tideline.plan.physical;
 
-import dev.tideline.plan.PercentileStep;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.SortKey;

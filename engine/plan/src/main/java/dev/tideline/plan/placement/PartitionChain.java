@@ -1,9 +1,9 @@
 package dev.tideline.plan.placement;
 
-import dev.tideline.plan.PercentileStep;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.Table;
+import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
@@ -143,12 +143,12 @@ final class PartitionChain {
             return false;
         }
         boolean streams = early && steps.getFirst().release() instanceof Release.AtOnce;
-        return states(grouped)
-                <= (streams ? TIMES_USUAL_GROUPS : 1) * planner.capacity.mostGatewayGroups();
+        return states(grouped) <= (streams ? TIMES_USUAL_GROUPS : 1) * planner.capacity.mostGatewayGroups();
     }
 
     private double states(Plan.Grouped grouped) {
-        return planner.estimates.distinct(grouped.input(), PercentileStep.statesOf(grouped).keys());
+        return planner.estimates.distinct(
+                grouped.input(), PercentileStep.statesOf(grouped).keys());
     }
 
     private Table table() {
@@ -162,9 +162,7 @@ final class PartitionChain {
         Table table = table();
         SegmentList segments = planner.scans.segmentsOf(rows);
         double kept = lowest instanceof Plan.Grouped grouped
-                ? states(grouped)
-                        * PartitionSize.of(List.of(segments)).size()
-                        / table.partitions()
+                ? states(grouped) * PartitionSize.of(List.of(segments)).size() / table.partitions()
                 : planner.estimates.rows(lowest.input())
                         * segments.rows()
                         / planner.snapshot.tables().get(table.name()).rows();

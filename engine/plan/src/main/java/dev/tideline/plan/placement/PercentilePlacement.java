@@ -91,7 +91,9 @@ final class PercentilePlacement {
 
     /** What one round leaves is spread over the workers for the next, so only the first reads the whole input. */
     private PhysicalNode narrowed(PhysicalNode input) {
-        double rangesLeft = groups * (RANGES_LEFT_AT_ENDS + RANGES_LEFT_PER_PERCENTILE * grouped.calls().size());
+        double rangesLeft = groups
+                * (RANGES_LEFT_AT_ENDS
+                        + RANGES_LEFT_PER_PERCENTILE * grouped.calls().size());
         long mostRanges = Math.clamp(planner.capacity.mostBroadcastRows(), LEAST_RANGES, MOST_RANGES);
         int ranges = (int) Math.min(SHRINKAGE * rangesLeft, mostRanges);
         double shareLeft = Math.min(1, rangesLeft / ranges);

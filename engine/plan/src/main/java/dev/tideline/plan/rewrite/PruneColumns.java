@@ -1,9 +1,9 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
+import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.SortKey;

@@ -1,9 +1,9 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.algebra.AggregateFunction.Percentile;
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.AggregateFunction.Defined;
+import dev.tideline.algebra.AggregateFunction.Percentile;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -145,9 +145,7 @@ final class AggregateCalls {
         boolean distinct = quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
         if (function == BuiltIn.STRING_AGG) {
             return new Measure(
-                    function,
-                    StringAggregate.arguments(call.getOperandList(), distinct, scope, windowOrder),
-                    distinct);
+                    function, StringAggregate.arguments(call.getOperandList(), distinct, scope, windowOrder), distinct);
         }
         int expected = function instanceof Defined defined
                 ? defined.definition().parameters().size()

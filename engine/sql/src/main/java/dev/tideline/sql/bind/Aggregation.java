@@ -1,7 +1,7 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.algebra.AggregateFunction.Percentile;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.algebra.AggregateFunction.Percentile;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.AggregateCall;
@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -44,7 +43,8 @@ final class Aggregation {
         List<Expression> values = new ArrayList<>();
         Map<Measure, Expression> results = new HashMap<>();
         for (List<Measure> alike : byPreparation.values()) {
-            Relation.With part = alike.getFirst().distinct() ? distinct(shared, keys, alike) : plain(shared, keys, alike);
+            Relation.With part =
+                    alike.getFirst().distinct() ? distinct(shared, keys, alike) : plain(shared, keys, alike);
             if (joined == null) {
                 joined = part.relation();
                 values.addAll(part.values().subList(0, keys.size()));

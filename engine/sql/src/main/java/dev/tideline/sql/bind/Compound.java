@@ -27,8 +27,7 @@ record Compound(List<Measure> parts, java.util.function.Function<List<Expression
                     .map(argument ->
                             Coercions.realAsDouble(TypedExpression.of(argument)).value())
                     .toList();
-            return new Compound(
-                    List.of(new Measure(measure.function(), doubles, measure.distinct())), List::getFirst);
+            return new Compound(List.of(new Measure(measure.function(), doubles, measure.distinct())), List::getFirst);
         }
         return new Compound(List.of(measure), List::getFirst);
     }

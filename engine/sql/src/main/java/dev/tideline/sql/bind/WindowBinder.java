@@ -72,8 +72,7 @@ final class WindowBinder {
     }
 
     private static Expression total(Measure measure, WindowStep step, Frame frame) {
-        if (measure.distinct()
-                || !measure.aggregate().mergeable()) {
+        if (measure.distinct() || !measure.aggregate().mergeable()) {
             throw SqlException.notSupported(
                     "DISTINCT, a percentile or an aggregate that cannot be merged, over a window,");
         }
