@@ -232,7 +232,7 @@ final class Workload implements Subject {
         return all;
     }
 
-    private static List<List<Object>> read(ResultSet result) throws SQLException {
+    static List<List<Object>> read(ResultSet result) throws SQLException {
         List<List<Object>> rows = new ArrayList<>();
         while (result.next()) {
             List<Object> row = new ArrayList<>();

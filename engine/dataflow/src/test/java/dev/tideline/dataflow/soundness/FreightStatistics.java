@@ -51,9 +51,16 @@ final class FreightStatistics {
             "customers",
             200_000L);
 
-    final Snapshot snapshot = snapshot();
+    final Snapshot snapshot;
 
-    FreightStatistics() throws IOException {}
+    FreightStatistics() throws IOException {
+        this(1);
+    }
+
+    /** With so many times the events, and the shipments, in as many more segments. */
+    FreightStatistics(int times) throws IOException {
+        this.snapshot = snapshot(times);
+    }
 
     Certificate certify(String sql) {
         Planner.Context context = new Planner.Context(
@@ -85,19 +92,20 @@ final class FreightStatistics {
         return Explain.stages(PhysicalPlanner.plan(certificate, snapshot, Sizes.USUAL.capacity(16), false, large));
     }
 
-    private static Snapshot snapshot() throws IOException {
+    private static Snapshot snapshot(int times) throws IOException {
         Map<String, TableSnapshot> tables = new HashMap<>();
         for (String sql : Statements.split(Files.readString(FREIGHT.resolve("schema.sql")))) {
             Statement.CreateTable create = (Statement.CreateTable) Statements.parse(sql);
             Table table = new Table(
                     tables.size(), create.name(), create.columns(), create.partitionKey(), create.partitions());
-            int loads = table.name().endsWith("events") ? 2 : 1;
-            int rows = (int) (ROWS.get(table.name()) / table.partitions() / loads);
+            int growth = table.name().endsWith("events") ? times : 1;
+            int loads = table.name().endsWith("events") ? 2 * times : 1;
+            int rows = (int) (ROWS.get(table.name()) * growth / table.partitions() / loads);
             List<Segment> segments = new ArrayList<>();
             for (int load = 0; load < loads; load++) {
                 List<ColumnStatistics> statistics = new ArrayList<>();
                 for (Column column : table.columns()) {
-                    Spread spread = spread(column, load);
+                    Spread spread = spread(column, load / growth, growth);
                     statistics.add(new ColumnStatistics(
                             spread.least(),
                             spread.greatest(),
@@ -114,11 +122,11 @@ final class FreightStatistics {
         return new Snapshot(1, tables);
     }
 
-    private static Spread spread(Column column, int load) {
+    private static Spread spread(Column column, int load, int growth) {
         return switch (column.name()) {
             case "event_time", "reading_time" ->
                 new Spread(START + load * (END - START) / 2, END - (1 - load) * (END - START) / 2, 62_500);
-            case "shipment_id" -> new Spread(0L, 12_900_000L, 8000);
+            case "shipment_id" -> new Spread(0L, 12_900_000L * growth, 8000);
             case "sensor_id" -> new Spread(0L, 500_009L, 625);
             case "customer_id" -> new Spread(0L, 199_999L, 25_000);
             case "depot_id", "src", "dst" -> new Spread(0L, 49_999L, 50_000);

@@ -19,9 +19,9 @@ class PlacementTest {
     private static final String DASHES = "\n----";
 
     @ParameterizedTest
-    @ValueSource(strings = {"groupings", "joins", "join-order", "windows", "sorts", "rounds"})
+    @ValueSource(strings = {"groupings", "joins", "join-order", "windows", "sorts", "rounds", "key-ranges"})
     void thePlannerChoosesAsRecorded(String name) throws IOException {
-        FreightStatistics freight = new FreightStatistics();
+        FreightStatistics freight = new FreightStatistics(name.equals("key-ranges") ? 100 : 1);
         Path file = Path.of("src/test/resources/stages", name + ".stages");
         List<String> paragraphs = new ArrayList<>();
         for (String paragraph : Files.readString(file).strip().split("\n\n")) {

@@ -1,0 +1,93 @@
+package dev.tideline.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import java.util.stream.LongStream;
+import java.util.SplittableRandom;
+import java.util.HashSet;
+import dev.tideline.dataflow.simulation.Client;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.host.Memory;
+import dev.tideline.dataflow.gateway.QueryOptions;
+/** A partition that is too large for one split is cut into key ranges, and still nothing is shuffled. */
+class KeyRangesTest {
+    private static final long FIRST_SEED = Long.getLong("firstSeed", 1);
+    private static final long SEEDS = Long.getLong("seeds", 1000);
+    private static final int ROWS = 200_000;
+    private static final Sizes SIZES = new Sizes(1000, 4000, 8000, 100, 100, 100, 1000, 1 << 20, Memory.USUAL);
+    private static final String COUNTS = "SELECT x, count(*) FROM a GROUP BY x";
+
+    /** Half the seeds have splits of ten rows. Half of all have operators and piles that spill, to disks that may fail. */
+    @Test
+    void faultsNeverChangeAnAnswer() {
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> {
+            SplittableRandom random = new SplittableRandom(~seed);
+            Memory memory = random.nextBoolean() ? Memory.USUAL : Memory.USUAL.spillingPast(64L << random.nextInt(7));
+            Subject keys = KeyedRows.ALL.get(random.nextInt(KeyedRows.ALL.size()));
+            Scenario scenario = new Scenario(seed, memory, KeyedRows.QUERIES, random.nextBoolean() ? 5 : 33, keys);
+            scenario.planDiskFaults(random, 60 * MILLISECOND);
+            assertThatCode(scenario::play).as("seed %d", seed).doesNotThrowAnyException();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sum(n) FROM (SELECT x, count(*) AS n FROM a GROUP BY x) g",
+                "SELECT count(DISTINCT x) FROM a",
+                "SELECT sum(n) FROM (SELECT row_number() OVER (PARTITION BY x) AS n FROM a) w",
+                "SELECT count(*) FROM (SELECT DISTINCT ON (x) x, x % 7 FROM a ORDER BY x, x % 7) d",
+                "SELECT count(m) FROM (SELECT median(x % 7) AS m FROM a GROUP BY x) p",
+                "SELECT count(a.x + b.x) FROM a JOIN b ON a.x = b.x",
+                "SELECT count(b.x) FROM a LEFT JOIN b ON a.x = b.x",
+                "SELECT sum(n) FROM (SELECT count(*) OVER (PARTITION BY a.x) AS n FROM a JOIN b ON a.x = b.x) w",
+                "SELECT count(*) FROM (SELECT x FROM a INTERSECT ALL SELECT x FROM b) i",
+                "SELECT count(*) FROM (SELECT x FROM a INTERSECT SELECT x FROM b) i",
+                "SELECT count(*) FROM (SELECT x FROM a EXCEPT ALL SELECT x FROM b WHERE x * x < 0) e"
+            })
+    void noRowIsShuffled(String sql) {
+        Trial trial = trial();
+
+        Client client = trial.run(sql);
+
+        assertThat(client.rows().getFirst().getFirst()).hasToString(String.valueOf(ROWS));
+        assertThat(client.counts().tasks()).isGreaterThan(50);
+        assertThat(trial.cluster.nodes().stream().skip(1))
+                .as("workers hear only from the gateway")
+                .allMatch(node -> node.takeTraffic().peers() == 1);
+    }
+
+    @Test
+    void rangesLeaveOneAfterAnother() {
+        Trial trial = trial();
+        Client client = trial.start(COUNTS, QueryOptions.DEFAULT);
+
+        trial.cluster.runUntil(() -> !client.rows().isEmpty(), 60 * SECOND);
+
+        assertThat(client.rows().size()).isBetween(1, ROWS / 20);
+    }
+
+    @Test
+    void theRangesOfANodeThatDiesMidwayAreFinishedByOtherReplicas() {
+        Trial trial = trial();
+        Client client = trial.start(COUNTS, QueryOptions.DEFAULT);
+        trial.cluster.runUntil(() -> client.rows().size() > ROWS / 3, 60 * SECOND);
+
+        trial.cluster.node(2).crash();
+        trial.cluster.runUntil(client::isOver, 60 * SECOND);
+
+        assertThat(client.isFinal()).isTrue();
+        assertThat(client.rows()).hasSize(ROWS).allMatch(row -> row.getLast().equals(1L));
+        assertThat(new HashSet<>(client.rows())).hasSize(ROWS);
+        assertThat(client.counts().retries() + client.counts().hedges()).isBetween(1L, 32L);
+    }
+
+    private static Trial trial() {
+        return new Trial().table("a", ROWS, 5, 40_000).table("b", ROWS, 5, 70_000).on(SIZES);
+    }
+}
