@@ -1,19 +1,21 @@
 package dev.tideline.dataflow;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.tideline.dataflow.host.Durations.SECOND;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.stream.LongStream;
-import java.util.SplittableRandom;
-import java.util.HashSet;
-import dev.tideline.dataflow.simulation.Client;
-import dev.tideline.dataflow.host.Sizes;
-import dev.tideline.dataflow.host.Memory;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Memory;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.simulation.Client;
+import java.util.HashSet;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A partition that is too large for one split is cut into key ranges, and still nothing is shuffled. */
 class KeyRangesTest {
     private static final long FIRST_SEED = Long.getLong("firstSeed", 1);
@@ -88,6 +90,9 @@ class KeyRangesTest {
     }
 
     private static Trial trial() {
-        return new Trial().table("a", ROWS, 5, 40_000).table("b", ROWS, 5, 70_000).on(SIZES);
+        return new Trial()
+                .table("a", ROWS, 5, 40_000)
+                .table("b", ROWS, 5, 70_000)
+                .on(SIZES);
     }
 }

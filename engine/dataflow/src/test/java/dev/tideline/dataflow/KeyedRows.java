@@ -1,34 +1,30 @@
 package dev.tideline.dataflow;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.function.Function;
-import java.util.SplittableRandom;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.time.Instant;
-import java.sql.SQLException;
-import java.sql.ResultSet;
-import java.sql.DriverManager;
-import java.sql.Connection;
-import java.math.BigInteger;
-import dev.tideline.sql.Statements;
-import dev.tideline.sql.Statement;
-import dev.tideline.sql.Planner;
-import dev.tideline.plan.rewrite.Rewriter;
-import dev.tideline.plan.certify.Certifier;
-import dev.tideline.plan.certificate.Certificate;
-import dev.tideline.plan.Plan;
-import dev.tideline.operators.expression.Evaluator;
-import dev.tideline.dataflow.simulation.Dataset;
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.table.Snapshot;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
+import dev.tideline.dataflow.simulation.Dataset;
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.rewrite.Rewriter;
+import dev.tideline.sql.Planner;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** Two tables that are partitioned alike, with keys that are awkward to cut into ranges, and DuckDB's answers. */
 final class KeyedRows implements Subject {
     static final List<String> QUERIES = List.of(
@@ -60,7 +56,9 @@ final class KeyedRows implements Subject {
     private KeyedRows(int partitions, double nullShare) {
         SplittableRandom random = new SplittableRandom(partitions);
         List<Column> columns = List.of(
-                new Column("k", Type.TEXT, true), new Column("n", Type.BIGINT, true), new Column("v", Type.BIGINT, true));
+                new Column("k", Type.TEXT, true),
+                new Column("n", Type.BIGINT, true),
+                new Column("v", Type.BIGINT, true));
         try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:");
                 java.sql.Statement statement = duckdb.createStatement()) {
             statement.execute("SET integer_division = true");
@@ -68,8 +66,9 @@ final class KeyedRows implements Subject {
                 Table table = new Table(name.hashCode(), name, columns, List.of(0, 1), partitions);
                 statement.execute("CREATE TABLE " + name + " (k TEXT, n BIGINT, v BIGINT)");
                 for (int load = 0; load < (name.equals("a") ? 3 : 1); load++) {
-                    List<List<Object>> rows =
-                            Stream.generate(() -> row(random, nullShare)).limit(150).toList();
+                    List<List<Object>> rows = Stream.generate(() -> row(random, nullShare))
+                            .limit(150)
+                            .toList();
                     dataset.load(table, rows);
                     statement.execute("INSERT INTO " + name + " VALUES "
                             + rows.stream().map(KeyedRows::literal).collect(Collectors.joining(", ")));

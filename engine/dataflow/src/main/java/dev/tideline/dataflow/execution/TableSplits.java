@@ -56,7 +56,7 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
         List<PlanFragment> scans = fragment.subtree().stream()
                 .filter(node -> node.operation() instanceof Operation.Scan)
                 .toList();
-        if (scan.cut() instanceof Operation.Scan.KeyRanges(int count)) {
+        if (scan.cut() instanceof Operation.Scan.KeyRanges(int count, var _)) {
             return ScanSplits.byKeyRange(partitionsOfAll(scans), count);
         }
         return scans.size() == 1

@@ -21,6 +21,9 @@ public enum Tactic {
     /** Workers kept only the values near a percentile. */
     BRACKETS,
     CO_PARTITIONED_JOIN,
+
+    /** Partitions were cut into ranges of their keys, each finished where it lies. */
+    KEY_RANGES,
     /** Rows may leave once the partitions or segments that could affect them are in. */
     SEAL,
     /** A recursion went to its edges. */
@@ -49,6 +52,7 @@ public enum Tactic {
                 case Operation.Exchange exchange
                 when exchange.to() instanceof Distribution.Ranged -> tactics.add(RANGES);
                 case Operation.Join join when join.method().isCoLocated() -> tactics.add(CO_PARTITIONED_JOIN);
+                case Operation.Scan scan when scan.cut() instanceof Operation.Scan.KeyRanges -> tactics.add(KEY_RANGES);
                 case Operation.Sealable step when step.seal().isPresent() -> tactics.add(SEAL);
                 case Operation.Narrow _ -> tactics.add(BRACKETS);
                 case Operation.Write _ -> tactics.add(WRITE);

@@ -42,9 +42,9 @@ final class Backlog {
     private final Map<Integer, Share> shares = new TreeMap<>();
     private int size;
 
-    Backlog(List<Split> splits, long[] weights, Host host) {
+    Backlog(List<Split> splits, RangeAffinity affinity, long[] weights, Host host) {
         this.splits = splits;
-        this.affinity = new RangeAffinity(splits);
+        this.affinity = affinity;
         this.weights = weights;
         this.leastNanos = Cells.count(host.nodeCount()) > 1 ? LEAST_DISTANT_PORTION_NANOS : LEAST_PORTION_NANOS;
         this.leastPortion = host.sizes().leastPortionRows();

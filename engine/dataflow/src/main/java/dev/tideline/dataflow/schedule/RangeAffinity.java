@@ -1,13 +1,17 @@
 package dev.tideline.dataflow.schedule;
 
 import dev.tideline.columns.KeyRange;
+import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.plan.physical.Operation;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -15,14 +19,55 @@ import java.util.stream.Stream;
  * ranges, and keeps the rows for the others. So a partition's ranges should stay together, and a node should be told
  * which of them to expect. Only speed depends on this.
  */
-record RangeAffinity(List<Split> splits) {
+final class RangeAffinity {
     /** Reading a partition for a few ranges costs about this part of doing them all. */
-    private static final double PASS_COST = 0.2;
+    private static final double PASS_COST = 0.25;
+
+    /** A pass that also groups the rows is most of the work, and its node will not stop for another's help. */
+    private static final double GROUPING_PASS_COST = 1;
+
+    private final List<Split> splits;
+    private final double passCost;
+
+    RangeAffinity(Job job, List<Split> splits) {
+        this.splits = splits;
+        this.passCost = job.fragment().source().operation() instanceof Operation.Scan read && read.groupsFirst()
+                ? GROUPING_PASS_COST
+                : PASS_COST;
+    }
 
     boolean applies() {
         return !splits.isEmpty()
                 && splits.getFirst().work() instanceof SplitData.Scan scan
                 && scan.keys().isPresent();
+    }
+
+    /** For each split, the ranks of the nodes for its first attempt. All the ranges of a partition get one node. */
+    IntFunction<IntUnaryOperator> firstRanks(IntUnaryOperator rank, long[] weights) {
+        if (!applies()) {
+            return _ -> rank;
+        }
+        PartitionHomes homes = new PartitionHomes();
+        for (int from = 0, to; from < splits.size(); from = to) {
+            long weight = 0;
+            for (to = from; to < splits.size() && areKin(from, to); to++) {
+                weight += weights[to];
+            }
+            List<Integer> good = splits.get(from).replicas().stream()
+                    .filter(node -> rank.applyAsInt(node) == Rank.GOOD)
+                    .toList();
+            if (!good.isEmpty()) {
+                homes.add(scan(from).partition(), weight, good);
+            }
+        }
+        return split -> homes.of(scan(split).partition()) instanceof Integer home
+                ? node -> node == home ? Rank.GOOD : Rank.UNUSABLE
+                : rank;
+    }
+
+    /** Whether another node would gain anything by taking this split, and others, from one with so much left to do. */
+    boolean isWorthMoving(int split, long remainingWeight) {
+        return !applies() || remainingWeight > passWeight(split);
     }
 
     /** Whether both are ranges of one partition. The other may be null. */
@@ -34,7 +79,7 @@ record RangeAffinity(List<Split> splits) {
 
     /** What one more node must spend before it can do this range, as a weight. */
     long passWeight(int split) {
-        return (long) (PASS_COST * scan(split).untiledRows());
+        return (long) (passCost * scan(split).untiledRows());
     }
 
     /**

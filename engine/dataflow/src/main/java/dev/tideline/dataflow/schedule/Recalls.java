@@ -9,13 +9,13 @@ import dev.tideline.dataflow.protocol.Split;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /**
  * Work stealing at the end of a job. Portions are large, so that a pause of the coordinator idles nobody, and so a node
  * that loses speed is left with a long queue. Asking for part of it back wastes nothing, as a hedge would.
  */
-record Recalls(Outbox post, JobId job, List<Split> splits) {
+record Recalls(Outbox post, JobId job, List<Split> splits, RangeAffinity affinity) {
     /** A younger job's portions hardly outlast the messages. */
     private static final long LEAST_JOB_AGE = 40 * MILLISECOND;
 
@@ -27,16 +27,18 @@ record Recalls(Outbox post, JobId job, List<Split> splits) {
         if (now < LEAST_JOB_AGE || idle.isEmpty()) {
             return;
         }
-        Predicate<Split> wanted = split -> split.replicas().stream().anyMatch(idle::contains);
+        BiPredicate<NodeProgress, Integer> wanted =
+                (owner, split) -> splits.get(split).replicas().stream().anyMatch(idle::contains)
+                        && affinity.isWorthMoving(split, owner.remainingWeight());
         assignees.stream()
                 .filter(node -> !node.straggling && node.remainingWeight() > 0 && now >= node.recallableAt)
-                .filter(node -> node.owed.stream().mapToObj(splits::get).anyMatch(wanted))
+                .filter(node -> node.owed.stream().anyMatch(split -> wanted.test(node, split)))
                 .sorted(Comparator.comparingLong(NodeProgress::remainingWeight).reversed())
                 .limit(idle.size())
                 .forEach(node -> {
                     node.recallableAt = now + ASK_AGAIN;
                     int[] owed = node.owed.stream()
-                            .filter(split -> wanted.test(splits.get(split)))
+                            .filter(split -> wanted.test(node, split))
                             .toArray();
                     post.send(node.node, new Message.Recall(job, owed, false));
                 });

@@ -22,6 +22,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
 
 /**
@@ -88,15 +90,15 @@ public final class Scheduler implements StageScheduler {
         this.failures = new int[splits.size()];
         this.client = client;
         this.ledger = new Ledger(splits.size(), job.idempotent());
-        this.backlog = new Backlog(this.splits, weights, jobRegistry.host());
-        this.affinity = new RangeAffinity(this.splits);
+        this.affinity = new RangeAffinity(job, this.splits);
+        this.backlog = new Backlog(this.splits, affinity, weights, jobRegistry.host());
         this.reachability = new Reachability(jobRegistry, job);
         this.stragglers = new Stragglers(jobRegistry, weights);
         this.sparesCoordinators = id.coordinator() != query.gateway()
                 && jobRegistry.host().cores() <= 2
                 && job.fragment().table().isPresent();
         this.stalls = new Stalls(suspicion, job.policy().hedging(), client);
-        this.recalls = new Recalls(jobRegistry.post(), id, splits);
+        this.recalls = new Recalls(jobRegistry.post(), id, splits, affinity);
         this.clock = new AwakeClock(jobRegistry.host());
     }
 
@@ -105,8 +107,9 @@ public final class Scheduler implements StageScheduler {
         splits.forEach(this::enlistReplicas);
         int[] ranks = new int[assignees.isEmpty() ? 0 : assignees.lastKey() + 1];
         assignees.forEach((node, nodeProgress) -> ranks[node] = rank(nodeProgress));
+        IntFunction<IntUnaryOperator> firstRanks = affinity.firstRanks(node -> ranks[node], weights);
         for (int split = 0; split < splits.size(); split++) {
-            uncovered.set(split, !backlog.deal(split, node -> ranks[node]));
+            uncovered.set(split, !backlog.deal(split, firstRanks.apply(split)));
         }
         // Everyone gets a first portion before anyone may take over another's.
         assignees.values().forEach(nodeProgress -> feed(nodeProgress, false));

@@ -11,8 +11,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * What a {@link PartitionPass} piles for one scan: its rows, or their partial states if a grouping is the first step to
- * keep them. Those are often far fewer, and a hot key leaves only a few.
+ * What a {@link PartitionPass} piles for one scan: its rows, or the partial states of the grouping above it.
  *
  * @param node the scan or the grouping, which takes its input from the piles
  * @param key the piled columns that hold the partition key
@@ -36,19 +35,16 @@ record PassInput(PlanFragment node, List<Integer> key) {
 
     private static Stream<PassInput> beneath(PlanFragment node, boolean mayGroup) {
         boolean isPiled = node.operation() instanceof Operation.Scan
-                || mayGroup
-                        && node.operation() instanceof Operation.Aggregate aggregate
-                        && aggregate.step().hasOneStatePerGroup()
-                        && isScanned(node.input());
+                || mayGroup && node.operation() instanceof Operation.Aggregate && isGroupedFirst(node.input());
         return isPiled
                 ? Stream.of(new PassInput(node, partitioning(node).columns()))
                 : node.inputs().stream().flatMap(input -> beneath(input, mayGroup));
     }
 
-    private static boolean isScanned(PlanFragment node) {
+    private static boolean isGroupedFirst(PlanFragment node) {
         return switch (node.operation()) {
-            case Operation.Scan _ -> true;
-            case Operation.Filter _, Operation.Project _ -> isScanned(node.input());
+            case Operation.Scan read -> read.groupsFirst();
+            case Operation.Filter _, Operation.Project _ -> isGroupedFirst(node.input());
             default -> false;
         };
     }

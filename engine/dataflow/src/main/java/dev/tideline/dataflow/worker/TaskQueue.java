@@ -147,6 +147,7 @@ final class TaskQueue {
                 tail.remove();
                 fetches.release(task);
                 readAhead.release(task);
+                passes.release(task);
                 dropped.add(task);
             }
         }

@@ -169,7 +169,7 @@ final class StageText {
         }
         String table = read.scan().table().name();
         return switch (read.cut()) {
-            case Operation.Scan.KeyRanges(int count)
+            case Operation.Scan.KeyRanges(int count, var _)
             when count > 1 -> "beside each partition of %s, in %d key ranges".formatted(table, count);
             case Operation.Scan.ByKey _ -> "beside each whole partition of " + table;
             default -> "beside the segments of " + table;

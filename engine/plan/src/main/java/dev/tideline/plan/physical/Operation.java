@@ -57,11 +57,20 @@ public sealed interface Operation {
 
         public record WholePartitions() implements ByKey {}
 
-        /** @param count how many ranges of key hashes each partition makes: a power of two, and perhaps one */
-        public record KeyRanges(int count) implements ByKey {}
+        /**
+         * A node reads a partition once, and deals its rows among the ranges.
+         *
+         * @param count how many ranges of key hashes each partition makes: a power of two, and perhaps one
+         * @param groupsFirst it deals the partial states of the grouping above, which are thought to be far fewer
+         */
+        public record KeyRanges(int count, boolean groupsFirst) implements ByKey {}
 
         /** Runs of neighbouring rows of one partition, long enough to be written as large segments. */
         public record Stretches(long mostRows) implements Cut {}
+
+        public boolean groupsFirst() {
+            return cut instanceof KeyRanges ranges && ranges.groupsFirst();
+        }
 
         @Override
         public List<Column> columns() {

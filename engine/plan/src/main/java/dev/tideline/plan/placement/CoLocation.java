@@ -91,14 +91,16 @@ record CoLocation(PhysicalPlanner planner, boolean mayDivide) {
         if (!whole && !mayDivide || !sizes.all().stream().allMatch(sizes::canStayInPlace)) {
             return Optional.empty();
         }
-        return Optional.of(ScanPlacement.recutStage(
-                top, whole ? new Operation.Scan.WholePartitions() : RangeCount.of(top, sizes, planner.capacity)));
+        return Optional.of(
+                whole
+                        ? ScanPlacement.recutStage(top, _ -> new Operation.Scan.WholePartitions())
+                        : new RangeCutting(planner, sizes).cut(top));
     }
 
     /** Whether the largest split's share of the joined rows can be one piece, by the estimates. */
     private boolean resultFits(PhysicalNode join, PartitionSizes sizes) {
         double rows = join.origin().rows() * sizes.largestShare();
-        return scanOf(join).cut() instanceof Operation.Scan.KeyRanges(int count)
+        return scanOf(join).cut() instanceof Operation.Scan.KeyRanges(int count, var _)
                 ? rows <= MOST_FAN_OUT * sizes.mostRows()
                         || fits(rows / count * Long.BYTES * join.columns().size())
                 : fits(rows * Long.BYTES * join.columns().size());

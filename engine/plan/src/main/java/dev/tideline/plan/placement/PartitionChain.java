@@ -88,10 +88,10 @@ final class PartitionChain {
 
     private PhysicalNode inPlace(PhysicalNode rows) {
         PhysicalNode whole = withSteps(ScanPlacement.recut(rows, new Operation.Scan.WholePartitions()), false);
-        Operation.Scan.KeyRanges ranges = RangeCount.of(whole, sizes, planner.capacity);
-        return ranges.count() == 1 && sizes.mostRows() <= planner.capacity.mostSplitRows()
+        RangeCutting ranges = new RangeCutting(planner, sizes);
+        return ranges.count(whole) == 1 && sizes.mostRows() <= planner.capacity.mostSplitRows()
                 ? whole
-                : ScanPlacement.recut(whole, ranges);
+                : ranges.cut(whole);
     }
 
     /** A step needs a seal unless each of its tasks has all its keys' rows, as the steps above a reducer's lowest have. */

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Makes the scans of a plan, and remembers what each reads. */
 final class ScanPlacement {
@@ -101,9 +102,9 @@ final class ScanPlacement {
     }
 
     /** The same node, with every scan of its stage cut in this way. */
-    static PhysicalNode recutStage(PhysicalNode node, Operation.Scan.ByKey cut) {
+    static PhysicalNode recutStage(PhysicalNode node, Function<PhysicalNode, Operation.Scan.ByKey> cut) {
         return switch (node.operation()) {
-            case Operation.Scan _ -> recut(node, cut);
+            case Operation.Scan _ -> recut(node, cut.apply(node));
             case Operation.Exchange _ -> node;
             default ->
                 node.withInputs(node.inputs().stream()

@@ -33,7 +33,14 @@ class QueryFuzzTest {
             assertThat(tally.of("compared")).isGreaterThan(COUNT * 97L / 100);
             assertThat(tally.of("compared: rows")).isGreaterThan(COUNT * 3L / 5);
             assertThat(List.of(
-                            "a failed task", "shuffle", "broadcast", "co_partitioned_join", "seal", "spill", "ranges"))
+                            "a failed task",
+                            "shuffle",
+                            "broadcast",
+                            "co_partitioned_join",
+                            "seal",
+                            "spill",
+                            "ranges",
+                            "key_ranges"))
                     .allSatisfy(path ->
                             assertThat(tally.of("runs with: " + path)).as(path).isGreaterThan(COUNT / 100));
             assertThat(tally.of("runs with: rounds")).isGreaterThan(COUNT / 400);
