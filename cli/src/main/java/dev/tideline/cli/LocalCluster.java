@@ -59,6 +59,7 @@ public final class LocalCluster {
     private LocalSecrets secrets;
     private final LocalRoster roster;
     private IntFunction<List<String>> javaOptions = _ -> List.of();
+    private long mostCacheBytes = Long.MAX_VALUE;
 
     private LocalCluster(Path directory, ClusterFile file) {
         try {
@@ -109,6 +110,12 @@ public final class LocalCluster {
     /** Each node's JVM gets these too, from its next start. */
     public LocalCluster withJavaOptions(IntFunction<List<String>> ofNode) {
         javaOptions = ofNode;
+        return this;
+    }
+
+    /** Nodes that are started from now on cache no more than this. */
+    LocalCluster withCacheOf(long bytes) {
+        mostCacheBytes = bytes;
         return this;
     }
 
@@ -330,7 +337,7 @@ public final class LocalCluster {
                 LocalNode.HOST,
                 sqlPort(node),
                 addresses,
-                resources.cacheBytes(),
+                Math.min(resources.cacheBytes(), mostCacheBytes),
                 resources.queryBytes(),
                 secrets.protection(),
                 trustDisk,

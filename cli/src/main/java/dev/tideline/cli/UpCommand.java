@@ -31,6 +31,9 @@ final class UpCommand implements Runnable {
     @Option(names = "--memory", paramLabel = "SIZE", description = "For each node. The default is 2g.")
     private String memory;
 
+    @Option(names = "--cache", paramLabel = "SIZE", description = "The most of that for column chunks, this time only.")
+    private String cache;
+
     @Option(names = "--cores", paramLabel = "C", description = "For each node. The default is an even share.")
     private Integer cores;
 
@@ -57,6 +60,9 @@ final class UpCommand implements Runnable {
         LocalCluster cluster = LocalCluster.create(directory, settings());
         if (racks != null) {
             cluster.inRacks(racks);
+        }
+        if (cache != null) {
+            cluster.withCacheOf(NodeResources.parseBytes(cache));
         }
         if (secure) {
             cluster.secure();

@@ -266,24 +266,22 @@ public final class Scheduler implements StageScheduler {
     }
 
     private void takeBack(NodeProgress sender, Message.Recalled recalled) {
-        long weight = 0;
-        for (int split : recalled.splits()) {
-            if (!sender.owed.get(split)) {
-                continue;
-            }
+        List<Integer> idle = idleNodes();
+        int[] given = Arrays.stream(recalled.splits()).filter(sender.owed::get).sorted().distinct().toArray();
+        for (int split : given) {
             sender.owed.clear(split);
-            weight += weights[split];
-            boolean covered =
-                    ledger.isCounted(split) || assignees.values().stream().anyMatch(other -> other.owed.get(split));
-            if (covered
-                    || !backlog.deal(split, node -> node == sender.node ? Rank.UNUSABLE : rank(assignees.get(node)))) {
+            boolean covered = ledger.isCounted(split)
+                    || assignees.values().stream().anyMatch(other -> other.owed.get(split));
+            if (covered) {
                 uncovered.set(split);
+            } else if (!backlog.deal(split, node -> idle.contains(node) ? Rank.GOOD : Rank.UNUSABLE)) {
+                deal(split);
             }
         }
-        sender.recalled(weight, recalled.remainingWeight());
-        recalls.answered(sender, weight > 0, clock.now());
-        if (weight > 0) {
-            idleNodes().forEach(node -> feed(assignees.get(node), true));
+        sender.recalled(Arrays.stream(given).mapToLong(split -> weights[split]).sum(), recalled.remainingWeight());
+        recalls.answered(sender, given.length > 0, clock.now());
+        if (given.length > 0) {
+            idle.forEach(node -> feed(assignees.get(node), true));
             feedIfSettled(sender);
         }
     }

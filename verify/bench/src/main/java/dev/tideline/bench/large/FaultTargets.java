@@ -79,7 +79,7 @@ final class FaultTargets {
                 hindered.add(run);
             }
         }
-        double median = Measurement.percentile(healthy.stream().mapToDouble(Measurement::millis), 0.5);
+        double median = median(healthy);
         return hindered.stream()
                 .mapToDouble(run -> (run.millis() - SLACK_MILLIS) / median)
                 .toArray();
@@ -110,37 +110,44 @@ final class FaultTargets {
         }
     }
 
-    /** Every run follows a restart, so both sides include the time that the JVM takes to compile. */
+    /**
+     * The nodes get next to no cache, and Linux's is emptied before each run. Restarting them instead would measure the
+     * compiler, which makes a first run several times as long, and hides the disk.
+     */
     static void disk(LargeStudy study, TargetRow row) throws Exception {
         Testbed testbed = study.testbed();
-        Testbed.Layout usual = testbed.layout();
-        Path library = testbed.folder().resolveSibling("slow-disk.so");
-        Path source = Testbed.ownCheckout().resolve("verify/bench/slow-disk.c");
-        if (new ProcessBuilder("gcc", "-O2", "-shared", "-fPIC", "-o", "" + library, "" + source, "-ldl")
-                        .inheritIO()
-                        .start()
-                        .waitFor()
-                != 0) {
-            throw new IOException("gcc could not compile " + source);
-        }
+        DiskProbe probe = DiskProbe.compile(testbed);
+        testbed.restart(testbed.layout().withEnvironment(probe.environment()).withOptions("--cache=16m"));
+        study.warmUp();
         for (Template.Instance query : study.all()) {
-            if (study.options().only != null
-                    || DISK_SAMPLE.contains(query.template().name())) {
-                testbed.restartCold(usual);
-                Measurement healthy = study.run("cold", query);
-                if (row.accept(healthy)) {
-                    Path victim = testbed.cluster().dataDirectory(study.random().nextInt(testbed.gateway()));
-                    testbed.restartCold(
-                            usual.withEnvironment(Map.of("LD_PRELOAD", "" + library, "SLOW_DISK", victim + "/")));
-                    Measurement slow = study.run("slow disk", query);
-                    if (row.accept(slow)) {
-                        row.check(
-                                "each",
-                                Check.within(slow.name(), slow.millis(), healthy.millis(), FACTOR, SLACK_MILLIS));
-                    }
-                }
+            if ((study.options().only != null || DISK_SAMPLE.contains(query.template().name()))
+                    && row.accept(study.run("warming", query))) {
+                disk(study, row, probe, query);
             }
         }
+    }
+
+    private static void disk(LargeStudy study, TargetRow row, DiskProbe probe, Template.Instance query) throws Exception {
+        Testbed testbed = study.testbed();
+        List<Measurement> healthy = new ArrayList<>();
+        List<Measurement> slow = new ArrayList<>();
+        for (int repeat = 0; repeat < study.options().repeats; repeat++) {
+            PageCache.evict(testbed.folder());
+            healthy.add(study.run("cold", query));
+            PageCache.evict(testbed.folder());
+            probe.slowDown(testbed.cluster().dataDirectory(study.random().nextInt(testbed.gateway())));
+            slow.add(study.run("slow disk", query));
+            probe.restoreSpeed();
+            if (!row.accept(healthy.getLast()) || !row.accept(slow.getLast())) {
+                return;
+            }
+        }
+        double worst = slow.stream().mapToDouble(Measurement::millis).max().orElseThrow();
+        row.check("each", Check.within(query.template().name(), worst, median(healthy), FACTOR, SLACK_MILLIS));
+    }
+
+    private static double median(List<Measurement> runs) {
+        return Measurement.percentile(runs.stream().mapToDouble(Measurement::millis), 0.5);
     }
 
     private static double p99(List<double[]> pairs, int side) {

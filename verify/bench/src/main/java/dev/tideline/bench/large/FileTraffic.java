@@ -13,7 +13,7 @@ import java.util.Map;
  * @param read from files, whether or not the operating system had them cached
  * @param fetched from the disk itself
  */
-record FileTraffic(long read, long written, long fetched) {
+record FileTraffic(long read, long fetched) {
     static FileTraffic of(List<ProcessHandle> nodes) throws IOException {
         Map<String, Long> totals = new HashMap<>();
         for (ProcessHandle node : nodes) {
@@ -25,10 +25,10 @@ record FileTraffic(long read, long written, long fetched) {
         // rchar and wchar count sockets too. What one node sends, another receives, so that part cancels.
         long written = totals.get("write_bytes");
         long sent = totals.get("wchar") - written;
-        return new FileTraffic(totals.get("rchar") - sent, written, totals.get("read_bytes"));
+        return new FileTraffic(totals.get("rchar") - sent, totals.get("read_bytes"));
     }
 
     FileTraffic since(FileTraffic earlier) {
-        return new FileTraffic(read - earlier.read, written - earlier.written, fetched - earlier.fetched);
+        return new FileTraffic(read - earlier.read, fetched - earlier.fetched);
     }
 }

@@ -82,7 +82,7 @@ final class LargeOptions {
 
     @Option(names = "--shrunken", description = "The JVM options that shrink reducers, for the row `shuffle`.")
     String shrunken =
-            "-Dtideline.sizes=262144,4194304,4194304,8192,20000,500000,40000,4194304,67108864,1048576,16384,33554432";
+            "-Dtideline.sizes=262144,4194304,4194304,8192,20000,500000,40000,4194304,2097152,1048576,16384,33554432";
 
     @Option(names = "--out", description = "Where to save large.md and large.csv.")
     Path out = Testbed.ownCheckout().resolve("target/benchmarks");

@@ -22,18 +22,27 @@ import java.util.Map;
 final class Testbed {
     /**
      * @param environment added to the nodes' own
+     * @param options more of them, for {@code ./tideline up}
      */
-    record Layout(int nodes, int cores, long megabytes, Map<String, String> environment) {
+    record Layout(int nodes, int cores, long megabytes, Map<String, String> environment, List<String> options) {
+        Layout(int nodes, int cores, long megabytes, Map<String, String> environment) {
+            this(nodes, cores, megabytes, environment, List.of());
+        }
+
+        Layout withOptions(String... more) {
+            return new Layout(nodes, cores, megabytes, environment, List.of(more));
+        }
+
         Layout withNodes(int count) {
-            return new Layout(count, cores, megabytes, environment);
+            return new Layout(count, cores, megabytes, environment, options);
         }
 
         Layout withSize(int otherCores, long otherMegabytes) {
-            return new Layout(nodes, otherCores, otherMegabytes, environment);
+            return new Layout(nodes, otherCores, otherMegabytes, environment, options);
         }
 
         Layout withEnvironment(Map<String, String> variables) {
-            return new Layout(nodes, cores, megabytes, variables);
+            return new Layout(nodes, cores, megabytes, variables, options);
         }
     }
 
@@ -93,6 +102,7 @@ final class Testbed {
                         "--memory=" + layout.megabytes() + "m",
                         "--cores=" + layout.cores(),
                         "--pin=" + firstCpu));
+        up.command().addAll(layout.options());
         layout.environment().forEach((name, value) -> up.environment().merge(name, value, (a, b) -> a + " " + b));
         Process process = up.start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
