@@ -15,7 +15,9 @@ import java.util.concurrent.TimeUnit;
  * disks are lost in that time, and nothing repairs a segment before it is committed.
  */
 final class Confirmation {
-    private static final long PATIENCE_MILLIS = 2000;
+    private static final long LEAST_PATIENCE_MILLIS = 300;
+    private static final long MOST_PATIENCE_MILLIS = 2000;
+    private static final long COPIED_BYTES_PER_MILLI = 100_000;
 
     private Confirmation() {}
 
@@ -30,8 +32,11 @@ final class Confirmation {
         Map<Integer, CompletableFuture<Set<Long>>> answers = new HashMap<>();
         byNode.forEach(
                 (node, held) -> answers.put(node, replicas.confirm(node, held).exceptionally(_ -> Set.of())));
-        CompletableFuture.allOf(answers.values().toArray(CompletableFuture[]::new))
-                .completeOnTimeout(null, PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+        CompletableFuture.allOf(byNode.keySet().stream()
+                        .map(node -> answers.get(node)
+                                .copy()
+                                .completeOnTimeout(null, patienceMillis(byNode.get(node)), TimeUnit.MILLISECONDS))
+                        .toArray(CompletableFuture[]::new))
                 .join();
 
         List<Segment> confirmed = new ArrayList<>();
@@ -48,5 +53,11 @@ final class Confirmation {
                                     .toList()));
         }
         return confirmed;
+    }
+
+    /** About as long as it would take to copy the node's files again, which is what follows if it stays silent. */
+    private static long patienceMillis(List<Segment> held) {
+        long copying = held.size() + held.stream().mapToLong(Segment::bytes).sum() / COPIED_BYTES_PER_MILLI;
+        return Math.min(LEAST_PATIENCE_MILLIS + copying, MOST_PATIENCE_MILLIS);
     }
 }

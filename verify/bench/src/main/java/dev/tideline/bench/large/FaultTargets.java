@@ -17,6 +17,7 @@ import java.util.stream.Gatherers;
 final class FaultTargets {
     private static final double FACTOR = 1.35;
     private static final double SLACK_MILLIS = 50;
+    private static final int WARMING_RUNS_PER_KIND = 30;
     private static final Set<String> DISK_SAMPLE = Set.of(
             "filter_lost",
             "sum_by_carrier",
@@ -88,6 +89,10 @@ final class FaultTargets {
     /** Queries run healthy and then hindered, thirty at a time, so that neither run finds the other's data cached. */
     static void mix(LargeStudy study, TargetRow row) throws Exception {
         Workload mix = study.data().mix().only(study.options()::selects);
+        // Otherwise each kind's healthy p99 would be one of its first runs, and anything would be within the limit.
+        for (Template.Instance query : mix.drawEachKind(WARMING_RUNS_PER_KIND, study.random())) {
+            row.accept(study.run("warming", query));
+        }
         Map<String, List<double[]>> pairsByKind = new HashMap<>();
         for (List<Template.Instance> block : mix.drawEachKind(study.options().perKind, study.random()).stream()
                 .gather(Gatherers.windowFixed(30))
