@@ -267,11 +267,15 @@ public final class Scheduler implements StageScheduler {
 
     private void takeBack(NodeProgress sender, Message.Recalled recalled) {
         List<Integer> idle = idleNodes();
-        int[] given = Arrays.stream(recalled.splits()).filter(sender.owed::get).sorted().distinct().toArray();
+        int[] given = Arrays.stream(recalled.splits())
+                .filter(sender.owed::get)
+                .sorted()
+                .distinct()
+                .toArray();
         for (int split : given) {
             sender.owed.clear(split);
-            boolean covered = ledger.isCounted(split)
-                    || assignees.values().stream().anyMatch(other -> other.owed.get(split));
+            boolean covered =
+                    ledger.isCounted(split) || assignees.values().stream().anyMatch(other -> other.owed.get(split));
             if (covered) {
                 uncovered.set(split);
             } else if (!backlog.deal(split, node -> idle.contains(node) ? Rank.GOOD : Rank.UNUSABLE)) {

@@ -3,8 +3,6 @@ package dev.tideline.bench.large;
 import dev.tideline.bench.report.Check;
 import dev.tideline.bench.workload.Template;
 import dev.tideline.bench.workload.Workload;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -67,10 +65,11 @@ final class FaultTargets {
         for (int repeat = 0; repeat < study.options().repeats; repeat++) {
             // A node that was killed has to compile it afresh.
             boolean isCold = repeat == 0 || kind == Mishap.Kind.KILLED;
-            Measurement warm = isCold ? study.run("warming", query) : null;
-            healthy.add(warm != null && warm.failed() ? warm : study.run("healthy", query));
-            if (healthy.getLast().failed()) {
-                row.accept(healthy.getLast());
+            if (isCold && !warm(study, row, query)) {
+                return new double[0];
+            }
+            healthy.add(study.run("healthy", query));
+            if (!row.accept(healthy.getLast())) {
                 return new double[0];
             }
             double moment = study.random().nextDouble() * healthy.getLast().millis();
@@ -125,14 +124,16 @@ final class FaultTargets {
         testbed.restart(testbed.layout().withEnvironment(probe.environment()).withOptions("--cache=16m"));
         study.warmUp();
         for (Template.Instance query : study.all()) {
-            if ((study.options().only != null || DISK_SAMPLE.contains(query.template().name()))
-                    && row.accept(study.run("warming", query))) {
+            if ((study.options().only != null
+                            || DISK_SAMPLE.contains(query.template().name()))
+                    && warm(study, row, query)) {
                 disk(study, row, probe, query);
             }
         }
     }
 
-    private static void disk(LargeStudy study, TargetRow row, DiskProbe probe, Template.Instance query) throws Exception {
+    private static void disk(LargeStudy study, TargetRow row, DiskProbe probe, Template.Instance query)
+            throws Exception {
         Testbed testbed = study.testbed();
         List<Measurement> healthy = new ArrayList<>();
         List<Measurement> slow = new ArrayList<>();
@@ -149,6 +150,19 @@ final class FaultTargets {
         }
         double worst = slow.stream().mapToDouble(Measurement::millis).max().orElseThrow();
         row.check("each", Check.within(query.template().name(), worst, median(healthy), FACTOR, SLACK_MILLIS));
+    }
+
+    /** Runs a query at least once, and for half as long as the nodes warm up after a start. Returns whether it works. */
+    private static boolean warm(LargeStudy study, TargetRow row, Template.Instance query) throws Exception {
+        double millis = 0;
+        do {
+            Measurement run = study.run("warming", query);
+            if (!row.accept(run)) {
+                return false;
+            }
+            millis += run.millis();
+        } while (millis < 1000.0 * study.options().warmUpSeconds / 2);
+        return true;
     }
 
     private static double median(List<Measurement> runs) {
