@@ -65,6 +65,11 @@ class RangedStepsTest {
                     + ZEROS + " WHERE z = 0) a GROUP BY n) b",
             "SELECT count(*), sum(k) FROM (SELECT max(k) AS k FROM (SELECT k, row_number() OVER (ORDER BY day) AS n FROM facts) a GROUP BY n) b");
 
+    /** In each, the upper window needs no sort. */
+    private static final List<String> STACKED = List.of(
+            "SELECT sum(s * k) FROM (SELECT k, sum(n) OVER (PARTITION BY g ORDER BY v NULLS LAST) AS s FROM (SELECT g, k, v, rank() OVER (PARTITION BY g ORDER BY v NULLS LAST, k) AS n FROM facts) a WHERE n % 3 > 0) b",
+            "SELECT k, v, sum(n) OVER (PARTITION BY k) FROM (SELECT v, k, dense_rank() OVER (PARTITION BY k ORDER BY v NULLS LAST) AS n FROM facts) a");
+
     /** Over scans, unions, joins and groups; with few groups, a hot key, and by the partition key. */
     private static final List<String> PERCENTILES = List.of(
             "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY k * v), percentile_disc(0.9) WITHIN GROUP (ORDER BY k * v) FROM facts",
@@ -90,6 +95,11 @@ class RangedStepsTest {
     @Test
     void norAPercentile() {
         playAll(PERCENTILES);
+    }
+
+    @Test
+    void norAWindowOverAnother() {
+        playAll(STACKED);
     }
 
     private static void playAll(List<String> queries) {

@@ -1,5 +1,6 @@
 package dev.tideline.operators.percentile;
 
+import dev.tideline.operators.state.Room;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Sink;
@@ -26,6 +27,7 @@ public final class Narrowing implements Sink {
     private final int[] passes;
 
     private final long[] totals;
+    private int[] chosen = Room.NO_INTS;
 
     /** @param edges as {@link Brackets#edges} gave them */
     public Narrowing(PercentileStep step, Batch edges, Sink out) {
@@ -46,12 +48,13 @@ public final class Narrowing implements Sink {
     public void accept(Batch rows) {
         int[] slots = places.slotsOf(rows);
         long[] counts = rows.columns().size() > width ? ((LongVector) rows.column(width)).values() : null;
-        int[] chosen = new int[rows.size()];
+        chosen = Room.ensure(chosen, rows.size());
         int count = 0;
         for (int row = 0; row < rows.size(); row++) {
-            totals[slots[row]] += counts == null ? 1 : counts[row];
+            int slot = slots[row];
+            totals[slot] += counts == null ? 1 : counts[row];
             chosen[count] = row;
-            count += passes[slots[row]];
+            count += passes[slot];
         }
         if (count > 0) {
             Batch kept = rows.gather(chosen, count);

@@ -54,14 +54,20 @@ public final class Changes {
     }
 
     private static void mark(long[] values, int size, byte[] changes) {
+        long previous = size == 0 ? 0 : values[0];
         for (int row = 1; row < size; row++) {
-            changes[row] |= oneUnlessZero(values[row] ^ values[row - 1]);
+            long value = values[row];
+            changes[row] |= oneUnlessZero(value ^ previous);
+            previous = value;
         }
     }
 
     private static void markDoubles(double[] values, int size, byte[] changes) {
+        long previous = size == 0 ? 0 : Values.canonicalBits(values[0]);
         for (int row = 1; row < size; row++) {
-            changes[row] |= oneUnlessZero(Values.canonicalBits(values[row]) ^ Values.canonicalBits(values[row - 1]));
+            long value = Values.canonicalBits(values[row]);
+            changes[row] |= oneUnlessZero(value ^ previous);
+            previous = value;
         }
     }
 

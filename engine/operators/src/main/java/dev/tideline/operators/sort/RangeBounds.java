@@ -25,22 +25,24 @@ public final class RangeBounds {
 
     /** Each row comes after the bounds before its first, and equals those from there up to its last, in the fields so far. */
     private static final class Places {
-        final int[] first;
-        final int[] last;
+        int[] first = Room.NO_INTS;
+        int[] last = Room.NO_INTS;
 
         /** The rows that still equal some bound. */
-        final int[] open;
+        int[] open = Room.NO_INTS;
 
         int openCount;
-        SortField next = SortField.FIRST;
+        SortField next;
 
         /** Those of the field before the next. */
         Runs runs;
 
-        Places(int rows) {
-            first = new int[rows];
-            last = new int[rows];
-            open = new int[rows];
+        void reset(int rows) {
+            first = Room.ensure(first, rows);
+            last = Room.ensure(last, rows);
+            open = Room.ensure(open, rows);
+            next = SortField.FIRST;
+            runs = null;
         }
     }
 
@@ -52,6 +54,13 @@ public final class RangeBounds {
 
     /** Made only for the fields that some row has needed. */
     private final Map<SortField, Runs> runs = new HashMap<>();
+
+    // Kept from batch to batch, since filling new arrays would take as long as the search.
+    private final Places ofRows = new Places();
+    private final Places ofEntries = new Places();
+    private long[] words = Room.NO_LONGS;
+    private int[] at = Room.NO_INTS;
+    private int[] end = Room.NO_INTS;
 
     public RangeBounds(List<SortKey> keys, Batch bounds) {
         this.keys = keys;
@@ -68,14 +77,14 @@ public final class RangeBounds {
 
     /**
      * A row that equals some bounds may go in any range that they touch, which is how a great many identical rows are
-     * shared out.
+     * shared out. The result lasts until the next call, and may be longer than the batch.
      *
      * @param lot picks among those ranges. The order of the rows has no say, so a retry agrees.
      */
     public int[] rangesOf(Batch rows, long lot) {
         Places places = place(rows);
         int[] first = places.first;
-        for (int row = 0; row < first.length; row++) {
+        for (int row = 0; row < rows.size(); row++) {
             if (first[row] < places.last[row]) {
                 first[row] += Math.floorMod(RowHash.mix(lot + first[row]), places.last[row] - first[row] + 1);
             }
@@ -83,7 +92,7 @@ public final class RangeBounds {
         return first;
     }
 
-    /** For bounds that all differ: {@code 2b} for a row just before bound {@code b}, and {@code 2b + 1} for one equal to it. */
+    /** For bounds that all differ: {@code 2b} for a row just before bound {@code b}, and {@code 2b + 1} for one equal to it. The result lasts as that of {@link #rangesOf} does. */
     public int[] slotsOf(Batch rows) {
         Places places = place(rows);
         for (int row = 0; row < rows.size(); row++) {
@@ -98,14 +107,15 @@ public final class RangeBounds {
                         && text.nulls() == null
                         && text.dictionary().size() <= rows.size() / LEAST_ROWS_PER_ENTRY
                 ? byDictionary(text, rows.columns().size())
-                : anywhere(rows.size());
+                : anywhere(ofRows, rows.size());
         advanceTo(Integer.MAX_VALUE, places, rows);
         return places;
     }
 
-    private Places anywhere(int rows) {
-        Places places = new Places(rows);
-        Arrays.fill(places.last, bounds.size());
+    private Places anywhere(Places places, int rows) {
+        places.reset(rows);
+        Arrays.fill(places.first, 0, rows, 0);
+        Arrays.fill(places.last, 0, rows, bounds.size());
         for (int row = 0; row < rows; row++) {
             places.open[row] = row;
         }
@@ -116,12 +126,13 @@ public final class RangeBounds {
     /** The places by the first key alone. */
     private Places byDictionary(TextVector text, int width) {
         int size = text.dictionary().size();
-        Places entries = anywhere(size);
+        Places entries = anywhere(ofEntries, size);
         advanceTo(
                 1,
                 entries,
                 new Batch(size, Collections.nCopies(width, TextVector.oneForEachRow(text.dictionary(), null))));
-        Places places = new Places(text.size());
+        Places places = ofRows;
+        places.reset(text.size());
         int count = 0;
         for (int row = 0; row < text.size(); row++) {
             int first = places.first[row] = entries.first[text.codes()[row]];
@@ -137,14 +148,16 @@ public final class RangeBounds {
 
     /** Goes through the fields that come before those of the given key. */
     private void advanceTo(int key, Places places, Batch rows) {
-        long[] words = new long[places.openCount];
+        words = Room.ensure(words, places.openCount);
+        at = Room.ensure(at, places.openCount);
+        end = Room.ensure(end, places.openCount);
         while (places.openCount > 0 && places.next.key() < key && places.next.exists(keys)) {
             SortField field = places.next;
             places.runs = runs(field, places.runs);
             if (field.matters(keys, rows) || field.matters(keys, bounds)) {
                 field.spell(keys, rows, places.open, 0, places.openCount, words);
                 field.blankNulls(keys, rows, places.open, 0, places.openCount, words, 0);
-                narrow(places, words);
+                narrow(places);
             }
             places.next = field.next(places.runs.goesOn);
         }
@@ -176,38 +189,51 @@ public final class RangeBounds {
     }
 
     /** Keeps, for each open row, the bounds that it equals in one more field. */
-    private static void narrow(Places places, long[] words) {
-        Runs runs = places.runs;
-        int[] at = new int[places.openCount];
-        int[] end = new int[places.openCount];
-        int widths = 0;
-        for (int i = 0; i < at.length; i++) {
-            at[i] = runs.runOfBound[places.first[places.open[i]]];
-            end[i] = runs.runOfBound[places.last[places.open[i]]];
-            widths |= end[i] - at[i];
-        }
+    private void narrow(Places places) {
+        int count = places.openCount;
+        int widths = start(places, places.runs.runOfBound, count);
         for (int stride = Integer.highestOneBit(widths); stride > 0; stride >>= 1) {
-            advance(at, end, stride, runs.words, words);
+            advance(at, end, count, stride, places.runs.words, words);
         }
-        int stillOpen = 0;
-        for (int i = 0; i < at.length; i++) {
+        places.openCount = settle(places, places.runs.words, places.runs.firstBound, count);
+    }
+
+    /** Sets out the runs among which each row is to be searched for. Returns a number as long, in bits, as the most of them. */
+    private int start(Places places, int[] runOfBound, int count) {
+        int widths = 0;
+        for (int i = 0; i < count; i++) {
             int row = places.open[i];
-            long difference = runs.words[at[i]] ^ words[i];
-            int equal = (at[i] - end[i]) >>> 31 & (int) (~(difference | -difference) >>> 63);
-            places.first[row] = runs.firstBound[at[i]];
-            places.last[row] = runs.firstBound[at[i] + equal];
-            places.open[stillOpen] = row;
-            stillOpen += equal;
+            int from = runOfBound[places.first[row]];
+            int to = runOfBound[places.last[row]];
+            at[i] = from;
+            end[i] = to;
+            widths |= to - from;
         }
-        places.openCount = stillOpen;
+        return widths;
     }
 
     /** One step of every row's binary search. No row waits for another's load, and the choice compiles to no branch. */
-    private static void advance(int[] at, int[] end, int stride, long[] limits, long[] words) {
-        for (int i = 0; i < at.length; i++) {
+    private static void advance(int[] at, int[] end, int count, int stride, long[] limits, long[] words) {
+        for (int i = 0; i < count; i++) {
             int from = at[i];
             int probe = Math.min(from + stride, end[i]);
             at[i] = limits[probe - 1] < words[i] ? probe : from;
         }
+    }
+
+    /** Returns how many rows are still open. */
+    private int settle(Places places, long[] limits, int[] firstBound, int count) {
+        int stillOpen = 0;
+        for (int i = 0; i < count; i++) {
+            int row = places.open[i];
+            int run = at[i];
+            long difference = limits[run] ^ words[i];
+            int equal = (run - end[i]) >>> 31 & (int) (~(difference | -difference) >>> 63);
+            places.first[row] = firstBound[run];
+            places.last[row] = firstBound[run + equal];
+            places.open[stillOpen] = row;
+            stillOpen += equal;
+        }
+        return stillOpen;
     }
 }

@@ -24,6 +24,7 @@ public final class Sorter implements Sink {
 
     private final List<SortKey> keys;
     private final long limit;
+    private List<Integer> runColumns = List.of();
     private final RevocableMemory memory;
     private final SortedRuns runs;
     private final Consumer<Runnable> whenThereIsRoom;
@@ -47,6 +48,12 @@ public final class Sorter implements Sink {
         limit = sort.limit();
         memory = budget.revocable();
         runs = new SortedRuns(keys, limit, budget);
+    }
+
+    /** Has its batches end, where they can, between rows that differ in these columns, which must be its first keys. */
+    public Sorter keepingTogether(List<Integer> columns) {
+        runColumns = columns;
+        return this;
     }
 
     @Override
@@ -89,12 +96,30 @@ public final class Sorter implements Sink {
             Batch all = takeAll();
             int wanted = (int) Math.min(limit, all.size());
             int[] order = RowOrder.of(all, keys, wanted);
-            for (int from = 0; from < wanted; from += Batch.USUAL_ROWS) {
-                int count = Math.min(Batch.USUAL_ROWS, wanted - from);
-                sorted.accept(all.gather(Arrays.copyOfRange(order, from, from + count), count));
+            for (int from = 0, to; from < wanted; from = to) {
+                to = wanted - from <= Batch.USUAL_ROWS ? wanted : startOfRun(all, order, from + Batch.USUAL_ROWS);
+                sorted.accept(all.gather(Arrays.copyOfRange(order, from, to), to - from));
             }
         }
         memory.resize(0);
+    }
+
+    /** Where the run of rows at this place begins, unless that is over half a batch earlier. */
+    private int startOfRun(Batch all, int[] order, int place) {
+        int before = place - Batch.USUAL_ROWS / 2;
+        if (!Changes.differ(runColumns, all, order[before], all, order[place])) {
+            return place;
+        }
+        int start = place;
+        while (start - before > 1) {
+            int middle = before + start >>> 1;
+            if (Changes.differ(runColumns, all, order[middle], all, order[place])) {
+                before = middle;
+            } else {
+                start = middle;
+            }
+        }
+        return start;
     }
 
     private void send(RunMerger merger) {

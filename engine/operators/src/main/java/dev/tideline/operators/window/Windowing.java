@@ -35,7 +35,9 @@ public final class Windowing implements Sink {
     private final MemoryBudget budget;
     private final RevocableMemory memory;
     private final Sink out;
-    private final Sink sorter;
+
+    /** Where its input goes: to a sorter, unless it is in order already. */
+    private final Sink in;
 
     /** Sorted rows that begin with the first of a partition. Empty while there is a large one. */
     private final List<Batch> held = new ArrayList<>();
@@ -43,8 +45,11 @@ public final class Windowing implements Sink {
     private long neededBytes;
     private LargePartition large;
 
-    /** The sorted batch before the one at hand. */
-    private Batch previous;
+    /** The latest sorted batch. It waits for the next, which shows whether its last partition goes on. */
+    private Batch latest;
+
+    /** Whether a partition is open, and goes on in the latest batch. */
+    private boolean continues;
 
     /** How many sorted rows came before those that are held, or before the large partition. */
     private long done;
@@ -54,50 +59,72 @@ public final class Windowing implements Sink {
     }
 
     Windowing(Plan.Window window, WantedRows wanted, MemoryBudget budget, Sink out) {
+        this(window, wanted, false, budget, out);
+    }
+
+    private Windowing(Plan.Window window, WantedRows wanted, boolean inOrder, MemoryBudget budget, Sink out) {
         this.window = window;
         this.wanted = wanted;
         this.budget = budget;
         this.memory = budget.revocable();
         this.out = out;
-        sorter = new Sorter(
-                new Plan.Sort(window.input(), window.sortKeys(), Plan.Sort.ALL), budget, Sink.of(this::take, () -> {}));
+        Sink sorted = Sink.of(this::take, () -> {});
+        Plan.Sort sort = new Plan.Sort(window.input(), window.sortKeys(), Plan.Sort.ALL);
+        in = inOrder ? sorted : new Sorter(sort, budget, sorted).keepingTogether(window.partition());
+    }
+
+    /** For rows that come with each partition's together, and in order. */
+    public static Windowing ofSorted(Plan.Window window, MemoryBudget budget, Sink out) {
+        return new Windowing(window, WantedRows.WHOLE, true, budget, out);
     }
 
     @Override
     public void accept(Batch batch) {
-        sorter.accept(batch);
+        in.accept(batch);
     }
 
     @Override
     public void finish() {
-        sorter.finish();
-        emit();
+        in.finish();
+        if (latest != null) {
+            work(latest, false);
+        }
         out.finish();
     }
 
-    /** Gives the rows of the partitions that end in this batch, and keeps those of its last. */
     private void take(Batch sorted) {
-        int last = sorted.size() - 1;
-        boolean continues = previous != null && !differ(previous, previous.size() - 1, sorted, 0);
-        previous = sorted;
-        int firstEnd = continues ? endOfPartition(sorted, 0) : 0;
-        if (firstEnd > last) {
-            keep(sorted);
+        if (sorted.size() == 0) {
             return;
         }
-        if (large != null) {
-            keep(Batches.slice(sorted, 0, firstEnd));
-            emit();
-        } else {
-            firstEnd = 0;
+        if (latest != null) {
+            boolean goesOn = !differ(latest, latest.size() - 1, sorted, 0);
+            work(latest, goesOn);
+            continues = goesOn;
         }
-        int lastStart = last;
-        while (lastStart > firstEnd && !differ(sorted, lastStart - 1, sorted, last)) {
+        latest = sorted;
+    }
+
+    /** Gives the rows of the partitions that end in this batch, and keeps those of one that goes on. */
+    private void work(Batch sorted, boolean goesOn) {
+        int size = sorted.size();
+        int firstEnd = 0;
+        if (continues && (large != null || goesOn && !differ(sorted, 0, sorted, size - 1))) {
+            firstEnd = endOfPartition(sorted, 0);
+            keep(Batches.slice(sorted, 0, firstEnd));
+            if (firstEnd == size && goesOn) {
+                return;
+            }
+            emit();
+        }
+        int lastStart = size;
+        while (goesOn && lastStart > firstEnd && !differ(sorted, lastStart - 1, sorted, size - 1)) {
             lastStart--;
         }
         hold(Batches.slice(sorted, firstEnd, lastStart - firstEnd));
         emit();
-        keep(Batches.slice(sorted, lastStart, sorted.size() - lastStart));
+        if (goesOn) {
+            keep(Batches.slice(sorted, lastStart, size - lastStart));
+        }
     }
 
     private int endOfPartition(Batch sorted, int row) {

@@ -19,6 +19,7 @@ final class OperationText {
                             case DECIDED -> ", giving each group once it is decided";
                         }
                         + seal(grouping);
+            case Operation.Window window when window.inOrder() -> StepText.of(window.step()) + ", with no sort of its own";
             case Operation.Sealable step -> StepText.of(step.step()) + seal(step);
             case Operation.Join join ->
                 StepText.of(join.step())

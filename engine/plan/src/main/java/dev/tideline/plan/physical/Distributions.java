@@ -29,7 +29,7 @@ final class Distributions {
                                 || grouping.seal().isPresent()));
             case Operation.KeysSoFar(var step) ->
                 List.of(keyed(Plans.positions(0, step.keys().size()), true));
-            case Operation.Window(var step, var seal) ->
+            case Operation.Window(var step, var seal, var _) ->
                 List.of(
                         isRanged(inputs.getFirst())
                                 ? new Distribution.Ranged(step.sortKeys())

@@ -110,7 +110,8 @@ public sealed interface Operation {
      */
     record KeysSoFar(Plan.Having step) implements OfStep {}
 
-    record Window(Plan.Window step, Optional<Release> seal) implements Sealable, Local {}
+    /** @param inOrder its input has each partition's rows together and in order already, so it need not sort them */
+    record Window(Plan.Window step, Optional<Release> seal, boolean inOrder) implements Sealable, Local {}
 
     /** Its order is total, so that doing it again gives the same rows in the same places. */
     record Sort(Plan.Sort step, Optional<Release> seal) implements Sealable {}

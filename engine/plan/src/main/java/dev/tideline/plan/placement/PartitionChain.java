@@ -118,13 +118,13 @@ final class PartitionChain {
                 case Plan.Window window ->
                     planner.nodes.of(
                             window,
-                            new Operation.Window(
+                            WindowPlacement.operation(
                                     WindowPlacement.repeatable(window),
                                     seal(
                                             sealed,
                                             key.stream()
                                                     .map(window.partition()::indexOf)
-                                                    .toList())),
+                                                    .toList()), node),
                             node);
                 default -> planner.nodes.rowByRow(step.plan(), node);
             };

@@ -1,5 +1,7 @@
 package dev.tideline.plan.placement;
 
+import dev.tideline.plan.SortKey;
+import java.util.function.IntUnaryOperator;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
@@ -40,6 +42,37 @@ final class WindowPlacement {
      */
     static Plan.Window repeatable(Plan.Window window) {
         return window.isRepeatable() ? Plans.detached(window) : withoutTies(window, window.calls());
+    }
+
+    static Operation.Window operation(Plan.Window detached, Optional<Release> seal, PhysicalNode input) {
+        boolean inOrder = seal.isEmpty()
+                && !input.isOnGateway()
+                && detached.tieBreakers().isEmpty()
+                && comesFromWindow(input, detached.partition(), detached.order());
+        return new Operation.Window(detached, seal, inOrder);
+    }
+
+    /** Whether a window of the same stage has left these rows in this order, within each of these partitions. */
+    private static boolean comesFromWindow(PhysicalNode rows, List<Integer> partition, List<SortKey> order) {
+        return switch (rows.operation()) {
+            case Operation.Window(var step, var _, var _) ->
+                step.partition().equals(partition)
+                        && order.size() <= step.order().size()
+                        && order.equals(step.order().subList(0, order.size()));
+            case Operation.Filter _ -> comesFromWindow(rows.input(), partition, order);
+            case Operation.Project(var step) -> {
+                IntUnaryOperator copied = column ->
+                        step.expressions().get(column) instanceof Expression.Reference copy ? copy.column() : -1;
+                List<Integer> theirPartition = partition.stream().map(copied::applyAsInt).toList();
+                List<SortKey> theirOrder = order.stream()
+                        .map(key -> new SortKey(copied.applyAsInt(key.column()), key.descending(), key.nullsFirst()))
+                        .toList();
+                yield !theirPartition.contains(-1)
+                        && theirOrder.stream().allMatch(key -> key.column() >= 0)
+                        && comesFromWindow(rows.input(), theirPartition, theirOrder);
+            }
+            default -> false;
+        };
     }
 
     private static Plan.Window withoutTies(Plan.Window window, List<WindowCall> calls) {
@@ -160,7 +193,7 @@ final class WindowPlacement {
     }
 
     private PhysicalNode node(Plan.Window detached, PhysicalNode input, Optional<Release> seal) {
-        PhysicalNode node = planner.nodes.of(window, new Operation.Window(detached, seal), input);
+        PhysicalNode node = planner.nodes.of(window, operation(detached, seal, input), input);
         return node.isOnGateway() && !window.partition().isEmpty() ? node.thinkingSmall(List.of(window)) : node;
     }
 }
