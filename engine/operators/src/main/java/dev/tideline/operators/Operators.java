@@ -34,7 +34,8 @@ public final class Operators {
                 PercentileStep.of(aggregate.step()).isPresent()
                         ? percentiles(aggregate, budget, out)
                         : grouping(aggregate, budget, out);
-            case Operation.Window window when window.inOrder() -> taking(Windowing.ofSorted(window.step(), budget, out));
+            case Operation.Window window
+            when window.inOrder() -> taking(Windowing.ofSorted(window.step(), budget, out));
             case Operation.Window(var step, var seal, var _) ->
                 sorting(seal.isPresent(), sink -> new Windowing(step, budget, sink), budget, out);
             case Operation.Best(var step) -> taking(new BestSoFar(step.keys(), out));

@@ -1,11 +1,11 @@
 package dev.tideline.operators.percentile;
 
-import dev.tideline.operators.state.Room;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.sort.RangeBounds;
+import dev.tideline.operators.state.Room;
 import dev.tideline.plan.PercentileStep;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -19,7 +19,8 @@ final class OperationText {
                             case DECIDED -> ", giving each group once it is decided";
                         }
                         + seal(grouping);
-            case Operation.Window window when window.inOrder() -> StepText.of(window.step()) + ", with no sort of its own";
+            case Operation.Window window
+            when window.inOrder() -> StepText.of(window.step()) + ", with no sort of its own";
             case Operation.Sealable step -> StepText.of(step.step()) + seal(step);
             case Operation.Join join ->
                 StepText.of(join.step())

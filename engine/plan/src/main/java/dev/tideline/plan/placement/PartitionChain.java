@@ -124,7 +124,8 @@ final class PartitionChain {
                                             sealed,
                                             key.stream()
                                                     .map(window.partition()::indexOf)
-                                                    .toList()), node),
+                                                    .toList()),
+                                    node),
                             node);
                 default -> planner.nodes.rowByRow(step.plan(), node);
             };

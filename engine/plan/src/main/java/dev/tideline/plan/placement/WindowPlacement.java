@@ -1,7 +1,5 @@
 package dev.tideline.plan.placement;
 
-import dev.tideline.plan.SortKey;
-import java.util.function.IntUnaryOperator;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
@@ -9,6 +7,7 @@ import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.RankLimit;
+import dev.tideline.plan.SortKey;
 import dev.tideline.plan.WindowCall;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.physical.Distribution;
@@ -17,6 +16,7 @@ import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PhysicalNode;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Where a window runs: where its partitions lie, on the gateway if its input is small, and else on reducers. Those get
@@ -63,7 +63,8 @@ final class WindowPlacement {
             case Operation.Project(var step) -> {
                 IntUnaryOperator copied = column ->
                         step.expressions().get(column) instanceof Expression.Reference copy ? copy.column() : -1;
-                List<Integer> theirPartition = partition.stream().map(copied::applyAsInt).toList();
+                List<Integer> theirPartition =
+                        partition.stream().map(copied::applyAsInt).toList();
                 List<SortKey> theirOrder = order.stream()
                         .map(key -> new SortKey(copied.applyAsInt(key.column()), key.descending(), key.nullsFirst()))
                         .toList();
