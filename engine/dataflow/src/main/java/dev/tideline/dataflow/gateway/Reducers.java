@@ -28,6 +28,10 @@ final class Reducers {
     static final long WEIGHT_PER_ROW = 8;
 
     private static final int LEAST_WRITERS_PER_CORE = 8;
+
+    /** More would only add messages, since a reducer cuts a larger input to fit the cache by itself. */
+    private static final int MOST_SMALL_SPLITS_PER_CORE = 8;
+
     private static final int MOST_SPLITS_PER_CORE = 16;
     private static final int MOST_SPLITS_ANYWAY = 4096;
 
@@ -119,8 +123,8 @@ final class Reducers {
                 .mapToDouble(this::bytesIn)
                 .sorted()
                 .toArray()[Buckets.COUNT / 2];
-        wanted *=
-                stripes > 1 ? 1 : Math.clamp(rows / wanted / cachedRows(cores), 1, Math.max(1, Buckets.COUNT / wanted));
+        long mostSmall = Math.min(Buckets.COUNT, (long) MOST_SMALL_SPLITS_PER_CORE * cores);
+    wanted *= stripes > 1 ? 1 : Math.clamp(rows / wanted / cachedRows(cores), 1, Math.max(1, mostSmall / wanted));
         wanted = fittedToPages(wanted, cores);
         int parts = (int) Math.max(1, wanted / Buckets.COUNT);
         long weight = WEIGHT_PER_ROW * rows / wanted;

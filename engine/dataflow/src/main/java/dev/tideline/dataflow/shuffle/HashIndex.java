@@ -23,18 +23,21 @@ record HashIndex(List<Integer> keys, int shift, int first, int[] starts, int pag
     static Indexed of(List<Batch> batches, List<Integer> keys, int mostBuckets, int leastPageRows) {
         int[] positions =
                 new int[Math.toIntExact(batches.stream().mapToLong(Batch::size).sum())];
-        int rows = 0;
-        for (Batch batch : batches) {
+        int least = Integer.MAX_VALUE;
+int greatest = 0;
+int rows = 0; for (Batch batch : batches) {
             Buckets.positions(batch, keys, positions, rows);
-            rows += batch.size();
-        }
-        int least = least(positions);
-        int greatest = greatest(positions);
+            least = Math.min(least, least(positions, rows, rows + batch.size()));
+    greatest = Math.max(greatest, greatest(positions, rows, rows + batch.size()));
+    rows += batch.size(); }
 
         int shift = shiftFor(least, greatest, mostBuckets);
         int first = least >> shift;
         int[] starts = new int[(greatest >> shift) - first + 2];
-        char[] buckets = countBuckets(positions, shift, first, starts);
+        char[] buckets = new char[rows];
+    for (int from = 0; from < rows; from += Batch.USUAL_ROWS) {
+        countBuckets(positions, from, Math.min(rows, from + Batch.USUAL_ROWS), shift, first, buckets, starts);
+    }
 
         for (int bucket = 1; bucket < starts.length; bucket++) {
             starts[bucket] += starts[bucket - 1];
@@ -48,32 +51,28 @@ record HashIndex(List<Integer> keys, int shift, int first, int[] starts, int pag
 
     // Each long loop has a method of its own, which the compiler takes up at once and finishes quickly.
 
-    private static int least(int[] positions) {
+    private static int least(int[] positions, int from, int to) {
         int least = Integer.MAX_VALUE;
-        for (int position : positions) {
-            least = Math.min(least, position);
+        for (int row = from; row < to; row++) {
+            least = Math.min(least, positions[row]);
         }
         return least;
     }
 
-    private static int greatest(int[] positions) {
+    private static int greatest(int[] positions, int from, int to) {
         int greatest = 0;
-        for (int position : positions) {
-            greatest = Math.max(greatest, position);
+        for (int row = from; row < to; row++) {
+            greatest = Math.max(greatest, positions[row]);
         }
         return greatest;
     }
 
-    /** Gives each row's bucket, and counts it in the place after the bucket's own. */
-    private static char[] countBuckets(int[] positions, int shift, int first, int[] counts) {
-        char[] buckets = new char[positions.length];
-        for (int row = 0; row < buckets.length; row++) {
+    /** Writes each row's bucket, and counts it in the place after the bucket's own. */
+    private static void countBuckets(int[] positions, int from, int to, int shift, int first, char[] buckets, int[] counts) { for (int row = from; row < to; row++) {
             int bucket = (positions[row] >> shift) - first;
             buckets[row] = (char) bucket;
             counts[bucket + 1]++;
-        }
-        return buckets;
-    }
+        } }
 
     /** The narrowest buckets of which so many reach from the least position to the greatest. */
     static int shiftFor(int least, int greatest, int buckets) {

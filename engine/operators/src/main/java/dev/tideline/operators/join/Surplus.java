@@ -1,5 +1,6 @@
 package dev.tideline.operators.join;
 
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.DoubleVector;
@@ -28,6 +29,7 @@ final class Surplus implements SpillableTable {
     private GroupHashTable.Finder finder;
     private long[] copies = Room.NO_LONGS;
     private int[] groups = Room.NO_INTS;
+private int[] emitted = Room.NO_INTS;
 
     Surplus(List<Type> types, boolean intersects, Sink out) {
         this.table = GroupHashTable.of(types);
@@ -95,25 +97,34 @@ final class Surplus implements SpillableTable {
     }
 
     private void count(Batch batch, int sign, boolean keepsRest) {
+        int[] rows = emitted = Room.ensure(emitted, batch.size());
         boolean emitsRest = !intersects && sign == LEFT && !keepsRest;
-        int[] rows = new int[batch.size()];
-        int count = 0;
-        for (int row = 0; row < rows.length; row++) {
-            int group = groups[row];
-            boolean cancels = group != GroupHashTable.ABSENT && copies[group] * sign < 0;
-            if (cancels || keepsRest) {
-                copies[group] += sign;
-            }
-            if (cancels ? intersects : emitsRest) {
-                rows[count++] = row;
-            }
-        }
+        int count = count(batch.size(), sign, keepsRest ? 1 : 0, intersects ? 1 : 0, emitsRest ? 1 : 0);
         if (count > 0) {
-            out.accept(withOneZero(batch.gather(rows, count)));
+            try (Scratchpad scratchpad = Scratchpad.openFor(out)) {
+                out.accept(withOneZero(scratchpad.gather(batch, rows, count)));
+            }
         }
     }
 
-    /** As the table's own keys are. Which of two equal rows leaves depends on their arrival, and a retry must not show that. */
+    /** Lists the rows to emit. Whether a row cancels another cannot be predicted, so the flags are numbers and nothing branches. */
+    private int count(int size, int sign, int keepsRest, int emitsCancelled, int emitsRest) {
+        long[] copies = this.copies = Room.ensure(this.copies, 1);
+        int[] groups = this.groups;
+        int[] rows = emitted;
+        int count = 0;
+        for (int row = 0; row < size; row++) {
+            int isPresent = ~groups[row] >> 31;
+            int group = groups[row] & isPresent;
+            int cancels = (int) (copies[group] * sign >>> 63) & isPresent;
+            copies[group] += sign * (cancels | keepsRest);
+            rows[count] = row;
+            count += cancels & emitsCancelled | ~cancels & emitsRest;
+        }
+        return count;
+    }
+
+/** As the table's own keys are. Which of two equal rows leaves depends on their arrival, and a retry must not show that. */
     private static Batch withOneZero(Batch rows) {
         List<Vector> columns = new ArrayList<>(rows.columns());
         columns.replaceAll(column -> column instanceof DoubleVector doubles
@@ -129,8 +140,7 @@ final class Surplus implements SpillableTable {
 
     /** For each of some entries in turn, emits its group's row so many times. */
     private void emit(int entries, IntUnaryOperator groupOf, IntToLongFunction timesOf) {
-        int[] chosen = Room.NO_INTS;
-        int count = 0;
+        int[] chosen = Room.NO_INTS; int count = 0;
         for (int entry = 0; entry < entries; entry++) {
             for (long times = timesOf.applyAsLong(entry); times > 0; times--) {
                 chosen = Room.ensure(chosen, count + 1);
