@@ -1,5 +1,6 @@
 package dev.tideline.columns.wire;
 
+import java.util.Arrays;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
@@ -11,11 +12,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Deals rows into piles and encodes each pile as a batch, in one step. A whole number goes from where it is straight to its few
- * bytes in its page. Dealing first and encoding afterwards would write it twice more, eight bytes wide, to cold memory.
+ * Deals rows into piles and encodes each pile as a batch, in one step. Whole numbers are dealt a block at a time, within the
+ * processor's cache, and each pile's share is then packed onto its page. So cold memory gets only their few bytes, many at a time.
  */
 public final class PageDealer {
-    /** One column on its way into the pages. */
+    private static final int BLOCK_ROWS = 1 << Character.SIZE;
+
+/** One column on its way into the pages. */
     private sealed interface Layout {
         int bytes(int page);
     }
@@ -26,11 +29,23 @@ public final class PageDealer {
     /** Where each page's next byte goes. */
     private final int[] ends;
 
+    /** Each row's place within its block, once that is dealt. */
+    private final char[] places;
+    /** For each block, where each pile ends in it. */
+    private final int[][] pileEnds;
+
+    private final long[] block;
+
     private PageDealer(RadixPartitioner order) {
         this.order = order;
         this.pageCount = order.starts().length - 1;
         this.pages = new byte[pageCount][];
         this.ends = new int[pageCount];
+    int rows = order.piles().length;
+    this.places = new char[rows];
+    this.block = new long[Math.min(rows, BLOCK_ROWS)];
+    this.pileEnds = new int[Math.ceilDiv(rows, BLOCK_ROWS)][];
+    Arrays.setAll(pileEnds, number -> placeRows(number * BLOCK_ROWS, (int) Math.min(rows, (number + 1L) * BLOCK_ROWS)));
     }
 
     /** A page for each pile, which the {@link Codec} of batches reads. */
@@ -137,52 +152,59 @@ public final class PageDealer {
             }
             return;
         }
-        int first = 0;
+        int dealt = 0;
         for (Vector part : column.parts()) {
-            long[] values = ((LongVector) part).values();
-            switch (column.width()) {
-                case 1 -> dealBytes(values, part.size(), first, column.least());
-                case 2, 3 -> dealShorts(values, part.size(), first, column.least(), column.width());
-                default -> dealInts(values, part.size(), first, column.least(), column.width());
+            for (int row = 0, count; row < part.size(); row += count) {
+                count = Math.min(part.size() - row, BLOCK_ROWS - dealt % BLOCK_ROWS);
+                scatter(((LongVector) part).values(), row, count, dealt);
+                dealt += count;
+                if (dealt % BLOCK_ROWS == 0 || dealt == places.length) {
+                    packBlock(pileEnds[(dealt - 1) / BLOCK_ROWS], column.least(), column.width());
+                }
             }
-            first += part.size();
         }
     }
 
-    private void dealBytes(long[] values, int count, int first, long least) {
+    /** Fills in the places of one block's rows, and returns where each pile ends. */
+    private int[] placeRows(int from, int to) {
         char[] piles = order.piles();
-        for (int row = 0; row < count; row++) {
-            int page = piles[first + row];
-            pages[page][ends[page]++] = (byte) (values[row] - least);
+        int[] next = new int[pageCount + 1];
+        for (int row = from; row < to; row++) {
+            next[piles[row] + 1]++;
+        }
+        for (int pile = 1; pile < pageCount; pile++) {
+            next[pile] += next[pile - 1];
+        }
+        for (int row = from; row < to; row++) {
+            places[row] = (char) next[piles[row]]++;
+        }
+        return next;
+    }
+
+    private void scatter(long[] values, int from, int count, int firstRow) {
+        for (int i = 0; i < count; i++) {
+            block[places[firstRow + i]] = values[from + i];
         }
     }
 
-    /** Two stores that overlap write just the number's own bytes, whatever its width. */
-    private void dealShorts(long[] values, int count, int first, long least, int width) {
-        char[] piles = order.piles();
-        int further = width - Short.BYTES;
-        for (int row = 0; row < count; row++) {
-            int page = piles[first + row];
-            int at = ends[page];
-            byte[] bytes = pages[page];
-            long distance = values[row] - least;
-            ends[page] = at + width;
-            LittleEndian.putShort(bytes, at, (short) distance);
-            LittleEndian.putShort(bytes, at + further, (short) (distance >>> further * Byte.SIZE));
+    private void packBlock(int[] endOfPile, long least, int width) {
+        for (int page = 0, from = 0; page < pageCount; from = endOfPile[page++]) {
+            pack(from, endOfPile[page] - from, least, width, pages[page], ends[page]);
+            ends[page] += (endOfPile[page] - from) * width;
         }
     }
 
-    private void dealInts(long[] values, int count, int first, long least, int width) {
-        char[] piles = order.piles();
-        int further = width - Integer.BYTES;
-        for (int row = 0; row < count; row++) {
-            int page = piles[first + row];
-            int at = ends[page];
-            byte[] bytes = pages[page];
-            long distance = values[row] - least;
-            ends[page] = at + width;
-            LittleEndian.putInt(bytes, at, (int) distance);
-            LittleEndian.putInt(bytes, at + further, (int) (distance >>> further * Byte.SIZE));
+    /** Stores whole words where the page has room for them. Their upper bytes are zero, like all that is still unwritten. */
+    private void pack(int from, int count, long least, int width, byte[] page, int at) {
+        int whole = at + count * width + Long.BYTES <= page.length ? count : Math.max(0, count - Long.BYTES);
+        for (int i = 0; i < whole; i++) {
+            LittleEndian.putLong(page, at + i * width, block[from + i] - least);
+        }
+        for (int i = whole; i < count; i++) {
+            for (int octet = 0; octet < width; octet++) {
+                page[at + i * width + octet] = (byte) (block[from + i] - least >>> octet * Byte.SIZE);
+            }
         }
     }
+
 }
