@@ -1,6 +1,5 @@
 package dev.tideline.columns.wire;
 
-import java.util.Arrays;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
@@ -9,6 +8,7 @@ import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RadixPartitioner;
 import dev.tideline.columns.Vector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -18,7 +18,7 @@ import java.util.List;
 public final class PageDealer {
     private static final int BLOCK_ROWS = 1 << Character.SIZE;
 
-/** One column on its way into the pages. */
+    /** One column on its way into the pages. */
     private sealed interface Layout {
         int bytes(int page);
     }
@@ -41,11 +41,12 @@ public final class PageDealer {
         this.pageCount = order.starts().length - 1;
         this.pages = new byte[pageCount][];
         this.ends = new int[pageCount];
-    int rows = order.piles().length;
-    this.places = new char[rows];
-    this.block = new long[Math.min(rows, BLOCK_ROWS)];
-    this.pileEnds = new int[Math.ceilDiv(rows, BLOCK_ROWS)][];
-    Arrays.setAll(pileEnds, number -> placeRows(number * BLOCK_ROWS, (int) Math.min(rows, (number + 1L) * BLOCK_ROWS)));
+        int rows = order.piles().length;
+        this.places = new char[rows];
+        this.block = new long[Math.min(rows, BLOCK_ROWS)];
+        this.pileEnds = new int[Math.ceilDiv(rows, BLOCK_ROWS)][];
+        Arrays.setAll(
+                pileEnds, number -> placeRows(number * BLOCK_ROWS, (int) Math.min(rows, (number + 1L) * BLOCK_ROWS)));
     }
 
     /** A page for each pile, which the {@link Codec} of batches reads. */
@@ -206,5 +207,4 @@ public final class PageDealer {
             }
         }
     }
-
 }

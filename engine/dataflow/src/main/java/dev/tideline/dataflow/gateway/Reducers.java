@@ -124,7 +124,7 @@ final class Reducers {
                 .sorted()
                 .toArray()[Buckets.COUNT / 2];
         long mostSmall = Math.min(Buckets.COUNT, (long) MOST_SMALL_SPLITS_PER_CORE * cores);
-    wanted *= stripes > 1 ? 1 : Math.clamp(rows / wanted / cachedRows(cores), 1, Math.max(1, mostSmall / wanted));
+        wanted *= stripes > 1 ? 1 : Math.clamp(rows / wanted / cachedRows(cores), 1, Math.max(1, mostSmall / wanted));
         wanted = fittedToPages(wanted, cores);
         int parts = (int) Math.max(1, wanted / Buckets.COUNT);
         long weight = WEIGHT_PER_ROW * rows / wanted;

@@ -24,20 +24,22 @@ record HashIndex(List<Integer> keys, int shift, int first, int[] starts, int pag
         int[] positions =
                 new int[Math.toIntExact(batches.stream().mapToLong(Batch::size).sum())];
         int least = Integer.MAX_VALUE;
-int greatest = 0;
-int rows = 0; for (Batch batch : batches) {
+        int greatest = 0;
+        int rows = 0;
+        for (Batch batch : batches) {
             Buckets.positions(batch, keys, positions, rows);
             least = Math.min(least, least(positions, rows, rows + batch.size()));
-    greatest = Math.max(greatest, greatest(positions, rows, rows + batch.size()));
-    rows += batch.size(); }
+            greatest = Math.max(greatest, greatest(positions, rows, rows + batch.size()));
+            rows += batch.size();
+        }
 
         int shift = shiftFor(least, greatest, mostBuckets);
         int first = least >> shift;
         int[] starts = new int[(greatest >> shift) - first + 2];
         char[] buckets = new char[rows];
-    for (int from = 0; from < rows; from += Batch.USUAL_ROWS) {
-        countBuckets(positions, from, Math.min(rows, from + Batch.USUAL_ROWS), shift, first, buckets, starts);
-    }
+        for (int from = 0; from < rows; from += Batch.USUAL_ROWS) {
+            countBuckets(positions, from, Math.min(rows, from + Batch.USUAL_ROWS), shift, first, buckets, starts);
+        }
 
         for (int bucket = 1; bucket < starts.length; bucket++) {
             starts[bucket] += starts[bucket - 1];
@@ -68,11 +70,14 @@ int rows = 0; for (Batch batch : batches) {
     }
 
     /** Writes each row's bucket, and counts it in the place after the bucket's own. */
-    private static void countBuckets(int[] positions, int from, int to, int shift, int first, char[] buckets, int[] counts) { for (int row = from; row < to; row++) {
+    private static void countBuckets(
+            int[] positions, int from, int to, int shift, int first, char[] buckets, int[] counts) {
+        for (int row = from; row < to; row++) {
             int bucket = (positions[row] >> shift) - first;
             buckets[row] = (char) bucket;
             counts[bucket + 1]++;
-        } }
+        }
+    }
 
     /** The narrowest buckets of which so many reach from the least position to the greatest. */
     static int shiftFor(int least, int greatest, int buckets) {

@@ -67,7 +67,8 @@ final class Compiler {
             case CAST -> CastEvaluators.of(call.arguments().getFirst().type(), call.type(), arguments.getFirst());
             case SATURATING_CAST ->
                 CastEvaluators.saturating(call.arguments().getFirst().type(), call.type(), arguments.getFirst());
-            case CASE, COALESCE -> new Choice(call, arguments);
+            case CASE, COALESCE ->
+                PlainDefault.suits(call, arguments) ? new PlainDefault(arguments) : new Choice(call, arguments);
             case GREATEST, LEAST -> new GreatestOrLeast(call, arguments);
             case ONLY_VALUE -> new OnlyValue(arguments.get(0), arguments.get(1));
             case DATE_TRUNC, EXTRACT, ADD_MONTHS, MAKE_DATE, TO_CHAR, TO_TIMESTAMP -> TimeFunctions.of(call, arguments);

@@ -18,6 +18,17 @@ final class Masks {
         return either;
     }
 
+    static boolean[] both(boolean[] left, boolean[] right, int size) {
+        if (left == null || right == null) {
+            return null;
+        }
+        boolean[] both = new boolean[size];
+        for (int i = 0; i < size; i++) {
+            both[i] = left[i] & right[i];
+        }
+        return both;
+    }
+
     static boolean isSet(boolean[] mask, int position) {
         return mask != null && mask[position];
     }

@@ -1,10 +1,10 @@
 package dev.tideline.operators.join;
 
-import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
@@ -29,7 +29,7 @@ final class Surplus implements SpillableTable {
     private GroupHashTable.Finder finder;
     private long[] copies = Room.NO_LONGS;
     private int[] groups = Room.NO_INTS;
-private int[] emitted = Room.NO_INTS;
+    private int[] emitted = Room.NO_INTS;
 
     Surplus(List<Type> types, boolean intersects, Sink out) {
         this.table = GroupHashTable.of(types);
@@ -124,7 +124,7 @@ private int[] emitted = Room.NO_INTS;
         return count;
     }
 
-/** As the table's own keys are. Which of two equal rows leaves depends on their arrival, and a retry must not show that. */
+    /** As the table's own keys are. Which of two equal rows leaves depends on their arrival, and a retry must not show that. */
     private static Batch withOneZero(Batch rows) {
         List<Vector> columns = new ArrayList<>(rows.columns());
         columns.replaceAll(column -> column instanceof DoubleVector doubles
@@ -140,7 +140,8 @@ private int[] emitted = Room.NO_INTS;
 
     /** For each of some entries in turn, emits its group's row so many times. */
     private void emit(int entries, IntUnaryOperator groupOf, IntToLongFunction timesOf) {
-        int[] chosen = Room.NO_INTS; int count = 0;
+        int[] chosen = Room.NO_INTS;
+        int count = 0;
         for (int entry = 0; entry < entries; entry++) {
             for (long times = timesOf.applyAsLong(entry); times > 0; times--) {
                 chosen = Room.ensure(chosen, count + 1);
