@@ -18,7 +18,10 @@ public final class RowOrder {
     /** The row's number, and two words. */
     public static final int BYTES_PER_ROW = 20;
 
-    /** Tied rows lie all over the batch, so each field of theirs is dear. So many more bits than they need will do. */
+    /**
+     * A further field is not always worth reading: tied rows lie all over the batch, and under a limit most rows are not
+     * wanted. Then so many more bits than it takes to number the rows will do.
+     */
     private static final int SPARE_BITS = 3;
 
     /** Rows that are sorted by all fields before this one. Their ties from {@code next} on are still to be settled. */
@@ -127,7 +130,9 @@ public final class RowOrder {
     /** Returns the first field that is not packed whole. */
     private SortField pack(int from, int to, SortField first) {
         int allRoom = Long.SIZE - 1 - rowBits;
-        int enough = to - from == batch.size() ? allRoom : Math.min(allRoom, bitsFor(to - from) + SPARE_BITS);
+        int enough = to - from == batch.size() && wanted >= to / 2
+                ? allRoom
+                : Math.min(allRoom, bitsFor(to - from) + SPARE_BITS);
         int room = allRoom;
         SortField field = first;
         while (allRoom - room < enough && field.exists(keys)) {

@@ -63,48 +63,70 @@ final class SegmentTree {
         List<Batch> results = new ArrayList<>();
         for (int from = 0; from < stretches; from += Batch.USUAL_ROWS) {
             int to = Math.min(stretches, from + Batch.USUAL_ROWS);
-            Vector totals = merge(Arrays.copyOfRange(starts, from, to), Arrays.copyOfRange(ends, from, to));
+            long[] someStarts = Arrays.copyOfRange(starts, from, to);
+            long[] someEnds = Arrays.copyOfRange(ends, from, to);
+            Accumulator states = accumulator(to - from);
+            gaps.forEach(gap -> addGap(states, gap, someStarts, someEnds));
+            merge(states, someStarts, someEnds, to - from, 0);
+            Vector totals = states.finish(Room.sequence(0, to - from), to - from);
             results.add(new Batch(to - from, List.of(totals)));
         }
         return Batches.concatenate(results).column(0).gather(stretchOfRow, stretchOfRow.length);
     }
 
-    /** At each level, takes the ragged ends of every stretch and leaves its aligned middle to the next. */
-    private Vector merge(long[] starts, long[] ends) {
-        int count = starts.length;
-        Accumulator totals = accumulator(count);
-        long[] entries = new long[FAN_OUT * count];
+    /** Adds the ragged ends of every stretch of a level to its total, and leaves its aligned middle to the next level. */
+    private void merge(Accumulator totals, long[] starts, long[] ends, int count, int level) {
+        long[] entries = new long[(FAN_OUT - 1) * count];
         int[] groups = new int[entries.length];
-        gaps.forEach(gap -> addGap(totals, gap, starts, ends, groups));
-        boolean open = true;
-        for (int level = 0; open; level++) {
-            int taken = 0;
-            for (int stretch = 0; stretch < count; stretch++) {
-                while (starts[stretch] < ends[stretch] && (starts[stretch] & FAN_OUT - 1) != 0) {
-                    entries[taken] = starts[stretch]++;
-                    groups[taken++] = stretch;
-                }
+        int taken = 0;
+        for (int stretch = 0; stretch < count; stretch++) {
+            while (starts[stretch] < ends[stretch] && (starts[stretch] & FAN_OUT - 1) != 0) {
+                entries[taken] = starts[stretch]++;
+                groups[taken++] = stretch;
             }
-            add(totals, groups, entries, taken, level, level(level).starts);
-            open = false;
-            taken = 0;
-            for (int stretch = 0; stretch < count; stretch++) {
-                while (starts[stretch] < ends[stretch] && (ends[stretch] & FAN_OUT - 1) != 0) {
-                    entries[taken] = --ends[stretch];
-                    groups[taken++] = stretch;
-                }
-                boolean remains = starts[stretch] < ends[stretch];
-                starts[stretch] /= FAN_OUT;
-                ends[stretch] = remains ? ends[stretch] / FAN_OUT : 0;
-                open |= remains;
-            }
-            add(totals, groups, entries, taken, level, level(level).ends);
         }
-        return totals.finish(Room.sequence(0, count), count);
+        add(totals, groups, entries, taken, level, level(level).starts);
+        taken = 0;
+        for (int stretch = 0; stretch < count; stretch++) {
+            while (starts[stretch] < ends[stretch] && (ends[stretch] & FAN_OUT - 1) != 0) {
+                entries[taken] = --ends[stretch];
+                groups[taken++] = stretch;
+            }
+        }
+        add(totals, groups, entries, taken, level, level(level).ends);
+        mergeMiddles(totals, starts, ends, count, level + 1);
+    }
+
+    /** Neighbours mostly have the same middle, which is merged once. So each level has fewer stretches than the last. */
+    private void mergeMiddles(Accumulator totals, long[] starts, long[] ends, int count, int level) {
+        int[] owners = new int[count];
+        int[] middleOfOwner = new int[count];
+        int ownerCount = 0;
+        int middles = 0;
+        for (int stretch = 0; stretch < count; stretch++) {
+            long start = starts[stretch] / FAN_OUT;
+            long end = ends[stretch] / FAN_OUT;
+            if (start < end) {
+                if (middles == 0 || start != starts[middles - 1] || end != ends[middles - 1]) {
+                    starts[middles] = start;
+                    ends[middles++] = end;
+                }
+                owners[ownerCount] = stretch;
+                middleOfOwner[ownerCount++] = middles - 1;
+            }
+        }
+        if (middles > 0) {
+            Accumulator states = accumulator(middles);
+            merge(states, starts, ends, middles, level);
+            Batch merged = new Batch(middles, states.export(Room.sequence(0, middles), middles));
+            totals.merge(
+                    owners, ownerCount, merged.gather(middleOfOwner, ownerCount).columns());
+        }
     }
 
     /** A gap is in every stretch that has the rows on both its sides. */
-    private static void addGap(Accumulator totals, WantedRows.Gap gap, long[] starts, long[] ends, int[] groups) {
+    private static void addGap(Accumulator totals, WantedRows.Gap gap, long[] starts, long[] ends) {
+        int[] groups = new int[starts.length];
         int count = 0;
         for (int stretch = 0; stretch < starts.length; stretch++) {
             groups[count] = stretch;

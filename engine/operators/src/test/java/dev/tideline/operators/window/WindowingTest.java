@@ -52,7 +52,7 @@ class WindowingTest {
                 new WindowCall.Position(random.oneOf(List.of(WindowCall.Position.Kind.values())), RESULT),
                 new WindowCall.Pick(
                         ID, random.oneOf(List.of(0L, 1L, 40L, WindowCall.Pick.LAST)), anyFrame(random), RESULT),
-                new WindowCall.Total(new AggregateCall(BuiltIn.SUM, List.of(ID), RESULT), anyFrame(random)));
+                new WindowCall.Total(anyAggregate(random), anyFrame(random)));
         Plan.Window window =
                 new Plan.Window(RandomRows.input(TYPES), List.of(PARTITION), List.of(key), List.of(ID), calls);
         List<List<Object>> rows = anyRows(random);
@@ -82,7 +82,7 @@ class WindowingTest {
                                 random.oneOf(List.of(0L, 1L, 9L, 40L, WindowCall.Pick.LAST)),
                                 anyFrame(random),
                                 RESULT)
-                        : new WindowCall.Total(new AggregateCall(BuiltIn.SUM, List.of(ID), RESULT), anyFrame(random)));
+                        : new WindowCall.Total(anyAggregate(random), anyFrame(random)));
         Plan.Window window =
                 new Plan.Window(RandomRows.input(TYPES), List.of(PARTITION), List.of(key), List.of(ID), calls);
         List<List<Object>> rows = anyRows(random);
@@ -218,6 +218,11 @@ class WindowingTest {
         return rows;
     }
 
+    /** In memory, the one is found by prefix sums and the other by a segment tree. */
+    private static AggregateCall anyAggregate(RandomRows random) {
+        return new AggregateCall(random.coin() ? BuiltIn.SUM : BuiltIn.MAX, List.of(ID), RESULT);
+    }
+
     private static Frame anyFrame(RandomRows random) {
         return new Frame(anyEdge(random), anyEdge(random));
     }
@@ -275,7 +280,9 @@ class WindowingTest {
                     yield index >= 0 && index < ids.size() ? ids.get(index) : null;
                 }
                 case WindowCall.Total total ->
-                    ids(total.frame()).stream().reduce(Long::sum).orElse(null);
+                    ids(total.frame()).stream()
+                            .reduce(total.call().function() == BuiltIn.SUM ? Long::sum : Long::max)
+                            .orElse(null);
             };
         }
 
