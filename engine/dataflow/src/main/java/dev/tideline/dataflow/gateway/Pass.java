@@ -47,6 +47,7 @@ public final class Pass {
     private final ArrayDeque<Runnable> waitingRedos = new ArrayDeque<>();
     private final IntUnaryOperator lotOf;
     private final Supplier<List<Split>> chooseSplits;
+    private final Optional<Shards.Cut> sharded;
     private List<Split> splits;
     private long freeRedos;
     private int stripes = 1;
@@ -58,7 +59,7 @@ public final class Pass {
     private Attempt main;
 
     /** @param atHomes it reads or makes a shuffle that is {@linkplain Shuffle#keptInPlace kept in place} */
-    Pass(Query query, Pipeline pipeline, OutputSpec output, int[] from, int[] to, boolean atHomes) {
+    Pass(Query query, Pipeline pipeline, OutputSpec output, int[] from, int[] to, boolean atHomes, Shards shards) {
         Map<Integer, List<Batch>> broadcasts = new HashMap<>();
         PlanFragment fragment = pipeline.fragment();
         int source = fragment.source().id();
@@ -87,11 +88,13 @@ public final class Pass {
                 .sum();
         this.freeRedos = 1 + query.sizes().mostBytesUnasked() / (1 + broadcastBytes);
         this.lotOf = index -> index;
+        this.sharded = shards.cut(from, to, shuffled);
         this.chooseSplits = () -> pipeline.scansTable()
                 ? placed(query, pipeline.scanSplits())
                 : switch (pipeline.inputs().getFirst().side()) {
                     case GatewayRows rows -> rows.scattered(from[0], to[0]);
                     case CutShuffle ranges -> ranges.splits();
+                    case Shuffle _ when sharded.isPresent() -> query.homes().atHomes(sharded.get().work());
                     case Shuffle _ ->
                         new Reducers(query, shuffled, pipeline.divisibleInputs()).splits(output, stripes, atHomes);
                 };
@@ -107,6 +110,7 @@ public final class Pass {
         this.freeRedos = Integer.MAX_VALUE;
         this.lotOf = index -> combiners.districtOf(holdings.get(index), query);
         this.chooseSplits = combiners::splits;
+        this.sharded = Optional.empty();
     }
 
     void start(Pieces pieces, boolean asRollCall, Runnable whenDone) {
@@ -362,7 +366,7 @@ public final class Pass {
             shuffled.forEach((input, holdings) -> located.put(input, MapOutput.locate(holdings, lotOf)));
             Map<Integer, List<Integer>> keys = new TreeMap<>();
             madeAs.forEach((input, output) -> keys.put(input, ((OutputSpec.Route.Hold) output.route()).keys()));
-            return new ShuffleInputs(located, keys);
+            return new ShuffleInputs(located, keys, sharded.map(Shards.Cut::indexed));
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import java.util.Collections;
 import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
@@ -82,6 +83,10 @@ final class ReducerPlacement {
         return seats;
     }
 
+    List<Integer> nodes() {
+        return nodes;
+    }
+
     int size() {
         return Math.max(1, nodes.size());
     }
@@ -120,15 +125,17 @@ final class ReducerPlacement {
 
     /**
      * Each seat is home to one stretch of buckets, so that what it made in one pass is at hand in the next. The seats
-     * take turns in the list, since a scheduler deals each split to whoever has least.
+     * take turns in the list, since a scheduler deals each split to whoever has least. Neighbouring ranges have
+     * different stand-ins, which are the same in every pass.
      */
     List<Split> atHomes(List<Buckets> work) {
         TreeMap<Integer, List<Split>> byTurn = new TreeMap<>();
         int[] taken = new int[size()];
         for (Buckets range : work) {
             int seat = (int) ((range.from() + (long) range.to()) / 2 * size() >> Buckets.POSITION_BITS);
-            byTurn.computeIfAbsent(taken[seat]++, _ -> new ArrayList<>())
-                    .add(new Split(range, replicas(seat, Math.max(work.size(), 2 * size()))));
+            List<Integer> replicas = new ArrayList<>(replicas(seat, Math.max(work.size(), 2 * size())));
+            Collections.rotate(replicas.subList(1, replicas.size()), range.from() / (range.to() - range.from()));
+            byTurn.computeIfAbsent(taken[seat]++, _ -> new ArrayList<>()).add(new Split(range, replicas));
         }
         return byTurn.values().stream().flatMap(List::stream).toList();
     }

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.dataflow.protocol.Outbox;
+import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.protocol.OutputSpec;
@@ -116,6 +118,7 @@ public final class Rounds {
             next.get().launch();
             advanceSoon();
         } else if (fed) {
+            dropIndexes();
             found.finish();
         } else {
             impatient = false;
@@ -131,6 +134,12 @@ public final class Rounds {
             runAhead.roundEnded(found.rows() - rowsBeforeRound);
         }
         rowsBeforeRound = found.rows();
+    }
+
+    private void dropIndexes() {
+        List<Integer> inputs = circle.stream().flatMap(stage -> stage.indexedInput().stream()).toList();
+        Outbox post = query.fetchRequests().post();
+        query.homes().nodes().forEach(node -> post.send(node, new Message.DropIndexes(query.id(), inputs)));
     }
 
     private void failIfEndless() {

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.plan.physical.PlanFragment;
+import java.util.Optional;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import java.util.ArrayDeque;
@@ -26,6 +28,7 @@ public final class Stage {
     private int[] covered;
 
     private final Patience patience;
+    private final Shards shards;
     private final List<Runnable> idleWatchers = new ArrayList<>();
     private boolean driven;
     private boolean anyLaunched;
@@ -46,6 +49,7 @@ public final class Stage {
         this.outputConsumer = outputConsumer;
         this.covered = new int[pipeline.inputs().size()];
         this.patience = new Patience(query);
+        this.shards = new Shards(query, pipeline);
         sides().forEach(side -> side.whenComplete(this::launchIfComplete));
         sides().forEach(side -> side.whenGrown(this::launchIfIdle));
         query.add(this);
@@ -83,6 +87,10 @@ public final class Stage {
 
     Stream<Side> sides() {
         return pipeline.inputs().stream().map(Pipeline.Input::side);
+    }
+
+    Optional<Integer> indexedInput() {
+        return pipeline.fragment().indexedInput().map(PlanFragment::id);
     }
 
     OutputConsumer consumer() {
@@ -203,7 +211,7 @@ public final class Stage {
         anyLaunched = true;
         boolean atHomes = Stream.concat(sides(), Stream.of(outputConsumer))
                 .anyMatch(side -> side instanceof Shuffle shuffle && shuffle.isInPlace());
-        Pass pass = new Pass(query, pipeline, output, from, to, atHomes);
+        Pass pass = new Pass(query, pipeline, output, from, to, atHomes, shards);
         query.progressed();
         if (running.isEmpty() || !crowdsReducers()) {
             start(pass);

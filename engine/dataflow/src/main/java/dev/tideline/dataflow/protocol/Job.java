@@ -31,6 +31,11 @@ public record Job(
         return output.idempotent() && !policy.measured();
     }
 
+    /** Whether a split is far cheaper where it ran in the last round, so that its replicas are best tried in order. */
+    public boolean prefersFirstReplica() {
+        return fragment.indexedInput().isPresent();
+    }
+
     /** Which of its fragment's rows a pass gives, where the parts of the inputs that it is given do not say that. */
     public sealed interface Increment {
         Increment PLAIN = new Plain();

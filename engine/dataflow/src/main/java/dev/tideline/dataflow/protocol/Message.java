@@ -53,6 +53,9 @@ public sealed interface Message {
 
     record Withdraw(JobId job) implements ToWorker {}
 
+    /** A recursion is over, so the steps above it may have the memory of its indexes. */
+    record DropIndexes(QueryId query, List<Integer> inputs) implements ToWorker {}
+
     /** Asks a holder for more of the selected rows, from each range in turn, until the answer has so many bytes. */
     record Fetch(QueryId query, long request, Selection selection, List<Range> ranges, long mostBytes)
             implements ToWorker {

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.protocol;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -7,8 +8,30 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** For each of a job's shuffled inputs, the pieces that make it up, as now located, and the columns that it is hashed by. */
-public record ShuffleInputs(Map<Integer, List<TaskOutput.Location>> inputs, Map<Integer, List<Integer>> keys) {
+public record ShuffleInputs(
+        Map<Integer, List<TaskOutput.Location>> inputs, Map<Integer, List<Integer>> keys, Optional<Indexed> indexed) {
     public static final ShuffleInputs NOTHING = new ShuffleInputs(Map.of(), Map.of());
+
+    /**
+     * The job's splits are the shards of a recursion, and workers may keep an index of this input for each.
+     *
+     * @param round found rows grow by one job's output from each round to the next; edges never change, and stay at zero
+     * @param lots how many the input has. Later rounds only add lots.
+     */
+    public record Indexed(int input, int round, int lots) {}
+
+    public ShuffleInputs(Map<Integer, List<TaskOutput.Location>> inputs, Map<Integer, List<Integer>> keys) {
+        this(inputs, keys, Optional.empty());
+    }
+
+    /** Without the lots of the indexed input that come before this one. */
+    public ShuffleInputs fromLot(int first) {
+        Map<Integer, List<TaskOutput.Location>> rest = new TreeMap<>(inputs);
+        indexed.ifPresent(it -> rest.put(
+                it.input(),
+                inputs.get(it.input()).stream().filter(piece -> piece.lot() >= first).toList()));
+        return new ShuffleInputs(rest, keys, indexed);
+    }
 
     public Stream<TaskOutput.Location> all() {
         return inputs.values().stream().flatMap(List::stream);
@@ -26,7 +49,7 @@ public record ShuffleInputs(Map<Integer, List<TaskOutput.Location>> inputs, Map<
                 pieces.stream()
                         .filter(piece -> ranges.stream().anyMatch(range -> range.needs(input, piece)))
                         .toList()));
-        return new ShuffleInputs(needed, keys);
+        return new ShuffleInputs(needed, keys, indexed);
     }
 
     /** Neighbouring splits as one, so that there are few to try each piece against. */

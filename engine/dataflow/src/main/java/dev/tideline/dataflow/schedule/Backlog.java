@@ -39,10 +39,13 @@ final class Backlog {
     private final long leastNanos;
     private final long leastPortion;
     private final long mostPortion;
+    private final boolean inOrder;
     private final Map<Integer, Share> shares = new TreeMap<>();
     private int size;
 
-    Backlog(List<Split> splits, RangeAffinity affinity, long[] weights, Host host) {
+    /** @param inOrder each split goes to the first of its best-ranked replicas, and nobody takes it over */
+    Backlog(List<Split> splits, RangeAffinity affinity, long[] weights, boolean inOrder, Host host) {
+        this.inOrder = inOrder;
         this.splits = splits;
         this.affinity = affinity;
         this.weights = weights;
@@ -61,7 +64,7 @@ final class Backlog {
                 continue;
             }
             Share share = shares.computeIfAbsent(node, _ -> new Share());
-            if (nodeRank < bestRank || suitsBetter(split, share, lightest)) {
+            if (nodeRank < bestRank || !inOrder && suitsBetter(split, share, lightest)) {
                 lightest = share;
                 bestRank = nodeRank;
             }
@@ -120,6 +123,9 @@ final class Backlog {
 
     /** Splits that the node has copies of, from the far end of the heaviest shares. */
     List<Integer> takeOver(NodeProgress taker) {
+        if (inOrder) {
+            return List.of();
+        }
         List<Share> heaviestFirst = new ArrayList<>(shares.values());
         heaviestFirst.sort(Comparator.comparingLong(share -> -share.weight));
         if (affinity.applies()) {

@@ -33,6 +33,7 @@ import java.util.function.ToIntFunction;
  */
 public final class Scheduler implements StageScheduler {
     private static final int MOST_FAILURES = 500;
+    private static final int RETRIES_IN_PLACE = 1;
 
     private static final long LEAST_FAILING_NANOS = 50 * MILLISECOND;
     private static final long LONG_PAUSE = 400 * MILLISECOND;
@@ -91,7 +92,7 @@ public final class Scheduler implements StageScheduler {
         this.client = client;
         this.ledger = new Ledger(splits.size(), job.idempotent());
         this.affinity = new RangeAffinity(job, this.splits);
-        this.backlog = new Backlog(this.splits, affinity, weights, jobRegistry.host());
+        this.backlog = new Backlog(this.splits, affinity, weights, job.prefersFirstReplica(), jobRegistry.host());
         this.reachability = new Reachability(jobRegistry, job);
         this.stragglers = new Stragglers(jobRegistry, weights);
         this.sparesCoordinators = id.coordinator() != query.gateway()
@@ -370,10 +371,11 @@ public final class Scheduler implements StageScheduler {
             List<NodeProgress> replicas = new ArrayList<>();
             splits.get(split).replicas().forEach(node -> replicas.add(assignees.get(node)));
             // Among equals, each failure moves on to another, so that all get tried.
-            Collections.rotate(replicas, -failures[split]);
+            boolean inOrder = job.prefersFirstReplica() && failures[split] <= RETRIES_IN_PLACE;
+            Collections.rotate(replicas, inOrder ? 0 : -failures[split]);
             ToIntFunction<NodeProgress> rank =
                     replica -> reachability.refusedLately(split, replica.node, now) ? Rank.UNUSABLE : rank(replica);
-            uncovered.set(split, !ledger.isCounted(split) && !attempts.place(split, weights[split], replicas, rank));
+            uncovered.set(split, !ledger.isCounted(split) && !attempts.place(split, weights[split], replicas, inOrder, rank));
         }
         client.attempted(attempts.counts());
         attempts.forEachPortion((node, portion) -> assign(assignees.get(node), portion, true));

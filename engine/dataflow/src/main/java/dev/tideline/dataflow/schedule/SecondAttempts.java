@@ -24,8 +24,8 @@ final class SecondAttempts {
         this.justFailed = justFailed;
     }
 
-    /** Returns whether the split is now in good hands. Ties go to the first of the replicas. */
-    boolean place(int split, long weight, List<NodeProgress> replicas, ToIntFunction<NodeProgress> rank) {
+    /** Returns whether the split is now in good hands. Ties go to the first of the replicas, and if they are {@code inOrder} only rank breaks one. */
+    boolean place(int split, long weight, List<NodeProgress> replicas, boolean inOrder, ToIntFunction<NodeProgress> rank) {
         NodeProgress best = null;
         long bestCost = Long.MAX_VALUE;
         boolean owed = false;
@@ -35,7 +35,7 @@ final class SecondAttempts {
             }
             owed |= replica.owed.get(split);
             int itsRank = rank.applyAsInt(replica);
-            long cost = RELUCTANCE * (2L * itsRank + (replica == justFailed ? 1 : 0))
+            long cost = inOrder ? itsRank : RELUCTANCE * (2L * itsRank + (replica == justFailed ? 1 : 0))
                     + replica.remainingWeight()
                     + addedWeights.getOrDefault(replica.node, 0L);
             if (itsRank != Rank.UNUSABLE && cost < bestCost) {

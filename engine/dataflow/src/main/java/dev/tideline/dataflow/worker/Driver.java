@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.plan.physical.Operation;
+import java.util.function.BiConsumer;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -148,7 +150,7 @@ final class Driver {
                 if (!attempt(task, injectedFailure, scratch, result.gauges(), result.sink(mergesAtOnce))) {
                     result.close();
                 }
-            } catch (SpillLostException _) {
+            } catch (SpillLostException | ShardIndex.LostException _) {
                 // A loss after this point would be a draft's, and so is the whole job's.
                 taskQueue.giveBack(task.split(), Reason.FAILED);
                 return;
@@ -233,29 +235,36 @@ final class Driver {
                     injectedFailure.failAt(InjectedFailure.MIDWAY);
                 },
                 pass == null ? result::finish : () -> {});
-        Fragment fragment = taskQueue.fragment();
-        if (task.work() instanceof SplitData.Scan scan && !scan.partners().isEmpty()) {
-            fragment = fragment.with(scan.partners(), scratch);
-        }
+        Fragment fragment = task.work() instanceof SplitData.Scan scan && !scan.partners().isEmpty()
+                ? taskQueue.fragment().with(scan.partners(), scratch)
+                : taskQueue.fragment();
         if (task.work() instanceof SplitData.Scan scan && !scan.neighbours().isEmpty() && pass == null) {
             // A join may skip one side, but a split counts only where all its data is.
             scan.allMorsels().forEach(taskQueue.readAhead()::open);
         }
-        for (Map<Integer, Iterable<Batch>> slice : pass == null ? task.slices() : slices(task, pass, gauges)) {
+        BiConsumer<Map<Integer, Iterable<Batch>>, ShardIndex> run = (slice, index) -> {
             Map<Integer, Iterable<Batch>> inputs = new TreeMap<>(slice);
             inputs.replaceAll((_, rows) -> host.asArrived(rows));
             try (MemoryBudget operators = scratch.child()) {
                 new FragmentRun(fragment, task.work(), inputs, operators, gauges, new Reading(injectedFailure))
-                        .run(result.keepsBatches() ? gauges.leaving(out) : Sink.keepingNothing(gauges.leaving(out)));
+                        .run(index, result.keepsBatches() ? gauges.leaving(out) : Sink.keepingNothing(gauges.leaving(out)));
             } catch (SpillLostException lost) {
                 if (pass != null) {
                     pass.fail(lost, taskQueue.readAhead());
                 }
                 throw lost;
             }
-            if (taskQueue.isRollCall()) {
-                return false;
+        };
+        if (task.claim() == null || !runWithIndex(task, run)) {
+            for (Map<Integer, Iterable<Batch>> slice : pass == null ? task.slices() : slices(task, pass, gauges)) {
+                run.accept(slice, null);
+                if (taskQueue.isRollCall()) {
+                    break;
+                }
             }
+        }
+        if (taskQueue.isRollCall()) {
+            return false;
         }
         injectedFailure.failAt(InjectedFailure.BEFORE_DELIVERY);
         return true;
@@ -274,6 +283,15 @@ final class Driver {
                     ((double) pass.nanosFor(split.range()) * stored / split.storedRows()));
         }
         return pass.slices(split.range(), fragment.passInputs());
+    }
+
+    /** The index is all the state there is, so the rows need not be taken a slice at a time. False if there is none. */
+    private boolean runWithIndex(Task task, BiConsumer<Map<Integer, Iterable<Batch>>, ShardIndex> run) {
+        IndexCache.Claim claim = task.claim();
+        int input = claim.wanted().input();
+        Operation reader = taskQueue.fragment().job().fragment().readerOf(input).orElseThrow().operation();
+        Map<Integer, Iterable<Batch>> rows = task.fetched().whole();
+        return claim.cache().lend(claim, reader, host.asArrived(rows.get(input)), index -> run.accept(rows, index));
     }
 
     /** Reads an attempt's morsels. */

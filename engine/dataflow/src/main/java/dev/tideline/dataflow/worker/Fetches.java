@@ -120,6 +120,7 @@ final class Fetches {
         private final boolean apart;
         private TaskInput input;
         private Fetcher fetcher;
+        private IndexCache.Claim claim;
 
         Fetch(int split, SplitData work, boolean apart) {
             this.split = split;
@@ -131,6 +132,7 @@ final class Fetches {
         void start() {
             input = new TaskInput(post.host(), tasks.budget(), buckets.selection(), pieces.keys(), buckets.slices());
             fetcher = new Fetcher(requests, job.query(), tasks.shuffleStore().ageNanos(), input, this);
+            claim = pieces.indexed().map(wanted -> tasks.indexes(wanted.input()).claim(wanted, buckets)).orElse(null);
             fetching.add(this);
             locate();
         }
@@ -142,14 +144,15 @@ final class Fetches {
         }
 
         void locate() {
-            fetcher.need(pieces.neededBy(Stream.of(buckets)).inputs());
+            ShuffleInputs missing = claim == null ? pieces : pieces.fromLot(claim.firstLot());
+            fetcher.need(missing.neededBy(Stream.of(buckets)).inputs());
         }
 
         @Override
         public void fetched() {
             fetching.remove(this);
             ready++;
-            tasks.enqueue(new Task(split, work, apart, input));
+            tasks.enqueue(new Task(split, work, apart, input, claim));
         }
 
         @Override

@@ -55,6 +55,8 @@ final class FragmentRun {
     /** From this split's own joins, by the id of the scan. */
     private final Map<Integer, List<RuntimeFilter>> filters = new HashMap<>();
 
+    private ShardIndex index;
+
     FragmentRun(
             Fragment fragment,
             SplitData work,
@@ -70,7 +72,9 @@ final class FragmentRun {
         this.context = context;
     }
 
-    void run(Sink out) {
+    /** @param kept stands for the fragment's indexed input, unless it is null */
+    void run(ShardIndex kept, Sink out) {
+        index = kept;
         run(fragment.job().fragment(), out.keepsBatches(), out);
     }
 
@@ -97,6 +101,8 @@ final class FragmentRun {
                 finish(out);
             }
             case Operation.Union _ -> run(node.input(), keepsRows, out);
+            case Operation.NewRows _ when index != null ->
+                run(node.inputs().getLast(), false, gauges.taking(node, index.input(budget, out)));
             case Operation.Join join -> join(node, join, keepsRows, out);
             case Operation.Narrow _, Operation.CountSlots _ ->
                 run(node.input(), false, gauges.taking(node, BracketSteps.input(node, fragment.job(), out)));
@@ -140,6 +146,13 @@ final class FragmentRun {
         Optional<JoinTable> broadcast = fragment.broadcastTable(node);
         if (broadcast.isPresent()) {
             run(node.input(), keepsRows, gauges.taking(node, broadcast.get().probe(out)));
+        } else if (join.method() == Operation.Join.Method.INDEXED && index != null) {
+            run(node.input(), keepsRows, gauges.taking(node, index.input(budget, out)));
+        } else if (join.method() == Operation.Join.Method.INDEXED && join.step().kind() == JoinKind.INNER) {
+            // With no index the table is built from the left: most rounds have far fewer rows than there are edges.
+            HashJoin turned = new HashJoin(join.step(), budget, out);
+            run(node.input(), false, gauges.taking(node, turned.left()));
+            run(node.inputs().getLast(), keepsRows, gauges.taking(node, turned.right()));
         } else if (join.step().kind() == JoinKind.FULL) {
             shuffled.runFullJoin(node, out);
         } else if (!fragment.passInputs().isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import java.util.function.IntFunction;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.Heap;
@@ -49,6 +50,7 @@ final class TaskQueue {
     private final ReadAhead readAhead;
     private final MemoryBudget budget;
     private final ShuffleStore shuffleStore;
+    private final IntFunction<IndexCache> indexes;
     private final Fetches fetches;
     private final PartitionPasses passes;
     private final WriteBehind writeBehind;
@@ -83,6 +85,7 @@ final class TaskQueue {
             SegmentSink sink,
             MemoryBudget budget,
             ShuffleStore shuffleStore,
+            IntFunction<IndexCache> indexes,
             Siblings siblings) {
         this.siblings = siblings;
         this.alone = siblings.runAlone();
@@ -93,6 +96,7 @@ final class TaskQueue {
         this.readAhead = new ReadAhead(host::read, host.cores(), segments, budget);
         this.budget = budget;
         this.shuffleStore = shuffleStore;
+        this.indexes = indexes;
         this.writeBehind = new WriteBehind(host, sink, budget);
         this.fetches = new Fetches(requests, id, this, siblings);
         this.passes = new PartitionPasses(host, budget, readAhead, work -> host.compute(() -> orFail(work)));
@@ -167,6 +171,10 @@ final class TaskQueue {
 
     ShuffleStore shuffleStore() {
         return shuffleStore;
+    }
+
+    IndexCache indexes(int input) {
+        return indexes.apply(input);
     }
 
     /** For a split whose input could not be fetched. */
@@ -379,6 +387,7 @@ final class TaskQueue {
     private boolean isLarge(Task task) {
         return task != null
                 && !rollCall
+                && !task.isWarm()
                 && task.work().weight() >= host.sizes().leastPortionRows()
                 && fragment().keepsState();
     }

@@ -28,6 +28,7 @@ public final class Worker {
         final ShuffleStore shuffleStore;
         final Map<JobId, TaskQueue> assignments = new LinkedHashMap<>();
         final Map<JobId, Relay> relays = new LinkedHashMap<>();
+        final Map<Integer, IndexCache> indexes = new LinkedHashMap<>();
         long vouchedAt = Long.MIN_VALUE;
         int unanswered;
         boolean hasRunShort;
@@ -53,6 +54,10 @@ public final class Worker {
         public void dropped(boolean ranShort) {
             hasRunShort |= ranShort;
             makeRoom();
+        }
+
+        IndexCache indexesOf(int input) {
+            return indexes.computeIfAbsent(input, _ -> new IndexCache(post.host(), budget));
         }
     }
 
@@ -94,6 +99,11 @@ public final class Worker {
                 }
             }
             case Message.Withdraw withdraw -> withdraw(withdraw.job());
+            case Message.DropIndexes(var query, var inputs) -> {
+                if (visits.get(query) instanceof Visit visit) {
+                    inputs.forEach(input -> visit.indexesOf(input).clear());
+                }
+            }
             case Message.Fetch fetch -> {
                 Visit visit = visits.get(fetch.query());
                 if (visit == null) {
@@ -161,6 +171,7 @@ public final class Worker {
                     sink,
                     visit.budget.forJob(job),
                     visit.shuffleStore,
+                    visit::indexesOf,
                     visit);
             visit.assignments.put(job, assignment);
         }

@@ -79,7 +79,31 @@ final class BestValues {
         return order;
     }
 
+    /** Offers each row's value to its group, and sets the bit of each group that is the better for it. */
+    void improve(int[] groups, Vector offered, int count, long[] improved) {
+        if (!(offered instanceof LongVector longs && longs.nulls() == null)) {
+            for (int row = 0; row < count; row++) {
+                improved[groups[row] / Long.SIZE] |= offer(groups[row], offered, row) > 0 ? 1L << groups[row] : 0;
+            }
+            return;
+        }
+        // Whether a value wins cannot be predicted, so this loop has no branch on it, and its cache misses overlap.
+        long[] values = longs.values();
+        long order = best.least() ? 0 : -1;
+        for (int row = 0; row < count; row++) {
+            int group = groups[row];
+            long known = numbers[group];
+            long wins = ((values[row] ^ order) < (known ^ order) ? 1 : 0) | (hasValue[group] ? 0 : 1);
+            numbers[group] = known ^ (known ^ values[row]) & -wins;
+            hasValue[group] = true;
+            improved[group >>> 6] |= wins << group;
+        }
+    }
+
     Vector gather(int[] groups, int count) {
+        if (type.layout() == Type.Layout.LONG && allHaveValues(groups, count)) {
+            return new LongVector(numbers, null, numbers.length).gather(groups, count);
+        }
         VectorBuilder values = new VectorBuilder(type);
         for (int index = 0; index < count; index++) {
             int group = groups[index];
@@ -99,6 +123,14 @@ final class BestValues {
 
     long retainedBytes() {
         return hasValue.length + 8L * numbers.length + (long) BOXED_BYTES * others.length;
+    }
+
+    private boolean allHaveValues(int[] groups, int count) {
+        boolean all = true;
+        for (int index = 0; index < count; index++) {
+            all &= hasValue[groups[index]];
+        }
+        return all;
     }
 
     private int merit(int group, int comparison) {

@@ -1,5 +1,6 @@
 package dev.tideline.operators.recursion;
 
+import java.util.function.BiConsumer;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -13,20 +14,20 @@ import java.util.function.Supplier;
  * either input. Only the derived rows are kept, if they come first and fit.
  */
 public final class NoveltyFilter {
-    private final SpillingTable<Candidates> candidates;
+    private final SpillingTable<FoundTable> candidates;
     private final Sink out;
     private boolean allDerived;
     private int openInputs = 2;
 
     public NoveltyFilter(Plan.Recursion recursion, MemoryBudget budget, Sink out) {
-        Supplier<Candidates> empty = () -> new Candidates(recursion);
-        Candidates first = empty.get();
+        Supplier<FoundTable> empty = () -> new FoundTable(recursion);
+        FoundTable first = empty.get();
         this.candidates = new SpillingTable<>(first.keyColumns(), first, empty, budget);
         this.out = out;
     }
 
     public Sink derived() {
-        return Sink.of(batch -> add(batch, true), () -> {
+        return Sink.of(batch -> add(batch, FoundTable::addDerived), () -> {
             allDerived = true;
             finishInput();
         });
@@ -38,14 +39,14 @@ public final class NoveltyFilter {
                     if (allDerived && !candidates.hasSpilled()) {
                         candidates.current().strikeOut(batch);
                     } else {
-                        add(batch, false);
+                        add(batch, FoundTable::addFound);
                     }
                 },
                 this::finishInput);
     }
 
-    private void add(Batch batch, boolean isDerived) {
-        candidates.current().add(batch, isDerived);
+    private void add(Batch batch, BiConsumer<FoundTable, Batch> how) {
+        how.accept(candidates.current(), batch);
         candidates.spillIfFull();
     }
 

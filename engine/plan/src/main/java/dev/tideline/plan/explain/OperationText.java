@@ -26,6 +26,7 @@ final class OperationText {
                 StepText.of(join.step())
                         + switch (join.method()) {
                             case ON_GATEWAY, SHUFFLED, BROADCAST -> "";
+                            case INDEXED -> ", keeping an index of the right side";
                             case CO_LOCATED -> ", within the partition";
                             case CO_LOCATED_LEFT_FIRST -> ", within the partition, left side first";
                         };

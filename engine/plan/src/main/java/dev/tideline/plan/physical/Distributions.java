@@ -114,7 +114,7 @@ final class Distributions {
         return switch (join.method()) {
             case ON_GATEWAY -> List.of(SINGLE, SINGLE);
             case BROADCAST -> List.of(ARBITRARY, REPLICATED);
-            case SHUFFLED -> List.of(Distribution.shuffledBy(left, true), Distribution.shuffledBy(right, true));
+            case SHUFFLED, INDEXED -> List.of(Distribution.shuffledBy(left, true), Distribution.shuffledBy(right, true));
             case CO_LOCATED, CO_LOCATED_LEFT_FIRST -> List.of(keyed(left, true), keyed(right, false));
         };
     }
@@ -124,7 +124,7 @@ final class Distributions {
         return switch (join.method()) {
             case ON_GATEWAY -> SINGLE;
             // The rows of a hot key are shared among several reducers.
-            case SHUFFLED -> ARBITRARY;
+            case SHUFFLED, INDEXED -> ARBITRARY;
             case CO_LOCATED, CO_LOCATED_LEFT_FIRST -> kept;
             case BROADCAST ->
                 kept instanceof Hashed hashed && right.operation() instanceof Operation.Exchange side && side.eager()

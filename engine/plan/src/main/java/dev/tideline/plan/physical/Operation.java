@@ -162,6 +162,8 @@ public sealed interface Operation {
             /** The left rows stay where they are, and every split sees the whole right input. */
             BROADCAST,
             SHUFFLED,
+            /** Shuffled, in a recursion's step. Workers keep their tables of the right input from round to round. */
+            INDEXED,
             /** Each split reads one partition of both sides. The right is read first, and its keys filter the left. */
             CO_LOCATED,
             /** Likewise, but the left is smaller, so it is read first and its keys filter the right. */

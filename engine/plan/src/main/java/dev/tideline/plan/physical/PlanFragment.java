@@ -27,6 +27,16 @@ public record PlanFragment(int id, Operation operation, List<PlanFragment> input
         return source().operation instanceof Operation.Scan read && read.cut() instanceof Operation.Scan.KeyRanges;
     }
 
+    /** The input of which workers may keep an index between a recursion's rounds. A fragment has at most one. */
+    public Optional<PlanFragment> indexedInput() {
+        return switch (operation) {
+            case Operation.NewRows _ -> Optional.of(input());
+            case Operation.Join join when join.method() == Operation.Join.Method.INDEXED ->
+                Optional.of(inputs.getLast());
+            default -> inputs.isEmpty() ? Optional.empty() : input().indexedInput();
+        };
+    }
+
     /** The node that reads the one with this id. */
     public Optional<PlanFragment> readerOf(int input) {
         for (PlanFragment below : inputs) {

@@ -94,15 +94,16 @@ final class RoundsPlacement {
                 && hashed.partitioning().columns().equals(foundKey))) {
             found = nodes.shuffle(found, OutputForm.Rows.ALL, foundKey, true);
         }
-        // The first shuffle leaves each bucket's edges on every node. The second leaves them where all rounds read
-        // them.
         PhysicalNode dealt = nodes.shuffle(edges, OutputForm.Rows.ALL, edgeKey, other.early());
-        PhysicalNode stored =
-                edgeKey.isEmpty() ? dealt : nodes.shuffle(dealt, OutputForm.Rows.ALL, edgeKey, other.early());
-        // A join builds its table from its right input, and most rounds have far fewer rows than there are edges.
-        return join.kind() == JoinKind.INNER
-                ? joined(join, Method.SHUFFLED, stored, found, foundSide == 1)
-                : joined(join, Method.SHUFFLED, found, stored, true);
+        if (edgeKey.isEmpty()) {
+            // A join builds its table from its right input, and most rounds have far fewer rows than there are edges.
+            return join.kind() == JoinKind.INNER
+                    ? joined(join, Method.SHUFFLED, dealt, found, foundSide == 1)
+                    : joined(join, Method.SHUFFLED, found, dealt, true);
+        }
+        // The first shuffle leaves each shard's edges on every node. The second leaves them at the shard's home.
+        PhysicalNode stored = nodes.shuffle(dealt, OutputForm.Rows.ALL, edgeKey, other.early());
+        return joined(join, Method.INDEXED, found, stored, foundSide == 0);
     }
 
     private PhysicalNode joined(

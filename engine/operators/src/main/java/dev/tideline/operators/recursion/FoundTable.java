@@ -8,21 +8,28 @@ import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.operators.spill.SpillableTable;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.Plan;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A {@link NoveltyFilter}'s table: for each key, its best row, and whether only this round has given one as good. */
-final class Candidates implements SpillableTable {
+/**
+ * A recursion's rows: for each key its best row, and whether that is new, which means that only this round has given
+ * one as good. Neither the order of the rows nor adding one twice makes a difference.
+ */
+public final class FoundTable implements SpillableTable {
     private final GroupHashTable keys;
 
     /** Null for a plain UNION, where all the rows of a key are equal. */
     private final BestValues values;
 
     private GroupHashTable.Finder finder;
-    private boolean[] foundBefore = Room.NO_BOOLEANS;
+
+    /** A bit for each group, so that a round with few new rows among many finds them quickly. */
+    private long[] isNew = Room.NO_LONGS;
+
     private int[] groups = Room.NO_INTS;
 
-    Candidates(Plan.Recursion recursion) {
+    public FoundTable(Plan.Recursion recursion) {
         values = recursion
                 .best()
                 .map(best -> new BestValues(recursion.types(), best))
@@ -34,35 +41,42 @@ final class Candidates implements SpillableTable {
         return keys.columns();
     }
 
-    void add(Batch batch, boolean isDerived) {
+    /** Takes in rows that this round has derived. */
+    public void addDerived(Batch batch) {
         insert(keysOf(batch), batch.size());
-        Vector offered = values == null ? null : values.of(batch);
-        for (int row = 0; row < batch.size(); row++) {
-            offer(groups[row], offered, row, !isDerived);
+        if (values != null) {
+            values.improve(groups, values.of(batch), batch.size(), isNew);
         }
     }
 
-    /** Takes in rows found before, once no more will be derived. Those of other keys need not be kept. */
+    /** Takes in rows of earlier rounds. */
+    public void addFound(Batch batch) {
+        insert(keysOf(batch), batch.size());
+        offerFound(batch);
+    }
+
+    /** Likewise, once no more will be derived. Those of other keys need not be kept. */
     void strikeOut(Batch found) {
         groups = Room.ensure(groups, found.size());
         finder = finder == null ? keys.finder() : finder;
         finder.find(keysOf(found), found.size(), groups);
-        Vector offered = values == null ? null : values.of(found);
-        for (int row = 0; row < found.size(); row++) {
-            if (groups[row] != GroupHashTable.ABSENT) {
-                offer(groups[row], offered, row, true);
-            }
-        }
+        offerFound(found);
     }
 
-    void forEachNew(Consumer<Batch> out) {
-        for (int group = 0; group < size(); ) {
+    /** From now on, all its rows count as found in earlier rounds. */
+    public void startRound() {
+        Arrays.fill(isNew, 0);
+    }
+
+    public void forEachNew(Consumer<Batch> out) {
+        for (int word = 0; word < isNew.length; ) {
             Cancellation.check();
-            int[] chosen = new int[Math.min(Batch.USUAL_ROWS, size() - group)];
+            int[] chosen = new int[Math.min(Batch.USUAL_ROWS, size() + Long.SIZE)];
             int count = 0;
-            for (; group < size() && count < chosen.length; group++) {
-                chosen[count] = group;
-                count += foundBefore[group] ? 0 : 1;
+            for (; word < isNew.length && count + Long.SIZE <= chosen.length; word++) {
+                for (long bits = isNew[word]; bits != 0; bits &= bits - 1) {
+                    chosen[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+                }
             }
             if (count > 0) {
                 List<Vector> columns = keys.keys(chosen, count);
@@ -82,7 +96,7 @@ final class Candidates implements SpillableTable {
             }
             long[] marks = new long[count];
             for (int row = 0; row < count; row++) {
-                marks[row] = foundBefore[from + row] ? 1 : 0;
+                marks[row] = isNew[(from + row) / Long.SIZE] >>> from + row & 1;
             }
             columns.add(new LongVector(marks, null, count));
             rows.accept(new Batch(count, columns));
@@ -94,7 +108,7 @@ final class Candidates implements SpillableTable {
         insert(exported.columns().subList(0, keys.columns()), exported.size());
         long[] marks = ((LongVector) exported.columns().getLast()).values();
         for (int row = 0; row < exported.size(); row++) {
-            offer(groups[row], exported.column(keys.columns()), row, marks[row] == 1);
+            offer(groups[row], exported.column(keys.columns()), row, marks[row] == 0);
         }
     }
 
@@ -105,26 +119,42 @@ final class Candidates implements SpillableTable {
 
     @Override
     public long retainedBytes() {
-        return keys.retainedBytes() + foundBefore.length + (values == null ? 0 : values.retainedBytes());
+        return keys.retainedBytes() + 8L * isNew.length + (values == null ? 0 : values.retainedBytes());
     }
 
     private List<Vector> keysOf(Batch batch) {
         return values == null ? batch.columns() : values.keysOf(batch);
     }
 
+    /** A key that was not there starts as new. */
     private void insert(List<Vector> columns, int count) {
+        int before = size();
         groups = Room.ensure(groups, count);
         keys.insert(columns, count, groups);
-        foundBefore = Room.ensure(foundBefore, keys.size());
+        isNew = Room.ensure(isNew, Math.ceilDiv(size(), Long.SIZE));
+        for (int group = before, end = size(); group < end; group++) {
+            isNew[group / Long.SIZE] |= 1L << group;
+        }
         if (values != null) {
-            values.makeRoom(keys.size());
+            values.makeRoom(size());
+        }
+    }
+
+    private void offerFound(Batch found) {
+        Vector offered = values == null ? null : values.of(found);
+        for (int row = 0; row < found.size(); row++) {
+            if (groups[row] != GroupHashTable.ABSENT) {
+                offer(groups[row], offered, row, true);
+            }
         }
     }
 
     private void offer(int group, Vector offered, int row, boolean wasFound) {
         int order = values == null ? 0 : values.offer(group, offered, row);
-        if (order > 0 || order == 0 && wasFound) {
-            foundBefore[group] = wasFound;
+        if (wasFound && order >= 0) {
+            isNew[group / Long.SIZE] &= ~(1L << group);
+        } else if (order > 0) {
+            isNew[group / Long.SIZE] |= 1L << group;
         }
     }
 }

@@ -1,0 +1,95 @@
+package dev.tideline.dataflow.gateway;
+
+import dev.tideline.dataflow.protocol.ShuffleInputs.Indexed;
+import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.dataflow.protocol.SplitData.Buckets;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.PlanFragment;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Cuts the passes of a stage in a recursion's circle into the same ranges of hashes, round after round, so that
+ * workers can keep an index of each. There are more as the rows grow, in a few large steps, since each costs the indexes.
+ */
+final class Shards {
+    /** The splits of one pass. */
+    record Cut(Indexed indexed, List<Buckets> work) {}
+
+    /** A lost core's shards can be shared among this many others. Each costs a fetch from every node in every round. */
+    private static final int MOST_PER_CORE = 16;
+
+    private static final int GROWTH = 4;
+
+    private final Query query;
+    private final Pipeline pipeline;
+    private int count = 1;
+    private int rounds;
+
+    Shards(Query query, Pipeline pipeline) {
+        this.query = query;
+        this.pipeline = pipeline;
+    }
+
+    /** Call for every pass, in order. Empty if this one is to use no indexes. */
+    Optional<Cut> cut(int[] from, int[] to, Map<Integer, List<MapOutput>> inputs) {
+        PlanFragment indexed = pipeline.fragment().indexedInput().orElse(null);
+        if (indexed == null) {
+            return Optional.empty();
+        }
+        boolean grows = indexed.operation() instanceof Operation.FoundRows;
+        int round = grows ? ++rounds : 0;
+        List<MapOutput> all = inputs.values().stream().flatMap(List::stream).toList();
+        divide(all.stream().mapToLong(piece -> piece.held().rows()).sum());
+        long bytes = all.stream().mapToLong(piece -> piece.held().bytes()).sum();
+        if (!grows && !coversAll(indexed.id(), from, to)
+                || bytes / count > 2 * query.sizes().memory().mostReducerBytes()) {
+            return Optional.empty();
+        }
+        List<MapOutput> streamed = inputs.entrySet().stream()
+                .filter(input -> input.getKey() != indexed.id())
+                .flatMap(input -> input.getValue().stream())
+                .toList();
+        return Optional.of(new Cut(
+                new Indexed(indexed.id(), round, inputs.get(indexed.id()).size()), ranges(streamed)));
+    }
+
+    /** While a partition is late, passes cover only some of the edges. */
+    private boolean coversAll(int id, int[] from, int[] to) {
+        int at = pipeline.inputs().stream().map(Pipeline.Input::id).toList().indexOf(id);
+        Pipeline.Input edges = pipeline.inputs().get(at);
+        return edges.side().isComplete() && from[at] == 0 && to[at] == pipeline.parts(edges);
+    }
+
+    /** Powers of two, so that shards end where pages do. */
+    private void divide(long rows) {
+        int onePerCore = Integer.highestOneBit(2 * query.homes().size() * query.host().cores() - 1);
+        long least = query.sizes().leastReducerRows();
+        while (count < onePerCore && rows / count >= 2 * least) {
+            count *= 2;
+        }
+        while (count >= onePerCore && count < MOST_PER_CORE * onePerCore && rows / count >= 16 * least) {
+            count *= GROWTH;
+        }
+    }
+
+    /** Only those that these pieces may have rows for. */
+    private List<Buckets> ranges(List<MapOutput> streamed) {
+        BitSet occupied = new BitSet();
+        streamed.forEach(piece -> occupied.set(piece.held().fromBucket(), piece.held().toBucket()));
+        long rows = streamed.stream().mapToLong(piece -> piece.held().rows()).sum();
+        int width = (1 << Buckets.POSITION_BITS) / count;
+        List<Buckets> ranges = new ArrayList<>();
+        for (int shard = 0; shard < count; shard++) {
+            int start = shard * width;
+            if (!occupied.get(start / Buckets.WIDTH, Math.ceilDiv(start + width, Buckets.WIDTH)).isEmpty()) {
+                ranges.add(new Buckets(
+                        start, start + width, SplitData.Share.WHOLE, Reducers.WEIGHT_PER_ROW * rows / count, 2));
+            }
+        }
+        return ranges;
+    }
+}
