@@ -43,7 +43,7 @@ final class Backlog {
     private final Map<Integer, Share> shares = new TreeMap<>();
     private int size;
 
-    /** @param inOrder each split goes to the first of its best-ranked replicas, and nobody takes it over */
+    /** @param inOrder each split goes to the first of its best-ranked replicas */
     Backlog(List<Split> splits, RangeAffinity affinity, long[] weights, boolean inOrder, Host host) {
         this.inOrder = inOrder;
         this.splits = splits;
@@ -123,9 +123,6 @@ final class Backlog {
 
     /** Splits that the node has copies of, from the far end of the heaviest shares. */
     List<Integer> takeOver(NodeProgress taker) {
-        if (inOrder) {
-            return List.of();
-        }
         List<Share> heaviestFirst = new ArrayList<>(shares.values());
         heaviestFirst.sort(Comparator.comparingLong(share -> -share.weight));
         if (affinity.applies()) {

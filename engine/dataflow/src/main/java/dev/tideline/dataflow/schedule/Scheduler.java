@@ -351,7 +351,7 @@ public final class Scheduler implements StageScheduler {
             return;
         }
         List<Integer> portion = new ArrayList<>(backlog.takePortion(nodeProgress));
-        if (portion.isEmpty() && mayTakeOver && rank(nodeProgress) == Rank.GOOD) {
+        if (portion.isEmpty() && mayTakeOver && !job.prefersFirstReplica() && rank(nodeProgress) == Rank.GOOD) {
             portion.addAll(backlog.takeOver(nodeProgress));
         }
         // A returned split may meanwhile have been hedged, or even counted.
