@@ -18,4 +18,13 @@ public record LongVector(long[] values, boolean[] nulls, int size) implements Ve
     public Long get(int row) {
         return isNull(row) ? null : values[row];
     }
+
+    /** Whether an int could hold each of its values. */
+    public boolean fitsInts() {
+        long lost = 0;
+        for (int row = 0; row < size; row++) {
+            lost |= values[row] ^ (int) values[row];
+        }
+        return lost == 0;
+    }
 }

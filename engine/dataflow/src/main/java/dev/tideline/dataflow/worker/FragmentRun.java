@@ -102,7 +102,7 @@ final class FragmentRun {
             }
             case Operation.Union _ -> run(node.input(), keepsRows, out);
             case Operation.NewRows _ when index != null ->
-                run(node.inputs().getLast(), false, gauges.taking(node, index.input(budget, out)));
+                run(node.inputs().getLast(), false, gauges.taking(node, index.input(out)));
             case Operation.Join join -> join(node, join, keepsRows, out);
             case Operation.Narrow _, Operation.CountSlots _ ->
                 run(node.input(), false, gauges.taking(node, BracketSteps.input(node, fragment.job(), out)));
@@ -147,7 +147,7 @@ final class FragmentRun {
         if (broadcast.isPresent()) {
             run(node.input(), keepsRows, gauges.taking(node, broadcast.get().probe(out)));
         } else if (join.method() == Operation.Join.Method.INDEXED && index != null) {
-            run(node.input(), keepsRows, gauges.taking(node, index.input(budget, out)));
+            run(node.input(), keepsRows, gauges.taking(node, index.input(out)));
         } else if (join.method() == Operation.Join.Method.INDEXED && join.step().kind() == JoinKind.INNER) {
             // With no index the table is built from the left: most rounds have far fewer rows than there are edges.
             HashJoin turned = new HashJoin(join.step(), budget, out);

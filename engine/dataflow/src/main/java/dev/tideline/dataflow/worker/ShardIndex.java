@@ -1,12 +1,10 @@
 package dev.tideline.dataflow.worker;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.protocol.ShuffleInputs.Indexed;
-import dev.tideline.operators.join.JoinTable;
-import dev.tideline.operators.recursion.FoundTable;
-import dev.tideline.operators.state.Reservation;
+import dev.tideline.operators.join.JoinIndex;
+import dev.tideline.operators.recursion.FoundIndex;
 import dev.tideline.plan.physical.Operation;
 import java.util.function.LongPredicate;
 
@@ -42,8 +40,8 @@ abstract sealed class ShardIndex {
     /** @param room is told the table's bytes as it grows, and says whether it may have them */
     static ShardIndex of(Operation reader, LongPredicate room) {
         return reader instanceof Operation.NewRows(var recursion)
-                ? new Found(new FoundTable(recursion), room)
-                : new Edges(JoinTable.unreserved(((Operation.Join) reader).step()), room);
+                ? new Found(new FoundIndex(recursion), room)
+                : new Edges(new JoinIndex(((Operation.Join) reader).step()), room);
     }
 
     /** Rows cannot be taken out, so an index of a later round is no use to an earlier one that is being done again. */
@@ -67,13 +65,13 @@ abstract sealed class ShardIndex {
             holds = null;
             rows.forEach(batch -> change(() -> add(batch)));
         }
-        startRound();
+        change(this::startRound);
         holds = wanted;
         isRoundDone = false;
     }
 
     /** Where the reader's other input goes. */
-    abstract Sink input(MemoryBudget task, Sink out);
+    abstract Sink input(Sink out);
 
     abstract void add(Batch rows);
 
@@ -95,16 +93,16 @@ abstract sealed class ShardIndex {
     }
 
     private static final class Edges extends ShardIndex {
-        private final JoinTable table;
+        private final JoinIndex table;
 
-        Edges(JoinTable table, LongPredicate room) {
+        Edges(JoinIndex table, LongPredicate room) {
             super(room);
             this.table = table;
         }
 
         @Override
-        Sink input(MemoryBudget task, Sink out) {
-            return table.probe(out, new Reservation(task));
+        Sink input(Sink out) {
+            return table.probe(out);
         }
 
         @Override
@@ -113,7 +111,9 @@ abstract sealed class ShardIndex {
         }
 
         @Override
-        void startRound() {}
+        void startRound() {
+            table.finish();
+        }
 
         @Override
         long retainedBytes() {
@@ -126,15 +126,15 @@ abstract sealed class ShardIndex {
      * attempt at a round adds the same rows, and they stay marked as new until the next round starts.
      */
     private static final class Found extends ShardIndex {
-        private final FoundTable table;
+        private final FoundIndex table;
 
-        Found(FoundTable table, LongPredicate room) {
+        Found(FoundIndex table, LongPredicate room) {
             super(room);
             this.table = table;
         }
 
         @Override
-        Sink input(MemoryBudget task, Sink out) {
+        Sink input(Sink out) {
             return Sink.of(derived -> change(() -> table.addDerived(derived)), () -> {
                 roundDone();
                 table.forEachNew(out::accept);

@@ -33,11 +33,6 @@ public final class JoinTable implements AutoCloseable {
         return new JoinTable(join, right, budget, false);
     }
 
-    /** An empty table, which its owner fills before any probe, and whose memory the owner accounts for. */
-    public static JoinTable unreserved(Plan.Join join) {
-        return compact(join, List.of(), new MemoryBudget(Long.MAX_VALUE / 2));
-    }
-
     private JoinTable(Plan.Join join, List<Batch> right, MemoryBudget budget, boolean manyLookups) {
         if (join.kind() == JoinKind.FULL) {
             throw new IllegalArgumentException("A full join must see all its left rows in one place");
@@ -53,28 +48,19 @@ public final class JoinTable implements AutoCloseable {
                 .forEach(this::add);
     }
 
-    public void add(Batch batch) {
+    private void add(Batch batch) {
         groups = Room.ensure(groups, batch.size());
         table.insert(batch.columns(shape.right().keys()), batch.size(), groups);
         rows.ensureGroups(table.size());
         rows.add(batch, groups, null);
         sightings.note(batch);
-        memory.resizeTable(retainedBytes());
-    }
-
-    public long retainedBytes() {
-        return table.retainedBytes() + rows.retainedBytes();
+        memory.resizeTable(table.retainedBytes() + rows.retainedBytes());
     }
 
     /** Where one thread pushes left rows. Each batch's results are emitted before {@code accept} returns. */
     public Sink probe(Sink out) {
-        return probe(out, memory);
-    }
-
-    /** Likewise, but it gives up once this reservation's budget is closed, and not the table's own. */
-    public Sink probe(Sink out, Reservation prober) {
         JoinOutput output = new JoinOutput(shape, out);
-        return new Prober(shape.left(), rows, sightings, table, new Matcher(output, prober), output);
+        return new Prober(shape.left(), rows, sightings, table, new Matcher(output, memory), output);
     }
 
     /** The values, other than NULL, that the right input has for a key that is held in a long. */

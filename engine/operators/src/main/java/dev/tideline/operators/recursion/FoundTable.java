@@ -12,11 +12,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
-/**
- * A recursion's rows: for each key its best row, and whether that is new, which means that only this round has given
- * one as good. Neither the order of the rows nor adding one twice makes a difference.
- */
-public final class FoundTable implements SpillableTable {
+/** Found rows of any types, in a table that can spill. */
+final class FoundTable implements FoundSet, SpillableTable {
     private final GroupHashTable keys;
 
     /** Null for a plain UNION, where all the rows of a key are equal. */
@@ -29,7 +26,7 @@ public final class FoundTable implements SpillableTable {
 
     private int[] groups = Room.NO_INTS;
 
-    public FoundTable(Plan.Recursion recursion) {
+    FoundTable(Plan.Recursion recursion) {
         values = recursion
                 .best()
                 .map(best -> new BestValues(recursion.types(), best))
@@ -41,7 +38,7 @@ public final class FoundTable implements SpillableTable {
         return keys.columns();
     }
 
-    /** Takes in rows that this round has derived. */
+    @Override
     public void addDerived(Batch batch) {
         insert(keysOf(batch), batch.size());
         if (values != null) {
@@ -49,13 +46,13 @@ public final class FoundTable implements SpillableTable {
         }
     }
 
-    /** Takes in rows of earlier rounds. */
+    @Override
     public void addFound(Batch batch) {
         insert(keysOf(batch), batch.size());
         offerFound(batch);
     }
 
-    /** Likewise, once no more will be derived. Those of other keys need not be kept. */
+    /** Takes in rows of earlier rounds, once no more will be derived. Those of other keys need not be kept. */
     void strikeOut(Batch found) {
         groups = Room.ensure(groups, found.size());
         finder = finder == null ? keys.finder() : finder;
@@ -63,11 +60,12 @@ public final class FoundTable implements SpillableTable {
         offerFound(found);
     }
 
-    /** From now on, all its rows count as found in earlier rounds. */
+    @Override
     public void startRound() {
         Arrays.fill(isNew, 0);
     }
 
+    @Override
     public void forEachNew(Consumer<Batch> out) {
         for (int word = 0; word < isNew.length; ) {
             Cancellation.check();
