@@ -240,8 +240,10 @@ final class WorkerStages {
                 : Optional.empty();
         List<Pipeline> pipelines = pipelines(exchange.input());
         Shuffle shuffle = new Shuffle(pipelines.size(), output, seal);
-        if (exchange.input().operation() instanceof Operation.Exchange before
-                && before.to().equals(how.to())) {
+        if (reader != null
+                && reader.operation() instanceof Operation.Join join
+                && join.method() == Operation.Join.Method.INDEXED
+                && reader.inputs().getLast() == exchange) {
             shuffle.keptInPlace();
         }
         List<Stage> stages = stages(pipelines, output, seal.isPresent(), _ -> shuffle);

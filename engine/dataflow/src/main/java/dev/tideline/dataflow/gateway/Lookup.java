@@ -51,6 +51,8 @@ public final class Lookup implements Sink {
         final MemoryBudget budget;
         final BitSet uncounted = new BitSet();
         Wave wave;
+        long acceptedRowsAtLaunch;
+        long derivedRows;
 
         /** What it still owes may never come, so it holds no other wave back. */
         boolean stuck;
@@ -76,7 +78,13 @@ public final class Lookup implements Sink {
     private int unheardSites;
     private long newsAt;
     private long waves;
+    private long acceptedRows;
     private long derivedRows;
+
+    // Of the waves that have ended.
+    private long followedRows;
+    private long landedRows;
+
     private boolean watching;
     private boolean stopped;
 
@@ -109,6 +117,7 @@ public final class Lookup implements Sink {
     @Override
     public void accept(Batch found) {
         if (found.size() > 0 && !shortcut.take(found)) {
+            acceptedRows += found.size();
             waiting.add(found);
         }
     }
@@ -127,9 +136,13 @@ public final class Lookup implements Sink {
         return unreachable == null && unheardSites == 0 && (stopped || flights.isEmpty() && waiting.isEmpty());
     }
 
-    /** Whether its waves are wide, and have cost the gateway as much as shuffling the edges would cost each node. */
+    /**
+     * Whether its waves are wide, and will have cost the gateway as much as shuffling the edges would cost each node, once
+     * the rows that are found already have been followed.
+     */
     public boolean isBottleneck() {
-        return derivedRows > Math.max(edgesPerNode, query.sizes().memory().mostGatewayBytes() / BYTES_PER_ROW)
+        double fanOut = (double) landedRows / Math.max(1, followedRows);
+        return Math.max(derivedRows, fanOut * acceptedRows) > Math.max(edgesPerNode, query.sizes().memory().mostGatewayBytes() / BYTES_PER_ROW)
                 && derivedRows > waves * query.sizes().leastReducerRows() / 4;
     }
 
@@ -178,6 +191,7 @@ public final class Lookup implements Sink {
     private void launch() {
         MemoryBudget budget = query.budget().child();
         Flight flight = new Flight(waiting.take(busy, budget), budget);
+        flight.acceptedRowsAtLaunch = acceptedRows;
         flights.add(flight);
         for (int site : flight.load.sites()) {
             splitsAtSite[site]++;
@@ -216,7 +230,9 @@ public final class Lookup implements Sink {
         if (stopped) {
             return;
         }
-        derivedRows += rows.stream().mapToLong(Batch::size).sum();
+        long count = rows.stream().mapToLong(Batch::size).sum();
+        derivedRows += count;
+        flight.derivedRows += count;
         rows.forEach(out::accept);
         for (int split : counted) {
             flight.uncounted.clear(numbers[split]);
@@ -225,6 +241,8 @@ public final class Lookup implements Sink {
         }
         flight.stuck = false;
         if (flight.uncounted.isEmpty()) {
+            landedRows += flight.derivedRows;
+            followedRows = Math.max(followedRows, flight.acceptedRowsAtLaunch);
             flights.remove(flight);
             flight.budget.close();
         }

@@ -46,7 +46,7 @@ final class MapOutput {
                 byPass.computeIfAbsent(holding.pass, _ -> new ArrayList<>()).add(holding.piece));
         List<MapOutput> joined = new ArrayList<>();
         byPass.forEach((pass, pieces) -> TaskOutput.joined(
-                        pieces, bytes / LOTS_PER_CORE / pass.query().cores())
+                        pieces, bytes / LOTS_PER_CORE / pass.query().cores(), pass.homeBuckets())
                 .forEach(piece -> joined.add(new MapOutput(pass, piece))));
         return joined;
     }

@@ -47,7 +47,7 @@ public final class Pass {
     private final ArrayDeque<Runnable> waitingRedos = new ArrayDeque<>();
     private final IntUnaryOperator lotOf;
     private final Supplier<List<Split>> chooseSplits;
-    private final Optional<Shards.Cut> sharded;
+    private final Optional<Sharding.Cut> sharded;
     private List<Split> splits;
     private long freeRedos;
     private int stripes = 1;
@@ -59,7 +59,7 @@ public final class Pass {
     private Attempt main;
 
     /** @param atHomes it reads or makes a shuffle that is {@linkplain Shuffle#keptInPlace kept in place} */
-    Pass(Query query, Pipeline pipeline, OutputSpec output, int[] from, int[] to, boolean atHomes, Shards shards) {
+    Pass(Query query, Pipeline pipeline, OutputSpec output, int[] from, int[] to, boolean atHomes, Sharding sharding) {
         Map<Integer, List<Batch>> broadcasts = new HashMap<>();
         PlanFragment fragment = pipeline.fragment();
         int source = fragment.source().id();
@@ -88,7 +88,7 @@ public final class Pass {
                 .sum();
         this.freeRedos = 1 + query.sizes().mostBytesUnasked() / (1 + broadcastBytes);
         this.lotOf = index -> index;
-        this.sharded = shards.cut(from, to, shuffled);
+        this.sharded = sharding.cut(from, to, shuffled);
         this.chooseSplits = () -> pipeline.scansTable()
                 ? placed(query, pipeline.scanSplits())
                 : switch (pipeline.inputs().getFirst().side()) {
@@ -135,6 +135,11 @@ public final class Pass {
 
     boolean isRollCall() {
         return rollCall;
+    }
+
+    /** If its splits are shards, at least as many buckets as one node is home to. Otherwise zero. */
+    int homeBuckets() {
+        return sharded.isEmpty() ? 0 : Math.ceilDiv(5 * SplitData.Buckets.COUNT, 4 * query.homes().size());
     }
 
     Query query() {
@@ -343,7 +348,12 @@ public final class Pass {
 
         @Override
         public void failing(int node) {
+            boolean isNews = !query.failedHolders().nodes().contains(node);
             query.failedHolders().add(node);
+            // Nearly all that a shard needs is at its home, so no stand-in can do it sooner until that is made again.
+            if (isNews && !inPlace.isEmpty()) {
+                recomputation.remakeDoomed(needed());
+            }
         }
 
         @Override
@@ -366,7 +376,7 @@ public final class Pass {
             shuffled.forEach((input, holdings) -> located.put(input, MapOutput.locate(holdings, lotOf)));
             Map<Integer, List<Integer>> keys = new TreeMap<>();
             madeAs.forEach((input, output) -> keys.put(input, ((OutputSpec.Route.Hold) output.route()).keys()));
-            return new ShuffleInputs(located, keys, sharded.map(Shards.Cut::indexed));
+            return new ShuffleInputs(located, keys, sharded.map(Sharding.Cut::indexed));
         }
 
         @Override

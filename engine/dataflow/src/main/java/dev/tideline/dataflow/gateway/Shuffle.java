@@ -44,7 +44,7 @@ public final class Shuffle extends Side implements OutputConsumer {
         this.seal = seal;
     }
 
-    /** Call while wiring, if its rows stay in their buckets. Each bucket is then made, and read, on its home node. */
+    /** Call while wiring, if a recursion reads it in round after round. Each bucket is then read on its home node, and if its rows stay in their buckets, made there. */
     public Shuffle keptInPlace() {
         inPlace = true;
         return this;

@@ -28,7 +28,7 @@ public final class Stage {
     private int[] covered;
 
     private final Patience patience;
-    private final Shards shards;
+    private final Sharding sharding;
     private final List<Runnable> idleWatchers = new ArrayList<>();
     private boolean driven;
     private boolean anyLaunched;
@@ -49,7 +49,7 @@ public final class Stage {
         this.outputConsumer = outputConsumer;
         this.covered = new int[pipeline.inputs().size()];
         this.patience = new Patience(query);
-        this.shards = new Shards(query, pipeline);
+        this.sharding = new Sharding(query, pipeline);
         sides().forEach(side -> side.whenComplete(this::launchIfComplete));
         sides().forEach(side -> side.whenGrown(this::launchIfIdle));
         query.add(this);
@@ -211,7 +211,7 @@ public final class Stage {
         anyLaunched = true;
         boolean atHomes = Stream.concat(sides(), Stream.of(outputConsumer))
                 .anyMatch(side -> side instanceof Shuffle shuffle && shuffle.isInPlace());
-        Pass pass = new Pass(query, pipeline, output, from, to, atHomes, shards);
+        Pass pass = new Pass(query, pipeline, output, from, to, atHomes, sharding);
         query.progressed();
         if (running.isEmpty() || !crowdsReducers()) {
             start(pass);

@@ -72,10 +72,14 @@ public record TaskOutput(int[] splits, Content content, Readings readings) {
         }
 
         /** Whether both can go by one name, without sending many reducers to rows that are not there. */
-        public boolean isFollowedBy(Held next) {
+        private boolean isFollowedBy(Held next, long mostUnevenBytes, int homeBuckets) {
             int shared = Math.min(toBucket, next.toBucket) - Math.max(fromBucket, next.fromBucket);
             int spanned = Math.max(toBucket, next.toBucket) - Math.min(fromBucket, next.fromBucket);
-            return node == next.node && pieces > 0 && id + pieces == next.id && 8 * shared >= 7 * spanned;
+            boolean staysApart = (isUneven() || next.isUneven()) && bytes + next.bytes > mostUnevenBytes;
+            return node == next.node
+                    && pieces > 0
+                    && id + pieces == next.id
+                    && (spanned <= homeBuckets || 8 * shared >= 7 * spanned && !staysApart);
         }
 
         public Held plus(Held next) {
@@ -101,8 +105,9 @@ public record TaskOutput(int[] splits, Content content, Readings readings) {
      * grows with its holders and not with its data.
      *
      * @param mostUnevenBytes a hot key is shared out by pieces, so those that have one are joined only up to this size
+     * @param homeBuckets pieces within so many buckets have the same reader, and are always joined; zero if none have
      */
-    public static List<TaskOutput> joined(List<TaskOutput> pieces, long mostUnevenBytes) {
+    public static List<TaskOutput> joined(List<TaskOutput> pieces, long mostUnevenBytes, int homeBuckets) {
         List<TaskOutput> inOrder = new ArrayList<>(pieces);
         inOrder.sort(Comparator.comparing(
                 TaskOutput::held, Comparator.comparingInt(Held::node).thenComparingLong(Held::id)));
@@ -111,8 +116,7 @@ public record TaskOutput(int[] splits, Content content, Readings readings) {
             Held all = inOrder.get(from).held();
             for (; to < inOrder.size(); to++) {
                 Held next = inOrder.get(to).held();
-                if (!all.isFollowedBy(next)
-                        || (all.isUneven() || next.isUneven()) && all.bytes + next.bytes > mostUnevenBytes) {
+                if (!all.isFollowedBy(next, mostUnevenBytes, homeBuckets)) {
                     break;
                 }
                 all = all.plus(next);

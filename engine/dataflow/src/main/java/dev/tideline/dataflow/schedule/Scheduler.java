@@ -34,6 +34,7 @@ import java.util.function.ToIntFunction;
 public final class Scheduler implements StageScheduler {
     private static final int MOST_FAILURES = 500;
     private static final int RETRIES_IN_PLACE = 1;
+    private static final int AGE_PER_WAIT_FOR_HOME = 10;
 
     private static final long LEAST_FAILING_NANOS = 50 * MILLISECOND;
     private static final long LONG_PAUSE = 400 * MILLISECOND;
@@ -436,7 +437,7 @@ public final class Scheduler implements StageScheduler {
         }
         long now = clock.now();
         if (job.policy().hedging()) {
-            stragglers.find(assignees.values(), backlog.isEmpty(), now, this::hedge);
+            stragglers.find(assignees.values(), backlog.isEmpty(), now, job.prefersFirstReplica() ? this::giveUpIfVeryLate : this::hedge);
             watchForStutter();
             relieveShunned();
         }
@@ -511,6 +512,17 @@ public final class Scheduler implements StageScheduler {
         }
     }
 
+    /** A shard can move only with all that its home has made, which is worth a wait in proportion to the query's age. */
+    private void giveUpIfVeryLate(NodeProgress home) {
+        long now = clock.now();
+        long late = now - Lateness.of(assignees.values(), now).dueAt(home);
+        long age = client.queryAgeNanos();
+        if (late > Math.max(LEAST_FAILING_NANOS, suspicion.excusedNanos(age)) + age / AGE_PER_WAIT_FOR_HOME) {
+            client.failing(home.node);
+            hedge(home);
+        }
+    }
+
     private void hedge(NodeProgress straggler) {
         straggler.straggling = true;
         straggler.wasDueAt = Math.min(
@@ -554,7 +566,9 @@ public final class Scheduler implements StageScheduler {
         if (nodeProgress.straggling || suspicion.isDown(nodeProgress.node)) {
             return Rank.UNUSABLE;
         }
-        boolean slow = job.policy().hedging() && suspicion.isSlow(nodeProgress.node);
+        boolean slow = job.policy().hedging()
+                && suspicion.isSlow(nodeProgress.node)
+                && (!job.prefersFirstReplica() || suspicion.isStandingStill(nodeProgress.node));
         boolean spared = sparesCoordinators
                 && (nodeProgress.node == id.coordinator()
                         || nodeProgress.node == id.query().gateway());

@@ -36,10 +36,12 @@ final class IndexCache {
         boolean lackedRoom;
     }
 
+    private final Host host;
     private final Map<Range, Slot> slots = new LinkedHashMap<>();
     private final RevocableMemory memory;
 
     IndexCache(Host host, MemoryBudget budget) {
+        this.host = host;
         this.memory = budget.revocable(() -> host.control(this::shrink));
     }
 
@@ -97,7 +99,7 @@ final class IndexCache {
         if (slot.index == null || !slot.index.canServe(claim.wanted())) {
             drop(slot);
             dropOverlapping(claim.shard());
-            slot.index = ShardIndex.of(reader, bytes -> grow(slot, bytes));
+            slot.index = ShardIndex.of(reader, host.random(), bytes -> grow(slot, bytes));
         }
         slot.inUse = true;
         return slot;

@@ -244,7 +244,7 @@ final class Relay implements StageScheduler.Client {
         long now = host.nanos();
         if (complete || now - passedHeldAt >= (now - startedAt) / 8 || now - startedAt < Durations.SECOND) {
             passedHeldAt = now;
-            report(TaskOutput.joined(gathered, 0), complete);
+            report(TaskOutput.joined(gathered, 0, 0), complete);
             gathered = new ArrayList<>();
         } else {
             report(List.of(), false);

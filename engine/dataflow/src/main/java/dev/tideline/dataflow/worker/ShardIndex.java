@@ -38,9 +38,9 @@ abstract sealed class ShardIndex {
     }
 
     /** @param room is told the table's bytes as it grows, and says whether it may have them */
-    static ShardIndex of(Operation reader, LongPredicate room) {
+    static ShardIndex of(Operation reader, long seed, LongPredicate room) {
         return reader instanceof Operation.NewRows(var recursion)
-                ? new Found(new FoundIndex(recursion), room)
+                ? new Found(new FoundIndex(recursion, seed), room)
                 : new Edges(new JoinIndex(((Operation.Join) reader).step()), room);
     }
 

@@ -11,13 +11,16 @@ import java.util.function.Consumer;
  */
 public final class FoundIndex {
     private final Plan.Recursion recursion;
+    private final long seed;
     private FoundSet rows;
 
-    public FoundIndex(Plan.Recursion recursion) {
+    /** @param seed a random number, which decides only the order of the rows */
+    public FoundIndex(Plan.Recursion recursion, long seed) {
+        this.seed = seed;
         this.recursion = recursion;
         boolean allNumbers = recursion.types().stream().allMatch(type -> type.layout() == Type.Layout.LONG);
         this.rows = allNumbers && !recursion.keys().isEmpty()
-                ? new FoundNumbers(recursion, true)
+                ? new FoundNumbers(recursion, true, seed)
                 : new FoundTable(recursion);
     }
 
@@ -47,7 +50,7 @@ public final class FoundIndex {
     private FoundSet ableToHold(Batch batch) {
         if (rows instanceof FoundNumbers numbers && !numbers.canHold(batch)) {
             boolean hasNulls = batch.columns().stream().anyMatch(FoundNumbers::hasNull);
-            rows = hasNulls ? new FoundTable(recursion) : new FoundNumbers(recursion, false);
+            rows = hasNulls ? new FoundTable(recursion) : new FoundNumbers(recursion, false, ~seed);
             numbers.forEachOld(rows::addFound);
             numbers.forEachNew(rows::addDerived);
         }

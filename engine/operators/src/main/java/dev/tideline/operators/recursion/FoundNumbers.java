@@ -39,6 +39,9 @@ final class FoundNumbers implements FoundSet {
     /** A row is its keys' words, and then its value if it has one. */
     private final int width;
 
+    /** Each table has its own hash. Otherwise rows in the order of one table's slots would pile up in a smaller one. */
+    private final long seed;
+
     private final long[] chunk;
     private final int[] homes = new int[CHUNK_ROWS];
     private long[] slots;
@@ -52,7 +55,8 @@ final class FoundNumbers implements FoundSet {
     /** Keeps the compiler from dropping the reads ahead. */
     private long readAhead;
 
-    FoundNumbers(Plan.Recursion recursion, boolean narrow) {
+    FoundNumbers(Plan.Recursion recursion, boolean narrow, long seed) {
+        this.seed = seed;
         keys = recursion.keys();
         best = recursion.best().map(Plan.Recursion.Best::column).orElse(-1);
         order = recursion.best().filter(it -> !it.least()).isPresent() ? -1 : 0;
@@ -150,13 +154,13 @@ final class FoundNumbers implements FoundSet {
         readAhead += sum;
     }
 
-    /** The hash differs with the capacity. Otherwise rows in the order of one table's slots would pile up in a smaller one. */
+    /** Slots are in the order of their hashes' top bits, so growing reads and writes almost sequentially. */
     private int home(long[] rows, int at) {
-        long hash = RowHash.mix(rows[at] + capacity);
+        long hash = RowHash.mix(rows[at] + seed);
         for (int word = 1; word < keyWords; word++) {
             hash = RowHash.mix(hash + rows[at + word]);
         }
-        return (int) (hash >>> Integer.SIZE) & capacity - 1;
+        return (int) ((hash >>> Integer.SIZE) * capacity >>> Integer.SIZE);
     }
 
     private void put(long[] rows, int at, int home, boolean isDerived) {

@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
  * by the same hash, so that only derived rows cross the network.
  */
 final class RoundsPlacement {
+    private static final int MOST_NODES_FETCHED_DIRECTLY = 32;
+    private static final int INDEXES_TIMES_SPLIT_BYTES = 4;
+
     private final PhysicalPlanner planner;
     private final NodeFactory nodes;
     private final Step step;
@@ -101,9 +104,17 @@ final class RoundsPlacement {
                     ? joined(join, Method.SHUFFLED, dealt, found, foundSide == 1)
                     : joined(join, Method.SHUFFLED, found, dealt, true);
         }
-        // The first shuffle leaves each shard's edges on every node. The second leaves them at the shard's home.
-        PhysicalNode stored = nodes.shuffle(dealt, OutputForm.Rows.ALL, edgeKey, other.early());
+        // One shuffle leaves each shard's edges on every node. A second leaves them at the shard's home.
+        PhysicalNode stored = areReadOnce(dealt) ? dealt : nodes.shuffle(dealt, OutputForm.Rows.ALL, edgeKey, other.early());
         return joined(join, Method.INDEXED, found, stored, foundSide == 0);
+    }
+
+    /** Whether the indexes of these edges should fit in memory, and each can fetch its rows from all the nodes. */
+    private boolean areReadOnce(PhysicalNode edges) {
+        double bytes = edges.origin().rows() * Long.BYTES * edges.columns().size();
+        int workers = planner.capacity.nodes();
+        return workers <= MOST_NODES_FETCHED_DIRECTLY
+                && bytes / workers <= INDEXES_TIMES_SPLIT_BYTES * planner.capacity.mostSplitBytes();
     }
 
     private PhysicalNode joined(

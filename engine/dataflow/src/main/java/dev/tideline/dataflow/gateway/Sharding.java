@@ -15,21 +15,21 @@ import java.util.Optional;
  * Cuts the passes of a stage in a recursion's circle into the same ranges of hashes, round after round, so that
  * workers can keep an index of each. There are more as the rows grow, in a few large steps, since each costs the indexes.
  */
-final class Shards {
+final class Sharding {
     /** The splits of one pass. */
     record Cut(Indexed indexed, List<Buckets> work) {}
 
-    /** A lost core's shards can be shared among this many others. Each costs a fetch from every node in every round. */
-    private static final int MOST_PER_CORE = 16;
-
-    private static final int GROWTH = 4;
+    // A large recursion has enough shards for a lost node's to be shared evenly, which takes more on a small cluster.
+    // It has no more, since each costs a fetch from every node in every round.
+    private static final int PER_NODE = 8;
+    private static final int IN_SMALL_CLUSTER = 128;
 
     private final Query query;
     private final Pipeline pipeline;
     private int count = 1;
     private int rounds;
 
-    Shards(Query query, Pipeline pipeline) {
+    Sharding(Query query, Pipeline pipeline) {
         this.query = query;
         this.pipeline = pipeline;
     }
@@ -66,14 +66,19 @@ final class Shards {
 
     /** Powers of two, so that shards end where pages do. */
     private void divide(long rows) {
-        int onePerCore = Integer.highestOneBit(2 * query.homes().size() * query.host().cores() - 1);
+        int nodes = query.homes().size();
+        int onePerCore = powerOfTwo(nodes * query.host().cores());
         long least = query.sizes().leastReducerRows();
         while (count < onePerCore && rows / count >= 2 * least) {
             count *= 2;
         }
-        while (count >= onePerCore && count < MOST_PER_CORE * onePerCore && rows / count >= 16 * least) {
-            count *= GROWTH;
+        if (rows / onePerCore >= 8 * least) {
+            count = Math.max(2 * onePerCore, powerOfTwo(Math.max(IN_SMALL_CLUSTER, PER_NODE * nodes)));
         }
+    }
+
+    private static int powerOfTwo(int least) {
+        return Integer.highestOneBit(2 * least - 1);
     }
 
     /** Only those that these pieces may have rows for. */
