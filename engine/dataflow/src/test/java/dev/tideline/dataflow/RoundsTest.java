@@ -1,5 +1,6 @@
 package dev.tideline.dataflow;
 
+import static dev.tideline.dataflow.GraphRuns.GRAPH;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,8 +29,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RoundsTest {
     private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
     private static final long SEEDS = Long.getLong("roundsSeeds", 12);
-    private static final Graph GRAPH = new Graph();
-    private static final int HELD_BACK = 7;
 
     private static final String PAIRS = """
             WITH RECURSIVE r(origin, n) AS (
@@ -141,7 +140,7 @@ class RoundsTest {
         String sql = PAIRS + "SELECT origin, n FROM r";
         Snapshot snapshot = GRAPH.place(1, 8);
         SimulatedCluster cluster = new SimulatedCluster(1, 8, GRAPH.dataset, snapshot, sizes(0, 20), Network.RELIABLE);
-        Client client = start(cluster, snapshot, sql, QueryOptions.DEFAULT);
+        Client client = GraphRuns.start(cluster, snapshot, sql, QueryOptions.DEFAULT);
         cluster.runUntil(() -> client.rows().size() > GRAPH.answer(sql).size() / 2, 60 * SECOND);
         assertThat(client.isOver()).isFalse();
         cluster.node(victim).crash();
@@ -154,27 +153,14 @@ class RoundsTest {
     @ParameterizedTest
     @FieldSource("WITH_A_PARTITION_HELD")
     void provenRowsArriveBeforeTheError(String sql) {
-        Snapshot snapshot = GRAPH.dataset.place(segment -> segment.partition() == HELD_BACK
-                ? List.of(5, 6, 7)
-                : List.of(segment.partition() % 5, (segment.partition() + 1) % 5, 5 + segment.partition() % 3));
-        SimulatedCluster cluster = new SimulatedCluster(1, 8, GRAPH.dataset, snapshot, sizes(0, 20), Network.RELIABLE);
-        cluster.nodes().subList(5, 8).forEach(node -> node.pause(600 * SECOND));
-        Client client = run(cluster, snapshot, sql, new QueryOptions(false, true, 0, Duration.ofMillis(300)));
-
-        assertThat(client.error()).hasMessageContaining("partition_id " + HELD_BACK + ":");
-        assertThat(client.error().state()).isEqualTo(SqlState.UNREACHABLE);
-        assertThat(Scenario.bag(client.rows()))
-                .hasSizeGreaterThan(50)
-                .isEqualTo(GRAPH.answer(sql, row -> Dataset.partitionOf(Graph.EDGES, row) != HELD_BACK));
+        inRounds(GraphRuns.withAPartitionHeld(sql, sizes(0, 20), 600 * SECOND));
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"%s", "SELECT count(*) FROM (%s) few"})
     void aLimitEndsAnEndlessRecursion(String around) {
         String sql = around.formatted(PAIRS.replace("UNION", "UNION ALL") + "SELECT n FROM r LIMIT 5000");
-        Snapshot snapshot = GRAPH.place(1, 8);
-        SimulatedCluster cluster = new SimulatedCluster(1, 8, GRAPH.dataset, snapshot, sizes(0, 20), Network.RELIABLE);
-        Client client = run(cluster, snapshot, sql, QueryOptions.DEFAULT);
+        Client client = inRounds(GraphRuns.healthy(sql, sizes(0, 20)));
 
         assertThat(client.isFinal()).isTrue();
         assertThat(
@@ -188,10 +174,8 @@ class RoundsTest {
     @Test
     void aDeepNarrowRecursionDoesNotTakeARoundForEachHop() {
         String sql = CHAIN.formatted("UNION");
-        Snapshot snapshot = GRAPH.place(1, 8);
         Sizes sizes = new Sizes(200, 1000, 1000, 0, 0, 1000, 50, 2000, new Memory(1 << 20, 1 << 20, 1 << 20, 30_000));
-        SimulatedCluster cluster = new SimulatedCluster(1, 8, GRAPH.dataset, snapshot, sizes, Network.RELIABLE);
-        Client client = run(cluster, snapshot, sql, QueryOptions.DEFAULT);
+        Client client = inRounds(GraphRuns.healthy(sql, sizes));
         long scans = 5 * 160;
 
         assertThat(Scenario.bag(client.rows())).isEqualTo(GRAPH.answer(sql));
@@ -199,35 +183,17 @@ class RoundsTest {
     }
 
     private static void play(long seed, String sql, String reference) {
-        SplittableRandom random = new SplittableRandom(seed);
-        int nodes = random.nextInt(6) == 0 ? 40 : 8;
-        Snapshot snapshot = GRAPH.place(seed, nodes);
-        Network network = random.nextBoolean() ? Network.RELIABLE : new Network(0.01, 0.1, 0.02);
-        Sizes sizes = sizes(List.of(0, 10, 10, 20_000).get(random.nextInt(4)), random.nextBoolean() ? 20 : 200);
-        if (random.nextBoolean()) {
-            sizes = sizes.with(new Memory(4096, 0, 8192, sizes.memory().mostGatewayBytes(), 8192));
-        }
-        SimulatedCluster cluster = new SimulatedCluster(seed, nodes, GRAPH.dataset, snapshot, sizes, network);
-        Mishaps.schedule(cluster, random, 40);
-        QueryOptions options = new QueryOptions(
-                random.nextInt(6) == 0, random.nextInt(4) > 0, random.nextInt(3) * 0.1, Duration.ofSeconds(30));
-        Client client = run(cluster, snapshot, sql, options);
-
-        assertThat(client.error()).as("seed %d", seed).isNull();
-        assertThat(Scenario.bag(client.rows())).as("seed %d", seed).isEqualTo(GRAPH.answer(reference));
-        cluster.runUntil(() -> false, 20 * SECOND);
-        assertThat(cluster.nodes()).as("memory held, seed %d", seed).allMatch(node -> node.reservedBytes() == 0);
+        inRounds(GraphRuns.withFaults(seed, sql, reference, 6, 40, random -> {
+            Sizes sizes = sizes(List.of(0, 10, 10, 20_000).get(random.nextInt(4)), random.nextBoolean() ? 20 : 200);
+            return random.nextBoolean()
+                    ? sizes.with(new Memory(4096, 0, 8192, sizes.memory().mostGatewayBytes(), 8192))
+                    : sizes;
+        }));
     }
 
-    private static Client run(SimulatedCluster cluster, Snapshot snapshot, String sql, QueryOptions options) {
-        Client client = start(cluster, snapshot, sql, options);
-        assertThat(cluster.runUntil(client::isOver, 300 * SECOND)).as("ends").isTrue();
+    private static Client inRounds(Client client) {
         assertThat(client.tactics()).contains(Tactic.ROUNDS);
         return client;
-    }
-
-    private static Client start(SimulatedCluster cluster, Snapshot snapshot, String sql, QueryOptions options) {
-        return new Client(cluster, 0, GRAPH.certify(sql, snapshot, options.allBarriers()), options, MILLISECOND);
     }
 
     /** The gateway has room for a few hundred rows, and looks up its edges. */

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow;
 
+import static dev.tideline.dataflow.GraphRuns.GRAPH;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,8 +27,6 @@ import org.junit.jupiter.params.provider.FieldSource;
 /** Recursions whose edges stay on the workers. More seeds: {@code -DrecursionSeeds=N}. */
 class SpreadRecursionTest {
     private static final long SEEDS = Long.getLong("recursionSeeds", 40);
-    private static final Graph GRAPH = new Graph();
-    private static final int HELD_BACK = 7;
 
     private static final String FORWARD = from("SELECT dst FROM r JOIN edges ON src = n");
     private static final String BACKWARD = from("SELECT src FROM r JOIN edges ON dst = n");
@@ -85,26 +84,13 @@ class SpreadRecursionTest {
     @ParameterizedTest
     @FieldSource("WITH_A_PARTITION_HELD")
     void provenRowsArriveBeforeTheError(String sql) {
-        Snapshot snapshot = GRAPH.dataset.place(segment -> segment.partition() == HELD_BACK
-                ? List.of(5, 6, 7)
-                : List.of(segment.partition() % 5, (segment.partition() + 1) % 5, 5 + segment.partition() % 3));
-        SimulatedCluster cluster = new SimulatedCluster(1, 8, GRAPH.dataset, snapshot, sizes(0), Network.RELIABLE);
-        cluster.nodes().subList(5, 8).forEach(node -> node.pause(60 * SECOND));
-        Client client = run(cluster, snapshot, sql, new QueryOptions(false, true, 0, Duration.ofMillis(300)));
-
-        assertThat(client.error()).hasMessageContaining("partition_id " + HELD_BACK + ":");
-        assertThat(client.error().state()).isEqualTo(SqlState.UNREACHABLE);
-        assertThat(Scenario.bag(client.rows()))
-                .hasSizeGreaterThan(50)
-                .isEqualTo(GRAPH.answer(sql, row -> Dataset.partitionOf(Graph.EDGES, row) != HELD_BACK));
+        GraphRuns.withAPartitionHeld(sql, sizes(0), 60 * SECOND);
     }
 
     @Test
     void aLimitEndsAnEndlessRecursion() {
         String sql = FORWARD.replace("UNION", "UNION ALL") + " LIMIT 500";
-        Snapshot snapshot = GRAPH.place(1, 8);
-        SimulatedCluster cluster = new SimulatedCluster(1, 8, GRAPH.dataset, snapshot, sizes(10), Network.RELIABLE);
-        Client client = run(cluster, snapshot, sql, QueryOptions.DEFAULT);
+        Client client = GraphRuns.healthy(sql, sizes(10));
 
         assertThat(client.isFinal()).isTrue();
         assertThat(client.rows()).hasSize(500).isSubsetOf(GRAPH.answer(FORWARD).keySet());
@@ -143,38 +129,14 @@ class SpreadRecursionTest {
     }
 
     private static long tasks(String sql, long mostBroadcastRows) {
-        Snapshot snapshot = GRAPH.place(1, 8);
-        SimulatedCluster cluster =
-                new SimulatedCluster(1, 8, GRAPH.dataset, snapshot, sizes(mostBroadcastRows), Network.RELIABLE);
-        Client client = run(cluster, snapshot, sql, QueryOptions.DEFAULT);
+        Client client = GraphRuns.healthy(sql, sizes(mostBroadcastRows));
         assertThat(client.isFinal()).isTrue();
         assertThat(Scenario.bag(client.rows())).isEqualTo(GRAPH.answer(CHAIN));
         return client.counts().tasks();
     }
 
     private static void play(long seed, String sql, String reference) {
-        SplittableRandom random = new SplittableRandom(seed);
-        int nodes = random.nextInt(4) == 0 ? 40 : 8;
-        Snapshot snapshot = GRAPH.place(seed, nodes);
-        Network network = random.nextBoolean() ? Network.RELIABLE : new Network(0.01, 0.1, 0.02);
-        Sizes sizes = sizes(random.nextBoolean() ? 10 : 100);
-        SimulatedCluster cluster = new SimulatedCluster(seed, nodes, GRAPH.dataset, snapshot, sizes, network);
-        Mishaps.schedule(cluster, random, 20);
-        QueryOptions options = new QueryOptions(
-                random.nextInt(6) == 0, random.nextInt(4) > 0, random.nextInt(3) * 0.1, Duration.ofSeconds(30));
-        Client client = run(cluster, snapshot, sql, options);
-
-        assertThat(client.error()).as("seed %d", seed).isNull();
-        assertThat(Scenario.bag(client.rows())).as("seed %d", seed).isEqualTo(GRAPH.answer(reference));
-        cluster.runUntil(() -> false, 20 * SECOND);
-        assertThat(cluster.nodes()).as("memory held, seed %d", seed).allMatch(node -> node.reservedBytes() == 0);
-    }
-
-    private static Client run(SimulatedCluster cluster, Snapshot snapshot, String sql, QueryOptions options) {
-        Client client =
-                new Client(cluster, 0, GRAPH.certify(sql, snapshot, options.allBarriers()), options, MILLISECOND);
-        assertThat(cluster.runUntil(client::isOver, 300 * SECOND)).isTrue();
-        return client;
+        GraphRuns.withFaults(seed, sql, reference, 4, 20, random -> sizes(random.nextBoolean() ? 10 : 100));
     }
 
     private static Sizes sizes(long mostBroadcastRows) {

@@ -3,6 +3,7 @@ package dev.tideline.operators.join;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Vector;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +56,7 @@ final class PackedRows {
                 columns.add(
                         others[column] == null
                                 ? widened(narrow.indexOf(column), rows, count)
-                                : others[column].gather(rows, count));
+                                : others[column].gather(rows, count, Scratchpad.NONE));
             }
         }
         return columns;

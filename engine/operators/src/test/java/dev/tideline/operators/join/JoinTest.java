@@ -72,6 +72,14 @@ class JoinTest {
             assertThat(probed.bag()).isEqualTo(streamed.bag());
             assertThat(budget.usedBytes()).isZero();
         }
+        if (join.kind() != JoinKind.FULL && join.kind() != JoinKind.NOT_IN) {
+            JoinIndex index = new JoinIndex(join);
+            right.forEach(index::add);
+            index.finish();
+            Recording probed = new Recording();
+            left.forEach(index.probe(probed)::accept);
+            assertThat(probed.bag()).isEqualTo(streamed.bag());
+        }
     }
 
     /** The budget may be refused at any size, and revoked at any step, whichever inputs have ended by then. */
