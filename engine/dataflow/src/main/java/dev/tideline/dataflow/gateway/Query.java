@@ -202,7 +202,7 @@ public final class Query {
 
     /** Where buckets that are kept in place belong. It is chosen once, so that they stay put. */
     ReducerPlacement homes() {
-        homes = homes == null ? ReducerPlacement.inCluster(this, Long.MAX_VALUE) : homes;
+        homes = homes == null ? ReducerPlacement.homes(this) : homes;
         return homes;
     }
 

@@ -50,6 +50,14 @@ final class ReducerPlacement {
         return seats;
     }
 
+    /** A recursion's seats last for all its rounds, so a node that has only been slow lately gets one too. */
+    static ReducerPlacement homes(Query query) {
+        ReducerPlacement seats = inCluster(query, Long.MAX_VALUE);
+        seats.nodes.addAll(seats.suspects);
+        seats.suspects.clear();
+        return seats;
+    }
+
     /** For work that needs no node's data. A lone split is best done on the gateway. */
     static List<Split> anywhere(Query query, long rows, List<? extends SplitData> work) {
         ReducerPlacement seats = inCluster(query, rows);

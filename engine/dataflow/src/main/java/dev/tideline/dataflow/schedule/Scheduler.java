@@ -300,7 +300,7 @@ public final class Scheduler implements StageScheduler {
     }
 
     private void stealForIdle() {
-        if (!stopped && !client.congested()) {
+        if (!stopped && !client.congested() && !job.prefersFirstReplica()) {
             recalls.forIdle(idleNodes(), assignees.values(), clock.now());
         }
     }
