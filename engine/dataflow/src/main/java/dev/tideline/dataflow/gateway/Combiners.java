@@ -76,6 +76,24 @@ record Combiners(List<Split> splits, int stripes, int cellsPerDistrict) {
         return Optional.of(new Combiners(splits, stripes, cellsPerDistrict));
     }
 
+    /**
+     * For a narrow round of a recursion. Each node gathers the rows of all its shards at one go, so that they do not each
+     * ask every holder for a few rows. Empty if that would save little.
+     */
+    static Optional<Combiners> atHomes(Query query, List<MapOutput> holdings, List<Buckets> shards) {
+        ReducerPlacement homes = query.homes();
+        long bytes = holdings.stream().mapToLong(holding -> holding.held().bytes()).sum();
+        if (shards.size() <= 2 * homes.size() || bytes / shards.size() / homes.size() > MOST_SLICE_BYTES / 2) {
+            return Optional.empty();
+        }
+        Map<Integer, Buckets> stretches = new TreeMap<>();
+        shards.forEach(shard -> stretches.merge(
+                homes.seatOf(shard),
+                shard,
+                (first, next) -> new Buckets(first.from(), next.to(), first.share(), first.weight() + next.weight(), 2)));
+        return Optional.of(new Combiners(homes.atHomes(List.copyOf(stretches.values())), 1, 1));
+    }
+
     /** What combiners do with pieces that were made in this way. */
     static Job job(OutputSpec madeAs, Job.Policy policy) {
         OutputForm form = madeAs.form() instanceof OutputForm.Partials(var grouping)

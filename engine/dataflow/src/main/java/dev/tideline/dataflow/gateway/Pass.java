@@ -55,6 +55,10 @@ public final class Pass {
     private long shuffledBytes;
     private long gatheredBytes;
     private boolean rollCall;
+
+    /** It is part of a recursion's round, so its inputs may be at the end of a long chain of redos. */
+    private boolean isOfRound;
+
     private Downloads downloads;
     private Attempt main;
 
@@ -176,14 +180,17 @@ public final class Pass {
         List<MapOutput> holdings = shuffled.get(input);
         Optional<Combiners> combiners = inPlace.contains(input)
                 ? Optional.empty()
-                : Combiners.of(query, holdings, madeAs.get(input).form());
+                : Combiners.of(query, holdings, madeAs.get(input).form())
+                        .or(() -> sharded.flatMap(cut -> Combiners.atHomes(query, holdings, cut.work())));
         if (combiners.isEmpty()) {
             whenDone.run();
             return;
         }
         stripes = Math.max(stripes, combiners.get().stripes());
         Shuffle combined = new Shuffle(1, madeAs.get(input), Optional.empty());
-        new Pass(query, holdings, madeAs.get(input), combiners.get(), meter).run(combined::accept, () -> {
+        Pass combining = new Pass(query, holdings, madeAs.get(input), combiners.get(), meter);
+        combining.isOfRound = isOfRound;
+        combining.run(combined::accept, () -> {
             shuffled.put(input, combined.holdings(0, combined.entries()));
             whenDone.run();
         });
@@ -240,7 +247,7 @@ public final class Pass {
             freeRedos--;
             Runnable redo = waitingRedos.poll();
             // A round's redo starts that of the round before, and so on further than a stack would reach.
-            if (inPlace.isEmpty()) {
+            if (!isOfRound) {
                 redo.run();
             } else {
                 query.decide(redo);
@@ -257,6 +264,7 @@ public final class Pass {
                 madeAs.put(input, shuffle.output());
                 if (shuffle.isInPlace()) {
                     inPlace.add(input);
+                    isOfRound = true;
                 }
             }
         }
@@ -287,7 +295,7 @@ public final class Pass {
         }
 
         void start() {
-            if (!inPlace.isEmpty()) {
+            if (isOfRound) {
                 recomputation.remakeDoomedThen(needed(), coordinator::start);
                 return;
             }
@@ -351,7 +359,7 @@ public final class Pass {
             boolean isNews = !query.failedHolders().nodes().contains(node);
             query.failedHolders().add(node);
             // Nearly all that a shard needs is at its home, so no stand-in can do it sooner until that is made again.
-            if (isNews && !inPlace.isEmpty()) {
+            if (isNews && isOfRound) {
                 recomputation.remakeDoomed(needed());
             }
         }
@@ -381,7 +389,7 @@ public final class Pass {
 
         @Override
         public void unserved(List<Long> pieces, boolean lost) {
-            if (inPlace.isEmpty() || pieces.isEmpty()) {
+            if (!isOfRound || pieces.isEmpty()) {
                 recomputation.remake(pieces, lost);
             } else {
                 recomputation.remakeIfConfirmed(pieces, lost);

@@ -140,12 +140,16 @@ final class ReducerPlacement {
         TreeMap<Integer, List<Split>> byTurn = new TreeMap<>();
         int[] taken = new int[size()];
         for (Buckets range : work) {
-            int seat = (int) ((range.from() + (long) range.to()) / 2 * size() >> Buckets.POSITION_BITS);
+            int seat = seatOf(range);
             List<Integer> replicas = new ArrayList<>(replicas(seat, Math.max(work.size(), 2 * size())));
             Collections.rotate(replicas.subList(1, replicas.size()), range.from() / (range.to() - range.from()));
             byTurn.computeIfAbsent(taken[seat]++, _ -> new ArrayList<>()).add(new Split(range, replicas));
         }
         return byTurn.values().stream().flatMap(List::stream).toList();
+    }
+
+    int seatOf(Buckets range) {
+        return (int) ((range.from() + (long) range.to()) / 2 * size() >> Buckets.POSITION_BITS);
     }
 
     private static List<Integer> healthy(Query query, int from, int to, int startingAt) {

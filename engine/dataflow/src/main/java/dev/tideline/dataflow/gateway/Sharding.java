@@ -43,16 +43,16 @@ final class Sharding {
         boolean grows = indexed.operation() instanceof Operation.FoundRows;
         int round = grows ? ++rounds : 0;
         List<MapOutput> all = inputs.values().stream().flatMap(List::stream).toList();
-        divide(all.stream().mapToLong(piece -> piece.held().rows()).sum());
-        long bytes = all.stream().mapToLong(piece -> piece.held().bytes()).sum();
-        if (!grows && !coversAll(indexed.id(), from, to)
-                || bytes / count > 2 * query.sizes().memory().mostReducerBytes()) {
-            return Optional.empty();
-        }
         List<MapOutput> streamed = inputs.entrySet().stream()
                 .filter(input -> input.getKey() != indexed.id())
                 .flatMap(input -> input.getValue().stream())
                 .toList();
+        long bytes = all.stream().mapToLong(piece -> piece.held().bytes()).sum();
+        divide(rowsOf(grows ? streamed : all), bytes);
+        if (!grows && !coversAll(indexed.id(), from, to)
+                || bytes / count > 2 * query.sizes().memory().mostReducerBytes()) {
+            return Optional.empty();
+        }
         return Optional.of(new Cut(
                 new Indexed(indexed.id(), round, inputs.get(indexed.id()).size()), ranges(streamed)));
     }
@@ -64,17 +64,27 @@ final class Sharding {
         return edges.side().isComplete() && from[at] == 0 && to[at] == pipeline.parts(edges);
     }
 
-    /** Powers of two, so that shards end where pages do. */
-    private void divide(long rows) {
+    /**
+     * The counts are powers of two, so that shards end where pages do.
+     *
+     * @param rows those that are worked on: the edges, or one round's derived rows
+     */
+    private void divide(long rows, long bytes) {
         int nodes = query.homes().size();
         int onePerCore = powerOfTwo(nodes * query.host().cores());
+        int most = Math.max(2 * onePerCore, powerOfTwo(Math.max(IN_SMALL_CLUSTER, PER_NODE * nodes)));
         long least = query.sizes().leastReducerRows();
         while (count < onePerCore && rows / count >= 2 * least) {
             count *= 2;
         }
-        if (rows / onePerCore >= 8 * least) {
-            count = Math.max(2 * onePerCore, powerOfTwo(Math.max(IN_SMALL_CLUSTER, PER_NODE * nodes)));
+        while (count < most && bytes / count > query.sizes().memory().mostReducerBytes()) {
+            count = Math.min(4 * count, most);
         }
+        count = rows / onePerCore >= 4 * least ? most : count;
+    }
+
+    private static long rowsOf(List<MapOutput> pieces) {
+        return pieces.stream().mapToLong(piece -> piece.held().rows()).sum();
     }
 
     private static int powerOfTwo(int least) {
@@ -85,7 +95,7 @@ final class Sharding {
     private List<Buckets> ranges(List<MapOutput> streamed) {
         BitSet occupied = new BitSet();
         streamed.forEach(piece -> occupied.set(piece.held().fromBucket(), piece.held().toBucket()));
-        long rows = streamed.stream().mapToLong(piece -> piece.held().rows()).sum();
+        long rows = rowsOf(streamed);
         int width = (1 << Buckets.POSITION_BITS) / count;
         List<Buckets> ranges = new ArrayList<>();
         for (int shard = 0; shard < count; shard++) {
