@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.gateway.QueryOptions;
-import dev.tideline.dataflow.gateway.Tactic;
-import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.Dataset;
@@ -16,14 +14,8 @@ import dev.tideline.dataflow.simulation.SimulatedCluster;
 import dev.tideline.dataflow.simulation.SimulatedCluster.Network;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Function;
 import java.util.SplittableRandom;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.FieldSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import java.util.function.Function;
 
 /** Queries of the {@link Graph} in a simulated cluster, with and without faults. */
 final class GraphRuns {
@@ -38,12 +30,18 @@ final class GraphRuns {
      * @param oneLargeIn one seed in so many has forty nodes, and the others eight
      */
     static Client withFaults(
-            long seed, String sql, String reference, int oneLargeIn, int mishaps, Function<SplittableRandom, Sizes> sizes) {
+            long seed,
+            String sql,
+            String reference,
+            int oneLargeIn,
+            int mishaps,
+            Function<SplittableRandom, Sizes> sizes) {
         SplittableRandom random = new SplittableRandom(seed);
         int nodes = random.nextInt(oneLargeIn) == 0 ? 40 : 8;
         Snapshot snapshot = GRAPH.place(seed, nodes);
         Network network = random.nextBoolean() ? Network.RELIABLE : new Network(0.01, 0.1, 0.02);
-        SimulatedCluster cluster = new SimulatedCluster(seed, nodes, GRAPH.dataset, snapshot, sizes.apply(random), network);
+        SimulatedCluster cluster =
+                new SimulatedCluster(seed, nodes, GRAPH.dataset, snapshot, sizes.apply(random), network);
         Mishaps.schedule(cluster, random, mishaps);
         QueryOptions options = new QueryOptions(
                 random.nextInt(6) == 0, random.nextInt(4) > 0, random.nextInt(3) * 0.1, Duration.ofSeconds(30));

@@ -1,23 +1,18 @@
 package dev.tideline.dataflow;
 
 import static dev.tideline.dataflow.GraphRuns.GRAPH;
-import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
-import dev.tideline.dataflow.simulation.Dataset;
 import dev.tideline.dataflow.simulation.SimulatedCluster;
 import dev.tideline.dataflow.simulation.SimulatedCluster.Network;
-import java.time.Duration;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

@@ -11,13 +11,10 @@ import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
-import dev.tideline.dataflow.simulation.Dataset;
 import dev.tideline.dataflow.simulation.SimulatedCluster;
 import dev.tideline.dataflow.simulation.SimulatedCluster.Network;
 import dev.tideline.dataflow.simulation.SimulatedNode;
-import java.time.Duration;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -114,6 +111,16 @@ class SpreadRecursionTest {
             assertThat(client.isFinal()).isTrue();
             assertThat(Scenario.bag(client.rows())).isEqualTo(GRAPH.answer(FORWARD));
         }
+    }
+
+    @Test
+    void aComputedKeyOverflowsOnlyIfThereIsAnEdgeToCompareItWith() {
+        String step = "SELECT dst FROM r JOIN (SELECT * FROM edges WHERE cost = %d) e ON src = n + " + Long.MAX_VALUE;
+
+        assertThat(GraphRuns.healthy(from(step.formatted(1)), sizes(10)).error().state())
+                .isEqualTo(SqlState.OVERFLOW);
+        assertThat(GraphRuns.healthy(from(step.formatted(77)), sizes(10)).rows())
+                .containsExactly(List.of(1L));
     }
 
     @Test

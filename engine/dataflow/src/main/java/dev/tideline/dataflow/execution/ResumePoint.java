@@ -25,7 +25,8 @@ record ResumePoint(PhysicalNode node, boolean isOrdered, boolean isRepeatable) {
 
     private static boolean isRepeatable(PhysicalNode node) {
         return switch (node.operation()) {
-            case Operation.Limit _ -> node.isSorted();
+            // Rows without columns are all alike, so it does not matter which are taken.
+            case Operation.Limit _ -> node.isSorted() || node.columns().isEmpty();
             case Operation.Exchange exchange
             when exchange.to() instanceof Distribution.Ranged -> exchange.form().equals(OutputForm.Rows.ALL);
             case Operation.Window window -> window.step().isRepeatable();

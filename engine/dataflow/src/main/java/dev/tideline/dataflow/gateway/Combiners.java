@@ -82,7 +82,8 @@ record Combiners(List<Split> splits, int stripes, int cellsPerDistrict) {
      */
     static Optional<Combiners> atHomes(Query query, List<MapOutput> holdings, List<Buckets> shards) {
         ReducerPlacement homes = query.homes();
-        long bytes = holdings.stream().mapToLong(holding -> holding.held().bytes()).sum();
+        long bytes =
+                holdings.stream().mapToLong(holding -> holding.held().bytes()).sum();
         if (shards.size() <= 2 * homes.size() || bytes / shards.size() / homes.size() > MOST_SLICE_BYTES / 2) {
             return Optional.empty();
         }
@@ -90,7 +91,8 @@ record Combiners(List<Split> splits, int stripes, int cellsPerDistrict) {
         shards.forEach(shard -> stretches.merge(
                 homes.seatOf(shard),
                 shard,
-                (first, next) -> new Buckets(first.from(), next.to(), first.share(), first.weight() + next.weight(), 2)));
+                (first, next) ->
+                        new Buckets(first.from(), next.to(), first.share(), first.weight() + next.weight(), 2)));
         return Optional.of(new Combiners(homes.atHomes(List.copyOf(stretches.values())), 1, 1));
     }
 

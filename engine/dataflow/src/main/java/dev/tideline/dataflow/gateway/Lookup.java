@@ -142,7 +142,8 @@ public final class Lookup implements Sink {
      */
     public boolean isBottleneck() {
         double fanOut = (double) landedRows / Math.max(1, followedRows);
-        return Math.max(derivedRows, fanOut * acceptedRows) > Math.max(edgesPerNode, query.sizes().memory().mostGatewayBytes() / BYTES_PER_ROW)
+        return Math.max(derivedRows, fanOut * acceptedRows)
+                        > Math.max(edgesPerNode, query.sizes().memory().mostGatewayBytes() / BYTES_PER_ROW)
                 && derivedRows > waves * query.sizes().leastReducerRows() / 4;
     }
 

@@ -98,7 +98,9 @@ public final class Pass {
                 : switch (pipeline.inputs().getFirst().side()) {
                     case GatewayRows rows -> rows.scattered(from[0], to[0]);
                     case CutShuffle ranges -> ranges.splits();
-                    case Shuffle _ when sharded.isPresent() -> query.homes().atHomes(sharded.get().work());
+                    case Shuffle _
+                    when sharded.isPresent() ->
+                        query.homes().atHomes(sharded.get().work());
                     case Shuffle _ ->
                         new Reducers(query, shuffled, pipeline.divisibleInputs()).splits(output, stripes, atHomes);
                 };
@@ -143,7 +145,9 @@ public final class Pass {
 
     /** If its splits are shards, at least as many buckets as one node is home to. Otherwise zero. */
     int homeBuckets() {
-        return sharded.isEmpty() ? 0 : Math.ceilDiv(5 * SplitData.Buckets.COUNT, 4 * query.homes().size());
+        return sharded.isEmpty()
+                ? 0
+                : Math.ceilDiv(5 * SplitData.Buckets.COUNT, 4 * query.homes().size());
     }
 
     Query query() {

@@ -1,12 +1,12 @@
 package dev.tideline.dataflow.gateway;
 
-import java.util.Collections;
 import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import dev.tideline.dataflow.schedule.RelayTree;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;

@@ -1,9 +1,9 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.dataflow.protocol.Outbox;
-import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.operators.recursion.Fixpoint;
 import dev.tideline.plan.Plan;
@@ -137,7 +137,8 @@ public final class Rounds {
     }
 
     private void dropIndexes() {
-        List<Integer> inputs = circle.stream().flatMap(stage -> stage.indexedInput().stream()).toList();
+        List<Integer> inputs =
+                circle.stream().flatMap(stage -> stage.indexedInput().stream()).toList();
         Outbox post = query.fetchRequests().post();
         query.homes().nodes().forEach(node -> post.send(node, new Message.DropIndexes(query.id(), inputs)));
     }

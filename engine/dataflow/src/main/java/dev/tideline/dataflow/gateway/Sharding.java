@@ -94,13 +94,15 @@ final class Sharding {
     /** Only those that these pieces may have rows for. */
     private List<Buckets> ranges(List<MapOutput> streamed) {
         BitSet occupied = new BitSet();
-        streamed.forEach(piece -> occupied.set(piece.held().fromBucket(), piece.held().toBucket()));
+        streamed.forEach(
+                piece -> occupied.set(piece.held().fromBucket(), piece.held().toBucket()));
         long rows = rowsOf(streamed);
         int width = (1 << Buckets.POSITION_BITS) / count;
         List<Buckets> ranges = new ArrayList<>();
         for (int shard = 0; shard < count; shard++) {
             int start = shard * width;
-            if (!occupied.get(start / Buckets.WIDTH, Math.ceilDiv(start + width, Buckets.WIDTH)).isEmpty()) {
+            if (!occupied.get(start / Buckets.WIDTH, Math.ceilDiv(start + width, Buckets.WIDTH))
+                    .isEmpty()) {
                 ranges.add(new Buckets(
                         start, start + width, SplitData.Share.WHOLE, Reducers.WEIGHT_PER_ROW * rows / count, 2));
             }

@@ -1,12 +1,12 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.plan.physical.PlanFragment;
-import java.util.Optional;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.TaskOutput;
+import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

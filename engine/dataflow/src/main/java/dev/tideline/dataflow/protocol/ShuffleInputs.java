@@ -1,9 +1,9 @@
 package dev.tideline.dataflow.protocol;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -29,7 +29,9 @@ public record ShuffleInputs(
         Map<Integer, List<TaskOutput.Location>> rest = new TreeMap<>(inputs);
         indexed.ifPresent(it -> rest.put(
                 it.input(),
-                inputs.get(it.input()).stream().filter(piece -> piece.lot() >= first).toList()));
+                inputs.get(it.input()).stream()
+                        .filter(piece -> piece.lot() >= first)
+                        .toList()));
         return new ShuffleInputs(rest, keys, indexed);
     }
 

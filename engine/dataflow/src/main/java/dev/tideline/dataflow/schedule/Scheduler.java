@@ -376,7 +376,8 @@ public final class Scheduler implements StageScheduler {
             Collections.rotate(replicas, inOrder ? 0 : -failures[split]);
             ToIntFunction<NodeProgress> rank =
                     replica -> reachability.refusedLately(split, replica.node, now) ? Rank.UNUSABLE : rank(replica);
-            uncovered.set(split, !ledger.isCounted(split) && !attempts.place(split, weights[split], replicas, inOrder, rank));
+            uncovered.set(
+                    split, !ledger.isCounted(split) && !attempts.place(split, weights[split], replicas, inOrder, rank));
         }
         client.attempted(attempts.counts());
         attempts.forEachPortion((node, portion) -> assign(assignees.get(node), portion, true));
@@ -437,7 +438,11 @@ public final class Scheduler implements StageScheduler {
         }
         long now = clock.now();
         if (job.policy().hedging()) {
-            stragglers.find(assignees.values(), backlog.isEmpty(), now, job.prefersFirstReplica() ? this::giveUpIfVeryLate : this::hedge);
+            stragglers.find(
+                    assignees.values(),
+                    backlog.isEmpty(),
+                    now,
+                    job.prefersFirstReplica() ? this::giveUpIfVeryLate : this::hedge);
             watchForStutter();
             relieveShunned();
         }

@@ -25,7 +25,8 @@ final class SecondAttempts {
     }
 
     /** Returns whether the split is now in good hands. Ties go to the first of the replicas, and if they are {@code inOrder} only rank breaks one. */
-    boolean place(int split, long weight, List<NodeProgress> replicas, boolean inOrder, ToIntFunction<NodeProgress> rank) {
+    boolean place(
+            int split, long weight, List<NodeProgress> replicas, boolean inOrder, ToIntFunction<NodeProgress> rank) {
         NodeProgress best = null;
         long bestCost = Long.MAX_VALUE;
         boolean owed = false;
@@ -35,9 +36,11 @@ final class SecondAttempts {
             }
             owed |= replica.owed.get(split);
             int itsRank = rank.applyAsInt(replica);
-            long cost = inOrder ? itsRank : RELUCTANCE * (2L * itsRank + (replica == justFailed ? 1 : 0))
-                    + replica.remainingWeight()
-                    + addedWeights.getOrDefault(replica.node, 0L);
+            long cost = inOrder
+                    ? itsRank
+                    : RELUCTANCE * (2L * itsRank + (replica == justFailed ? 1 : 0))
+                            + replica.remainingWeight()
+                            + addedWeights.getOrDefault(replica.node, 0L);
             if (itsRank != Rank.UNUSABLE && cost < bestCost) {
                 best = replica;
                 bestCost = cost;

@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.plan.physical.Operation;
-import java.util.function.BiConsumer;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -22,11 +20,13 @@ import dev.tideline.dataflow.write.SegmentMaker;
 import dev.tideline.dataflow.write.UnsentSegments;
 import dev.tideline.operators.scan.Scanner;
 import dev.tideline.operators.state.Reservation;
+import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -235,9 +235,10 @@ final class Driver {
                     injectedFailure.failAt(InjectedFailure.MIDWAY);
                 },
                 pass == null ? result::finish : () -> {});
-        Fragment fragment = task.work() instanceof SplitData.Scan scan && !scan.partners().isEmpty()
-                ? taskQueue.fragment().with(scan.partners(), scratch)
-                : taskQueue.fragment();
+        Fragment fragment =
+                task.work() instanceof SplitData.Scan scan && !scan.partners().isEmpty()
+                        ? taskQueue.fragment().with(scan.partners(), scratch)
+                        : taskQueue.fragment();
         if (task.work() instanceof SplitData.Scan scan && !scan.neighbours().isEmpty() && pass == null) {
             // A join may skip one side, but a split counts only where all its data is.
             scan.allMorsels().forEach(taskQueue.readAhead()::open);
@@ -247,7 +248,9 @@ final class Driver {
             inputs.replaceAll((_, rows) -> host.asArrived(rows));
             try (MemoryBudget operators = scratch.child()) {
                 new FragmentRun(fragment, task.work(), inputs, operators, gauges, new Reading(injectedFailure))
-                        .run(index, result.keepsBatches() ? gauges.leaving(out) : Sink.keepingNothing(gauges.leaving(out)));
+                        .run(
+                                index,
+                                result.keepsBatches() ? gauges.leaving(out) : Sink.keepingNothing(gauges.leaving(out)));
             } catch (SpillLostException lost) {
                 if (pass != null) {
                     pass.fail(lost, taskQueue.readAhead());
@@ -289,7 +292,13 @@ final class Driver {
     private boolean runWithIndex(Task task, BiConsumer<Map<Integer, Iterable<Batch>>, ShardIndex> run) {
         IndexCache.Claim claim = task.claim();
         int input = claim.wanted().input();
-        Operation reader = taskQueue.fragment().job().fragment().readerOf(input).orElseThrow().operation();
+        Operation reader = taskQueue
+                .fragment()
+                .job()
+                .fragment()
+                .readerOf(input)
+                .orElseThrow()
+                .operation();
         Map<Integer, Iterable<Batch>> rows = task.fetched().whole();
         return claim.cache().lend(claim, reader, host.asArrived(rows.get(input)), index -> run.accept(rows, index));
     }

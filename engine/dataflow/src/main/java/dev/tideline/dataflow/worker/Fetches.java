@@ -132,7 +132,9 @@ final class Fetches {
         void start() {
             input = new TaskInput(post.host(), tasks.budget(), buckets.selection(), pieces.keys(), buckets.slices());
             fetcher = new Fetcher(requests, job.query(), tasks.shuffleStore().ageNanos(), input, this);
-            claim = pieces.indexed().map(wanted -> tasks.indexes(wanted.input()).claim(wanted, buckets)).orElse(null);
+            claim = pieces.indexed()
+                    .map(wanted -> tasks.indexes(wanted.input()).claim(wanted, buckets))
+                    .orElse(null);
             fetching.add(this);
             locate();
         }

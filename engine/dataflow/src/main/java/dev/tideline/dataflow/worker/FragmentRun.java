@@ -101,8 +101,8 @@ final class FragmentRun {
                 finish(out);
             }
             case Operation.Union _ -> run(node.input(), keepsRows, out);
-            case Operation.NewRows _ when index != null ->
-                run(node.inputs().getLast(), false, gauges.taking(node, index.input(out)));
+            case Operation.NewRows _
+            when index != null -> run(node.inputs().getLast(), false, gauges.taking(node, index.input(out)));
             case Operation.Join join -> join(node, join, keepsRows, out);
             case Operation.Narrow _, Operation.CountSlots _ ->
                 run(node.input(), false, gauges.taking(node, BracketSteps.input(node, fragment.job(), out)));

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import java.util.function.IntFunction;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.Heap;
@@ -34,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;

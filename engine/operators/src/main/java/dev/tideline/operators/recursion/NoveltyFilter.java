@@ -1,11 +1,11 @@
 package dev.tideline.operators.recursion;
 
-import java.util.function.BiConsumer;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.operators.spill.SpillingTable;
 import dev.tideline.plan.Plan;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /**

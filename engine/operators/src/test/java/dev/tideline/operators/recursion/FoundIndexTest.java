@@ -65,7 +65,8 @@ class FoundIndexTest {
                 .toList();
         Plan input = new Plan.RemoteSource(0, columns);
         Plan.Recursion.Best best = new Plan.Recursion.Best(random.nextInt(columns.size()), random.nextBoolean());
-        return new Plan.Recursion(1, input, input, true, columns, Optional.of(best).filter(_ -> random.nextBoolean()));
+        return new Plan.Recursion(
+                1, input, input, true, columns, Optional.of(best).filter(_ -> random.nextBoolean()));
     }
 
     private static List<List<Object>> rows(

@@ -114,7 +114,8 @@ final class Distributions {
         return switch (join.method()) {
             case ON_GATEWAY -> List.of(SINGLE, SINGLE);
             case BROADCAST -> List.of(ARBITRARY, REPLICATED);
-            case SHUFFLED, INDEXED -> List.of(Distribution.shuffledBy(left, true), Distribution.shuffledBy(right, true));
+            case SHUFFLED, INDEXED ->
+                List.of(Distribution.shuffledBy(left, true), Distribution.shuffledBy(right, true));
             case CO_LOCATED, CO_LOCATED_LEFT_FIRST -> List.of(keyed(left, true), keyed(right, false));
         };
     }

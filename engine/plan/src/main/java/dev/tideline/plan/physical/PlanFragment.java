@@ -31,8 +31,8 @@ public record PlanFragment(int id, Operation operation, List<PlanFragment> input
     public Optional<PlanFragment> indexedInput() {
         return switch (operation) {
             case Operation.NewRows _ -> Optional.of(input());
-            case Operation.Join join when join.method() == Operation.Join.Method.INDEXED ->
-                Optional.of(inputs.getLast());
+            case Operation.Join join
+            when join.method() == Operation.Join.Method.INDEXED -> Optional.of(inputs.getLast());
             default -> inputs.isEmpty() ? Optional.empty() : input().indexedInput();
         };
     }

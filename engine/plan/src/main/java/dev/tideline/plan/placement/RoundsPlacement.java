@@ -105,7 +105,8 @@ final class RoundsPlacement {
                     : joined(join, Method.SHUFFLED, found, dealt, true);
         }
         // One shuffle leaves each shard's edges on every node. A second leaves them at the shard's home.
-        PhysicalNode stored = areReadOnce(dealt) ? dealt : nodes.shuffle(dealt, OutputForm.Rows.ALL, edgeKey, other.early());
+        PhysicalNode stored =
+                areReadOnce(dealt) ? dealt : nodes.shuffle(dealt, OutputForm.Rows.ALL, edgeKey, other.early());
         return joined(join, Method.INDEXED, found, stored, foundSide == 0);
     }
 

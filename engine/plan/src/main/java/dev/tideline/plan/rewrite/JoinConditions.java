@@ -194,11 +194,14 @@ final class JoinConditions {
      */
     private boolean addKeyThatCanFail() {
         boolean crossProduct = equalities.isEmpty() && pairs.keys().isEmpty();
-        if (unguarded == null
-                || !crossProduct
-                || !dropsUnmatchedLeft()
-                || Plans.readsFound(pairs)
-                || !addEquality(unguarded)) {
+        if (unguarded == null || !crossProduct || !dropsUnmatchedLeft() || !addEquality(unguarded)) {
+            return false;
+        }
+        // A guard that asked whether a recursion has found any rows would read them twice.
+        Equality key = equalities.getFirst();
+        if (Plans.readsFound(pairs.right()) && bounds.mayFail(pairs.left(), key.left())
+                || Plans.readsFound(pairs.left()) && bounds.mayFail(pairs.right(), key.right())) {
+            equalities.clear();
             return false;
         }
         return (kind == JoinKind.INNER ? above : residual).remove(unguarded);
