@@ -10,6 +10,7 @@ import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ final class Reachability {
     private final long deadline;
     private final Map<Integer, Heard> heard = new HashMap<>();
     private final Map<Copy, Refusal> refusals = new HashMap<>();
+    private final BitSet refusers = new BitSet();
 
     Reachability(JobRegistry jobRegistry, Job job) {
         this.jobRegistry = jobRegistry;
@@ -59,7 +61,12 @@ final class Reachability {
         }
     }
 
+    boolean hasRefusedAny(int node) {
+        return refusers.get(node);
+    }
+
     void refused(int split, int node, long now) {
+        refusers.set(node);
         refusals.merge(new Copy(split, node), new Refusal(now, now), (old, _) -> new Refusal(old.firstAt(), now));
     }
 

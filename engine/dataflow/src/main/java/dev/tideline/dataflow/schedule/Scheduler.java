@@ -292,8 +292,10 @@ public final class Scheduler implements StageScheduler {
         }
     }
 
+    /** A node that has lost its disk is always idle, and would take the same splits from their other replicas for ever. */
     private List<Integer> idleNodes() {
         return assignees.values().stream()
+                .filter(each -> !reachability.hasRefusedAny(each.node))
                 .filter(each -> each.owed.isEmpty() && !each.crawling && rank(each) == Rank.GOOD)
                 .map(each -> each.node)
                 .toList();
