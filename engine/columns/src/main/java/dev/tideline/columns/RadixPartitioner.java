@@ -98,7 +98,8 @@ public record RadixPartitioner(char[] piles, int[] starts) {
         return dealt;
     }
 
-    private boolean[] nulls(List<Vector> parts) {
+    /** Null if no part has any. */
+    public boolean[] nulls(List<Vector> parts) {
         if (parts.stream().allMatch(part -> part.nulls() == null)) {
             return null;
         }

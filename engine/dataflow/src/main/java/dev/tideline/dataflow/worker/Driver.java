@@ -107,8 +107,7 @@ final class Driver {
             new FragmentRun(fragment, morsels, Map.of(), scratch, Gauges.OFF, new Reading(InjectedFailure.NOWHERE))
                     .run(
                             input.steps(),
-                            input.grouping().isEmpty(),
-                            new PassOutput(input, pass.pilesOf(input), scratch));
+                            false, input.into(pass.pilesOf(input), scratch));
             pass.finishStep(host.nanos() - startedAt);
         } catch (SegmentUnavailableException missing) {
             pass.fail(missing, taskQueue.readAhead());

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.columns.piles.KeyPiles;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.MemoryBudget;
@@ -94,7 +95,7 @@ final class PartitionPass {
 
     KeyPiles pilesOf(PassInput input) {
         return piles.computeIfAbsent(
-                input.node().id(), _ -> new KeyPiles(range, pileWidth, input.key(), budget, background));
+                input.node().id(), _ -> new KeyPiles(range, pileWidth, budget, background));
     }
 
     void finishStep(long stepNanos) {

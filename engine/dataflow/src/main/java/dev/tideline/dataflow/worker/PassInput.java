@@ -1,5 +1,9 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.columns.piles.KeyPiles;
+import dev.tideline.columns.piles.PileDealer;
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -27,10 +31,12 @@ record PassInput(PlanFragment node, List<Integer> key) {
         return node.inputs().isEmpty() ? node : node.input();
     }
 
-    Optional<Plan.Grouped> grouping() {
+    /** Takes the rows of those steps, and keeps none of their arrays. */
+    Sink into(KeyPiles piles, MemoryBudget budget) {
+        PileDealer dealer = new PileDealer(piles, key, budget);
         return node.operation() instanceof Operation.Aggregate aggregate
-                ? Optional.of(aggregate.step())
-                : Optional.empty();
+                ? new StatesDealer(aggregate.step(), dealer, budget)
+                : dealer;
     }
 
     private static Stream<PassInput> beneath(PlanFragment node, boolean mayGroup) {

@@ -1,0 +1,35 @@
+package dev.tideline.columns.piles;
+
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.Vector;
+/** One column of rows that were dealt together, pile after pile. */
+sealed interface DealtColumn {
+    long bytes();
+
+    record Plain(Vector vector) implements DealtColumn {
+        @Override
+        public long bytes() {
+            return Batches.bytes(vector);
+        }
+    }
+
+    /**
+     * Longs that lie close together. Half the bytes are half the work for memory and for the collector.
+     *
+     * @param offsets from the least, unsigned
+     */
+    record Narrow(long least, int[] offsets, boolean[] nulls) implements DealtColumn {
+        @Override
+        public long bytes() {
+            return (long) offsets.length * (Integer.BYTES + (nulls == null ? 0 : 1));
+        }
+
+        void widen(int from, long[] values, int at, int count) {
+            int[] offsets = this.offsets;
+            long least = this.least;
+            for (int row = 0; row < count; row++) {
+                values[at + row] = least + Integer.toUnsignedLong(offsets[from + row]);
+            }
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package dev.tideline.dataflow.worker;
+
+import dev.tideline.plan.Plan;
+import dev.tideline.operators.group.PartialGrouping;
+import dev.tideline.columns.piles.PileDealer;
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Batch;
+/** Merges rows into partial states, and hands those to a dealer whenever they outgrow the processor's cache. */
+final class StatesDealer implements Sink {
+    private static final long MOST_BYTES = 8 << 20;
+
+    private final PileDealer dealer;
+    private final MemoryBudget memory;
+    private final PartialGrouping groups;
+
+    StatesDealer(Plan.Grouped grouping, PileDealer dealer, MemoryBudget budget) {
+        this.dealer = dealer;
+        this.memory = budget.child();
+        this.groups = PartialGrouping.beforeShuffle(grouping, memory);
+    }
+
+    @Override
+    public void accept(Batch rows) {
+        groups.addRows(rows);
+        if (memory.usedBytes() > Math.min(MOST_BYTES, memory.workingBytes() / 2)) {
+            groups.drain().forEach(dealer::accept);
+        }
+    }
+
+    @Override
+    public void finish() {
+        groups.drain().forEach(dealer::accept);
+        dealer.finish();
+    }
+}
