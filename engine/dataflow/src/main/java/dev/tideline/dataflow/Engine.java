@@ -112,7 +112,7 @@ public final class Engine {
 
     private PhysicalPlan plan(Certificate certificate, Snapshot snapshot, QueryOptions options, Replanning.Past past) {
         LargeSteps large = past.large();
-        Capacity capacity = host.sizes().capacity(host.nodeCount());
+        Capacity capacity = host.sizes().capacity(host.nodeCount(), host.cores());
         return options.target().isPresent()
                 ? PhysicalPlanner.planInto(
                         options.target().get().table(),

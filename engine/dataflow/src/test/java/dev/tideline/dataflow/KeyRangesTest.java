@@ -1,5 +1,8 @@
 package dev.tideline.dataflow;
 
+import dev.tideline.dataflow.gateway.Tactic;
+import java.util.List;
+import java.util.Collections;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -87,6 +90,19 @@ class KeyRangesTest {
         assertThat(client.rows()).hasSize(ROWS).allMatch(row -> row.getLast().equals(1L));
         assertThat(new HashSet<>(client.rows())).hasSize(ROWS);
         assertThat(client.counts().retries() + client.counts().hedges()).isBetween(1L, 32L);
+    }
+
+    /** Half of all rows are NULL. No key range can divide those, but a shuffle by ranges can. */
+    @Test
+    void aHotKeyIsSpreadWhileTheOtherPartitionsStayInPlace() {
+        Trial trial = new Trial().table("a", ROWS, 5, 40_000);
+        trial.dataset.load(trial.dataset.table("a").orElseThrow(), Collections.nCopies(ROWS, Collections.singletonList(null)));
+        trial.on(SIZES.with(new Memory(1 << 20, 1 << 20, 100_000, 1 << 20)));
+
+        Client client = trial.run("SELECT max(n), count(*) FROM (SELECT row_number() OVER (PARTITION BY x) AS n FROM a) w");
+
+        assertThat(client.rows()).containsExactly(List.of((long) ROWS, 2L * ROWS));
+        assertThat(client.tactics()).contains(Tactic.KEY_RANGES, Tactic.RANGES);
     }
 
     private static Trial trial() {

@@ -15,10 +15,8 @@ sealed interface DealtColumn {
 
     /**
      * Longs that lie close together. Half the bytes are half the work for memory and for the collector.
-     *
-     * @param offsets from the least, unsigned
      */
-    record Narrow(long least, int[] offsets, boolean[] nulls) implements DealtColumn {
+    record Narrow(long base, int[] offsets, boolean[] nulls) implements DealtColumn {
         @Override
         public long bytes() {
             return (long) offsets.length * (Integer.BYTES + (nulls == null ? 0 : 1));
@@ -26,9 +24,9 @@ sealed interface DealtColumn {
 
         void widen(int from, long[] values, int at, int count) {
             int[] offsets = this.offsets;
-            long least = this.least;
+            long base = this.base;
             for (int row = 0; row < count; row++) {
-                values[at + row] = least + Integer.toUnsignedLong(offsets[from + row]);
+                values[at + row] = base + offsets[from + row];
             }
         }
     }

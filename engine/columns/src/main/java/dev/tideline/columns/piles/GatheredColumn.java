@@ -40,7 +40,7 @@ final class GatheredColumn {
     DealtColumn deal(RadixPartitioner partitioner) {
         List<Vector> parts =
                 others.isEmpty() ? List.of(new LongVector(longs, nulls, partitioner.piles().length)) : others;
-        DealtColumn dealt = others.isEmpty() && greatest - least >>> Integer.SIZE == 0
+        DealtColumn dealt = others.isEmpty() && greatest - least >>> Integer.SIZE - 1 == 0
                 ? new DealtColumn.Narrow(least, offsets(partitioner), partitioner.nulls(parts))
                 : new DealtColumn.Plain(partitioner.column(parts));
         others.clear();

@@ -12,7 +12,7 @@ import dev.tideline.columns.Batch;
 /** Gathers rows, and deals them into {@link KeyPiles} whenever it has enough. For one thread. */
 public final class PileDealer implements Sink {
     /** Fewer are slow to read back. More would not stay in the processor's cache while they are dealt. */
-    private static final int ROWS_PER_PILE = 256;
+    private static final int ROWS_PER_PILE = 512;
 
     private static final int LEAST_ROWS = 1 << 15;
 

@@ -31,11 +31,12 @@ public record Sizes(
             new Sizes(1 << 18, 1 << 22, 1 << 22, 8192, 20_000, 500_000, 40_000, 4 << 20, Memory.USUAL);
 
     /** What the planner needs to know of these. */
-    public Capacity capacity(int nodes) {
+    public Capacity capacity(int nodes, int coresPerNode) {
         // Edges are gathered to one node, so more may be than are broadcast.
         long mostGatheredEdges = 8 * mostBroadcastRows;
         return new Capacity(
                 nodes,
+                coresPerNode,
                 mostSplitRows,
                 memory.mostDraftBytes(),
                 mostGatewayGroups,

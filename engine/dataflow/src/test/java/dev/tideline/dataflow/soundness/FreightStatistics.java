@@ -89,7 +89,7 @@ final class FreightStatistics {
     }
 
     private List<String> stages(Certificate certificate, LargeSteps large) {
-        return Explain.stages(PhysicalPlanner.plan(certificate, snapshot, Sizes.USUAL.capacity(16), false, large));
+        return Explain.stages(PhysicalPlanner.plan(certificate, snapshot, Sizes.USUAL.capacity(16, 1), false, large));
     }
 
     private static Snapshot snapshot(int times) throws IOException {

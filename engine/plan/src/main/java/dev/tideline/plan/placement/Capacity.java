@@ -15,6 +15,7 @@ import dev.tideline.columns.table.Segment;
  */
 public record Capacity(
         int nodes,
+        int coresPerNode,
         long mostSplitRows,
         long mostSplitBytes,
         long mostGatewayGroups,

@@ -45,11 +45,12 @@ final class GroupingPlacement {
         boolean waitsThoughWanted = step.early() && step.release() instanceof Release.AtEnd;
         if (PartitionKeys.of(grouped).isPresent() && !waitsThoughWanted) {
             PartitionChain chain = new PartitionChain(planner, step);
-            // If some partitions are scattered, and no row is wanted early, reducers do better.
-            if (step.early() || !chain.hasScattered()) {
-                return chain.place();
-            }
+            return step.early() ? chain.place() : chain.placeAround(this::asUsual);
         }
+        return asUsual();
+    }
+
+    private PhysicalNode asUsual() {
         if (PercentileStep.of(grouped).isPresent()) {
             return new PercentilePlacement(planner, step).place();
         }

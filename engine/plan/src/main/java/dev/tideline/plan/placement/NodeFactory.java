@@ -35,11 +35,6 @@ final class NodeFactory {
         return PhysicalNode.of(++lastId, operation, inputs, new Origin(Optional.empty(), rows, List.of()));
     }
 
-    /** A node like this one, over other inputs. */
-    PhysicalNode copy(PhysicalNode node, List<PhysicalNode> inputs) {
-        return PhysicalNode.of(++lastId, node.operation(), inputs, node.origin());
-    }
-
     PhysicalNode rowByRow(Plan step, PhysicalNode input) {
         return of(
                 step,
@@ -137,7 +132,7 @@ final class NodeFactory {
                 ? node.inputs()
                 : node.inputs().stream()
                         .flatMap(input -> branches(input).stream())
-                        .map(branch -> copy(node, List.of(branch)))
+                        .map(branch -> PhysicalNode.of(++lastId, node.operation(), List.of(branch), node.origin()))
                         .toList();
     }
 }

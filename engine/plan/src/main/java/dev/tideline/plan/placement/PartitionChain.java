@@ -1,5 +1,6 @@
 package dev.tideline.plan.placement;
 
+import java.util.function.Supplier;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.Table;
@@ -61,7 +62,7 @@ final class PartitionChain {
         }
     }
 
-    boolean hasScattered() {
+    private boolean hasScattered() {
         return !scattered.isEmpty();
     }
 
@@ -73,7 +74,7 @@ final class PartitionChain {
         if (!hasScattered()) {
             return inPlace(scanned);
         }
-        PhysicalNode rows = planner.scans.restricted(scanned, scattered);
+        PhysicalNode rows = scanOf(scattered);
         OutputForm form =
                 lowest instanceof Plan.Grouped grouped ? GroupingPlacement.partials(grouped) : OutputForm.Rows.ALL;
         PhysicalNode brought = suitsGateway(rows)
@@ -83,7 +84,30 @@ final class PartitionChain {
         return inPlace.isEmpty()
                 ? met
                 : planner.nodes.union(
-                        Optional.empty(), List.of(inPlace(planner.scans.restricted(scanned, inPlace)), met), early);
+                        Optional.empty(), List.of(inPlace(scanOf(inPlace)), met), early);
+    }
+
+    /**
+     * For rows that are not wanted early. The scattered partitions are placed as any other rows would be, which can
+     * spread a hot key over many reducers. If the others are small, they go the same way.
+     */
+    PhysicalNode placeAround(Supplier<PhysicalNode> usualPlacement) {
+        if (!hasScattered()) {
+            return inPlace(scanned);
+        }
+        boolean areSmall = PartitionSize.of(List.of(new SegmentList(inPlace))).stream()
+                .allMatch(partition -> partition.rows() <= planner.capacity.mostSplitRows());
+        if (areSmall || planner.large.overflowedGateway()) {
+            return usualPlacement.get();
+        }
+        return planner.nodes.union(
+                Optional.empty(),
+                List.of(inPlace(scanOf(inPlace)), planner.scans.over(scattered, usualPlacement)),
+                false);
+    }
+
+    private PhysicalNode scanOf(List<Slice> some) {
+        return planner.scans.over(some, () -> planner.scans.chain(lowest.input()));
     }
 
     private PhysicalNode inPlace(PhysicalNode rows) {

@@ -20,8 +20,8 @@ final class PartitionSizes {
         int middle = sorted.length - 1 - partitions / 2;
         this.rows = LongStream.of(sorted).sum();
         this.mostRows = sorted.length == 0 ? 0 : sorted[sorted.length - 1];
-        this.mostEvenRows =
-                (middle < 0 ? 0 : sorted[middle]) + Math.max(capacity.mostSplitRows(), rows / capacity.nodes());
+        long mostForOneCore = rows / capacity.nodes() / Math.max(1, capacity.coresPerNode() / 2);
+        this.mostEvenRows = (middle < 0 ? 0 : sorted[middle]) + Math.max(capacity.mostSplitRows(), mostForOneCore);
     }
 
     Collection<PartitionSize> all() {
@@ -53,7 +53,7 @@ final class PartitionSizes {
 
     /**
      * Hashing fills partitions evenly, so what one has beyond the median belongs to a few keys, which no key range can
-     * divide. It is hot if that is more than a node's share of all the rows.
+     * divide. It is hot if that is more than a node's share of all the rows, or twice a core's.
      */
     boolean isHot(PartitionSize partition) {
         return partition.rows() > mostEvenRows;

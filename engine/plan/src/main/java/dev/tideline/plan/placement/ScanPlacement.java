@@ -1,5 +1,6 @@
 package dev.tideline.plan.placement;
 
+import java.util.function.Supplier;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.Snapshot;
@@ -24,6 +25,7 @@ final class ScanPlacement {
     private final Snapshot snapshot;
     private final NodeFactory nodes;
     private final Map<Integer, ScanInput> inputs = new HashMap<>();
+    private Optional<SegmentList> only = Optional.empty();
 
     ScanPlacement(Snapshot snapshot, NodeFactory nodes) {
         this.snapshot = snapshot;
@@ -42,7 +44,7 @@ final class ScanPlacement {
                 : Plans.positions(0, scan.ordinals().size());
         PhysicalNode read =
                 nodes.of(filtered, new Operation.Scan(scan, condition, kept, new Operation.Scan.RowRanges()));
-        inputs.put(read.id(), Pruning.input(snapshot, scan, condition));
+        inputs.put(read.id(), only.isPresent() ? new ScanInput.Segments(snapshot.tables().get(scan.table().name()), only.get()) : Pruning.input(snapshot, scan, condition));
         if (!(plan instanceof Plan.Project project)) {
             return Optional.of(read);
         }
@@ -59,17 +61,13 @@ final class ScanPlacement {
                 .orElseGet(() -> nodes.rowByRow(plan, chain(plan.inputs().getFirst())));
     }
 
-    /** A copy of such a chain, over only some of its segments. */
-    PhysicalNode restricted(PhysicalNode chain, List<Slice> only) {
-        List<PhysicalNode> below =
-                chain.inputs().stream().map(input -> restricted(input, only)).toList();
-        PhysicalNode copy = nodes.copy(chain, below);
-        if (below.isEmpty()) {
-            inputs.put(
-                    copy.id(),
-                    new ScanInput.Segments(((ScanInput.Segments) inputOf(chain)).table(), new SegmentList(only)));
-        }
-        return copy;
+    /** Places some steps over one scan, as if its table had only these segments. */
+    PhysicalNode over(List<Slice> some, Supplier<PhysicalNode> placement) {
+        Optional<SegmentList> before = only;
+        only = Optional.of(new SegmentList(some));
+        PhysicalNode placed = placement.get();
+        only = before;
+        return placed;
     }
 
     /** What the node's leftmost scan reads. */

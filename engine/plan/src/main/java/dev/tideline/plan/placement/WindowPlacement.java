@@ -88,10 +88,12 @@ final class WindowPlacement {
     PhysicalNode place() {
         if (step.certificate().release() instanceof Release.ByPartition) {
             PartitionChain chain = new PartitionChain(planner, step);
-            if (step.early() || !chain.hasHotPartition()) {
-                return chain.place();
-            }
+            return step.early() || !chain.hasHotPartition() ? chain.place() : chain.placeAround(this::asUsual);
         }
+        return asUsual();
+    }
+
+    private PhysicalNode asUsual() {
         if (step.release() instanceof Release.ByRange range) {
             return sealed(range);
         }
@@ -111,7 +113,7 @@ final class WindowPlacement {
             return inRanges(input);
         }
         // In place, rows leave as their splits end, which only a client that is not waiting for them cannot see.
-        if (keyed && !step.early() && !planner.isSmall(window.input())) {
+        if (keyed && !step.early() && !planner.isSmall(window.input()) && !planner.rankLimits.containsKey(window)) {
             Optional<PhysicalNode> together = new CoLocation(planner, true).together(input, window.partition());
             if (together.isPresent()) {
                 return node(repeatable(window), together.get(), Optional.empty());

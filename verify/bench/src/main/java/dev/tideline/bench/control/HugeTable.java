@@ -131,7 +131,7 @@ final class HugeTable {
             PhysicalPlan physical = PhysicalPlanner.plan(
                     Certifier.certify(plan, snapshot, false),
                     snapshot,
-                    Sizes.USUAL.capacity(NODES),
+                    Sizes.USUAL.capacity(NODES, 1),
                     false,
                     LargeSteps.NONE);
             SegmentList pruned =
