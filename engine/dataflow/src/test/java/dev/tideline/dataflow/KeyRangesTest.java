@@ -1,18 +1,18 @@
 package dev.tideline.dataflow;
 
-import dev.tideline.dataflow.gateway.Tactic;
-import java.util.List;
-import java.util.Collections;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -96,10 +96,12 @@ class KeyRangesTest {
     @Test
     void aHotKeyIsSpreadWhileTheOtherPartitionsStayInPlace() {
         Trial trial = new Trial().table("a", ROWS, 5, 40_000);
-        trial.dataset.load(trial.dataset.table("a").orElseThrow(), Collections.nCopies(ROWS, Collections.singletonList(null)));
+        trial.dataset.load(
+                trial.dataset.table("a").orElseThrow(), Collections.nCopies(ROWS, Collections.singletonList(null)));
         trial.on(SIZES.with(new Memory(1 << 20, 1 << 20, 100_000, 1 << 20)));
 
-        Client client = trial.run("SELECT max(n), count(*) FROM (SELECT row_number() OVER (PARTITION BY x) AS n FROM a) w");
+        Client client =
+                trial.run("SELECT max(n), count(*) FROM (SELECT row_number() OVER (PARTITION BY x) AS n FROM a) w");
 
         assertThat(client.rows()).containsExactly(List.of((long) ROWS, 2L * ROWS));
         assertThat(client.tactics()).contains(Tactic.KEY_RANGES, Tactic.RANGES);

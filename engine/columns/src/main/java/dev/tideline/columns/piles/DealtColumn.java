@@ -2,6 +2,7 @@ package dev.tideline.columns.piles;
 
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Vector;
+
 /** One column of rows that were dealt together, pile after pile. */
 sealed interface DealtColumn {
     long bytes();

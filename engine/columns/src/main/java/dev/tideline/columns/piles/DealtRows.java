@@ -1,6 +1,7 @@
 package dev.tideline.columns.piles;
 
 import java.util.List;
+
 /**
  * Rows that were dealt together.
  *

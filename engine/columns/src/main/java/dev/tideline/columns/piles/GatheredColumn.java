@@ -1,12 +1,13 @@
 package dev.tideline.columns.piles;
 
-import java.util.List;
-import java.util.Arrays;
-import java.util.ArrayList;
-import dev.tideline.columns.RadixPartitioner;
-import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.RadixPartitioner;
 import dev.tideline.columns.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /** A column's values until they are dealt. Longs go into the same array again and again, which so stays in the processor's cache. */
 final class GatheredColumn {
     private final List<Vector> others = new ArrayList<>();

@@ -1,19 +1,20 @@
 package dev.tideline.columns.piles;
 
-import java.util.stream.Stream;
-import java.util.concurrent.Executor;
-import java.util.List;
-import java.util.Arrays;
-import java.util.Queue;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.KeyRange;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.RevocableMemory;
+import dev.tideline.columns.spill.BlockStore;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.columns.spill.StoredBlock;
-import dev.tideline.columns.spill.BlockStore;
-import dev.tideline.columns.RevocableMemory;
-import dev.tideline.columns.MemoryBudget;
-import dev.tideline.columns.KeyRange;
-import dev.tideline.columns.Batch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+
 /**
  * Rows of one partition, in piles by where their keys fall in a key range. They are in memory while there is room, and
  * on this node's disk beyond. {@link PileDealer}s add them. Thread-safe.
@@ -37,8 +38,9 @@ public final class KeyPiles {
         this.memory = budget.revocable(() -> background.execute(this::spill));
         this.store = new BlockStore(budget);
         this.rowsByPile = new long[pileAt(range.to())];
-        this.spilledByPile =
-                Stream.<List<StoredBlock>>generate(ArrayList::new).limit(count()).toList();
+        this.spilledByPile = Stream.<List<StoredBlock>>generate(ArrayList::new)
+                .limit(count())
+                .toList();
     }
 
     public synchronized long rowsIn(KeyRange some) {

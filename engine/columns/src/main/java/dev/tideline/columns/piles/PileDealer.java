@@ -1,14 +1,15 @@
 package dev.tideline.columns.piles;
 
-import java.util.List;
-import java.util.Arrays;
-import java.util.ArrayList;
-import dev.tideline.columns.Sink;
-import dev.tideline.columns.RowHash;
-import dev.tideline.columns.RadixPartitioner;
-import dev.tideline.columns.MemoryBudget;
-import dev.tideline.columns.Batches;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.RadixPartitioner;
+import dev.tideline.columns.RowHash;
+import dev.tideline.columns.Sink;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /** Gathers rows, and deals them into {@link KeyPiles} whenever it has enough. For one thread. */
 public final class PileDealer implements Sink {
     /** Fewer are slow to read back. More would not stay in the processor's cache while they are dealt. */

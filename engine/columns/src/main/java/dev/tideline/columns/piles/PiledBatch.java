@@ -1,12 +1,13 @@
 package dev.tideline.columns.piles;
 
-import java.util.List;
-import java.util.ArrayList;
-import dev.tideline.columns.spill.StoredBlock;
-import dev.tideline.columns.LongVector;
-import dev.tideline.columns.Batches;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Vector;
+import dev.tideline.columns.spill.StoredBlock;
+import java.util.ArrayList;
+import java.util.List;
+
 /** A batch whose rows still lie in several deals. They are copied out when it is read. */
 final class PiledBatch implements StoredBlock {
     private static final long MOST_BYTES = 1 << 20;

@@ -105,9 +105,7 @@ final class Driver {
         PassInput input = fragment.passInputOf(morsels);
         try {
             new FragmentRun(fragment, morsels, Map.of(), scratch, Gauges.OFF, new Reading(InjectedFailure.NOWHERE))
-                    .run(
-                            input.steps(),
-                            false, input.into(pass.pilesOf(input), scratch));
+                    .run(input.steps(), false, input.into(pass.pilesOf(input), scratch));
             pass.finishStep(host.nanos() - startedAt);
         } catch (SegmentUnavailableException missing) {
             pass.fail(missing, taskQueue.readAhead());

@@ -1,10 +1,10 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.columns.piles.KeyPiles;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.piles.KeyPiles;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.SplitData;
@@ -94,8 +94,7 @@ final class PartitionPass {
     }
 
     KeyPiles pilesOf(PassInput input) {
-        return piles.computeIfAbsent(
-                input.node().id(), _ -> new KeyPiles(range, pileWidth, budget, background));
+        return piles.computeIfAbsent(input.node().id(), _ -> new KeyPiles(range, pileWidth, budget, background));
     }
 
     void finishStep(long stepNanos) {

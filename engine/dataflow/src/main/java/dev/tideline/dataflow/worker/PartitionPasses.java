@@ -30,7 +30,8 @@ final class PartitionPasses {
 
     /** Finds or plans the task's pass, if it needs one, which is what this returns. */
     synchronized boolean add(Task task) {
-        if (!(task.work() instanceof SplitData.Scan split && split.keys().isPresent())) {
+        if (!(task.work() instanceof SplitData.Scan split && split.keys().isPresent())
+                || Integer.getInteger("tideline.rescannedRanges") != null) {
             return false;
         }
         PartitionPass pass =

@@ -1,17 +1,15 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
 import dev.tideline.columns.piles.KeyPiles;
 import dev.tideline.columns.piles.PileDealer;
-import dev.tideline.columns.Sink;
-import dev.tideline.columns.MemoryBudget;
 import dev.tideline.dataflow.protocol.Job;
-import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Partitioning;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /**

@@ -1,11 +1,12 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.plan.Plan;
-import dev.tideline.operators.group.PartialGrouping;
-import dev.tideline.columns.piles.PileDealer;
-import dev.tideline.columns.Sink;
-import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.columns.piles.PileDealer;
+import dev.tideline.operators.group.PartialGrouping;
+import dev.tideline.plan.Plan;
+
 /** Merges rows into partial states, and hands those to a dealer whenever they outgrow the processor's cache. */
 final class StatesDealer implements Sink {
     private static final long MOST_BYTES = 8 << 20;

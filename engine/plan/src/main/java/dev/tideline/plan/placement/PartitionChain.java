@@ -1,6 +1,5 @@
 package dev.tideline.plan.placement;
 
-import java.util.function.Supplier;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.Table;
@@ -17,6 +16,7 @@ import dev.tideline.plan.physical.PhysicalNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * A chain of groupings and windows whose keys all hold the partition key. Most partitions are finished where they lie,
@@ -83,8 +83,7 @@ final class PartitionChain {
         PhysicalNode met = withSteps(brought, true);
         return inPlace.isEmpty()
                 ? met
-                : planner.nodes.union(
-                        Optional.empty(), List.of(inPlace(scanOf(inPlace)), met), early);
+                : planner.nodes.union(Optional.empty(), List.of(inPlace(scanOf(inPlace)), met), early);
     }
 
     /**

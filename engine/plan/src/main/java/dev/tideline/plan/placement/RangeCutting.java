@@ -32,6 +32,9 @@ record RangeCutting(PhysicalPlanner planner, PartitionSizes sizes) {
     }
 
     int count(PhysicalNode top) {
+        if (Integer.getInteger("tideline.rescannedRanges") instanceof Integer count) {
+            return count;
+        }
         double afterPass =
                 rowsLeft(top) * sizes.largestShare() * RANGES_PER_LARGEST_SPLIT / planner.capacity.mostSplitRows();
         double cheapToRead =

@@ -1,6 +1,5 @@
 package dev.tideline.plan.placement;
 
-import java.util.function.Supplier;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.Snapshot;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Makes the scans of a plan, and remembers what each reads. */
 final class ScanPlacement {
@@ -44,7 +44,12 @@ final class ScanPlacement {
                 : Plans.positions(0, scan.ordinals().size());
         PhysicalNode read =
                 nodes.of(filtered, new Operation.Scan(scan, condition, kept, new Operation.Scan.RowRanges()));
-        inputs.put(read.id(), only.isPresent() ? new ScanInput.Segments(snapshot.tables().get(scan.table().name()), only.get()) : Pruning.input(snapshot, scan, condition));
+        inputs.put(
+                read.id(),
+                only.isPresent()
+                        ? new ScanInput.Segments(
+                                snapshot.tables().get(scan.table().name()), only.get())
+                        : Pruning.input(snapshot, scan, condition));
         if (!(plan instanceof Plan.Project project)) {
             return Optional.of(read);
         }
