@@ -77,6 +77,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Loading](loading.md): 800 partitions from one write, in little memory.
 - [Transactions without locks](transactions-without-locks.md): one catalog command, premises in place of locks, and Spark's 17,000 rows of 10,000.
 - [Deletion and compaction](deletion-and-compaction.md): a file goes on proof, never after a grace period.
+- [Upkeep in spare time](upkeep-in-spare-time.md): repair and the scrub take a share of the time that queries leave idle, between a floor and a ceiling.
 - [Netty, not gRPC](netty-not-grpc.md): one transport for everything, Raft included.
 
 ## SQL and clients

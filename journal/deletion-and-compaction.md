@@ -1,5 +1,7 @@
 # Deleting and compacting without trusting a clock
 
+The rates of repair and the scrub have been replaced: see [Upkeep in spare time](upkeep-in-spare-time.md).
+
 ## The problem
 
 Compaction, moves, dropped tables and failed writes all leave files behind. Deleting one too early is the one way in which storage can
