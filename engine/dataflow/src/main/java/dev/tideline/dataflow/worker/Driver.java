@@ -324,7 +324,7 @@ final class Driver {
             Sink next = taskQueue.untilStopped(keepsRows ? sink : used.recycling(sink));
             used.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), keys, next);
             if (used == scanner && reader.hasReadDisk()) {
-                taskQueue.readAhead().neededDisk(used.fetchedOrdinals());
+                taskQueue.readAhead().neededDisk(used.fetchedOrdinals(), used.isLookup());
             }
         }
 

@@ -35,6 +35,9 @@ final class ReadAhead {
     /** Those that the latest scan from disk fetched. A selective filter needs most columns too seldom to read them ahead. */
     private volatile List<Integer> columns;
 
+    /** A lookup wants too little of a tiled segment for that to be read ahead. */
+    private volatile boolean isLookup;
+
     ReadAhead(Executor readers, int cores, SegmentSource segments, MemoryBudget budget) {
         this.readers = readers;
         this.cores = cores;
@@ -42,7 +45,8 @@ final class ReadAhead {
         this.budget = budget;
     }
 
-    void neededDisk(List<Integer> fetchedColumns) {
+    void neededDisk(List<Integer> fetchedColumns, boolean forLookup) {
+        isLookup = forLookup;
         columns = fetchedColumns;
     }
 
@@ -117,7 +121,7 @@ final class ReadAhead {
         SegmentReader reader = segments.open(morsel.segment(), morsel.checksum());
         TileIndex.Span span = reader.tiles().span(keys).within(morsel.fromRow(), morsel.toRow());
         long bytes = reader.storedBytes(span.fromRow(), span.toRow(), wanted);
-        if (bytes > budget.limitBytes() / LARGEST_SHARE) {
+        if (bytes > budget.limitBytes() / LARGEST_SHARE || isLookup && reader.tiles().tiles() > 1) {
             return reader;
         }
         try (MemoryBudget decoding = budget.child()) {

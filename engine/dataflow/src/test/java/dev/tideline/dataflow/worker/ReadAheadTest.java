@@ -60,7 +60,7 @@ class ReadAheadTest {
     @Test
     void onceTheDiskWasNeededAFewMorselsOfThoseColumnsAreHeld() throws IOException {
         assertThat(readAhead.prepare(tasks)).isNull();
-        readAhead.neededDisk(List.of(1));
+        readAhead.neededDisk(List.of(1), false);
         CompletableFuture<?> first = readAhead.prepare(tasks);
         assertThat(first).isNotDone();
         assertThat(reads).hasSize(3).allSatisfy(Runnable::run);
@@ -77,7 +77,7 @@ class ReadAheadTest {
 
     @Test
     void aReadThatFailsOrIsGivenUpKeepsNobodyWaiting() throws IOException {
-        readAhead.neededDisk(List.of(0));
+        readAhead.neededDisk(List.of(0), false);
         CompletableFuture<?> givenUp = readAhead.prepare(tasks);
         CompletableFuture<?> failing = readAhead.prepare(tasks.subList(1, STRIPES));
         readAhead.release(tasks.getFirst());
@@ -92,7 +92,7 @@ class ReadAheadTest {
 
     @Test
     void nothingIsReadThatThereIsNoRoomFor() {
-        readAhead.neededDisk(List.of(0));
+        readAhead.neededDisk(List.of(0), false);
         CompletableFuture<?> first = readAhead.prepare(tasks);
         budget.reserve(budget.limitBytes() / 4 * 3);
         reads.forEach(Runnable::run);
@@ -102,7 +102,7 @@ class ReadAheadTest {
 
     @Test
     void aJobThatHasStoppedKeepsNothing() {
-        readAhead.neededDisk(List.of(0));
+        readAhead.neededDisk(List.of(0), false);
         readAhead.prepare(tasks);
         reads.forEach(Runnable::run);
         readAhead.forgetAll();

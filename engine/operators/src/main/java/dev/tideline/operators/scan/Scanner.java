@@ -1,5 +1,8 @@
 package dev.tideline.operators.scan;
 
+import java.util.BitSet;
+import dev.tideline.columns.RowHash;
+import dev.tideline.plan.estimate.Pruning;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.Sink;
@@ -33,10 +36,14 @@ public final class Scanner {
     private final Stripe stripe;
     private final int[] outputColumns;
 
+    /** The hashes of the partition keys that the condition lists, or null if it allows others. */
+    private final long[] listedKeys;
+
     /** The condition, the output columns and the key filters number the scan's columns. */
     public Scanner(Plan.Scan scan, Expression condition, List<Integer> outputColumns, List<RuntimeFilter> keyFilters) {
         this.stripe = new Stripe(scan);
         this.outputColumns = outputColumns.stream().mapToInt(Integer::intValue).toArray();
+        this.listedKeys = Pruning.keyHashes(scan, condition).orElse(null);
         Map<Integer, PushedPredicate.Packed> packed = new LinkedHashMap<>();
         List<PushedPredicate> general = new ArrayList<>();
         for (Expression conjunct : Expressions.conjuncts(condition)) {
@@ -74,7 +81,11 @@ public final class Scanner {
         TileIndex.Span tiles = segment.tiles().span(keys).within(fromRow, toRow);
         int from = tiles.fromRow();
         int to = tiles.toRow();
+        BitSet stripes = stripesOfListedKeys(segment);
         for (int number = from / Chunk.MAX_ROWS; number < Math.ceilDiv(to, Chunk.MAX_ROWS); number++) {
+            if (stripes != null && !stripes.get(number)) {
+                continue;
+            }
             Cancellation.checkBetweenBatches();
             stripe.moveTo(segmentId, segment, number, Math.min(Chunk.MAX_ROWS, to - number * Chunk.MAX_ROWS));
             stripe.selection.dropFirst(from - number * Chunk.MAX_ROWS);
@@ -90,6 +101,11 @@ public final class Scanner {
             promoteSelectiveSieves();
         }
         stripe.leave();
+    }
+
+    /** Whether it looks for a few partition keys, and so reads only their tiles of a segment that has tiles. */
+    public boolean isLookup() {
+        return listedKeys != null;
     }
 
     /** Roughly what it keeps from one scan to the next. */
@@ -118,6 +134,20 @@ public final class Scanner {
                     recycle();
                 },
                 sink::finish);
+    }
+
+    /** Null if any stripe may have rows. */
+    private BitSet stripesOfListedKeys(SegmentReader segment) {
+        if (listedKeys == null || segment.tiles().tiles() == 1) {
+            return null;
+        }
+        BitSet stripes = new BitSet();
+        for (long hash : listedKeys) {
+            long position = RowHash.position(hash);
+            TileIndex.Span tile = segment.tiles().span(new KeyRange(position, position + 1));
+            stripes.set(tile.fromRow() / Chunk.MAX_ROWS, Math.ceilDiv(tile.toRow(), Chunk.MAX_ROWS));
+        }
+        return stripes;
     }
 
     private void apply(List<PushedPredicate> predicates) {

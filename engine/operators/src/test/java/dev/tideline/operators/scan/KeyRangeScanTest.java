@@ -1,5 +1,8 @@
 package dev.tideline.operators.scan;
 
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
@@ -38,29 +41,16 @@ class KeyRangeScanTest {
         Scanner scanner = new Scanner(scan, Expression.TRUE, List.of(0), List.of());
         long[] positions = KeyRange.positions(rows.columns(key), size);
         int tiles = 1 << random.nextInt(5);
-        int[] order = IntStream.range(0, size)
-                .boxed()
-                .sorted(Comparator.comparing(row -> TileIndex.tileOf(positions[row], tiles)))
-                .mapToInt(row -> row)
-                .toArray();
-        int[] rowsOfTile = new int[tiles];
-        LongStream.of(positions).forEach(position -> rowsOfTile[TileIndex.tileOf(position, tiles)]++);
-        SegmentReader segment = write(rows.gather(order, size), new TileIndex(rowsOfTile));
+        int[] order = inTileOrder(positions, tiles);
+        SegmentReader segment = tiled(rows, key, tiles);
 
         int parts = 1 + random.nextInt(8);
         int total = 0;
         for (int part = 0; part < parts; part++) {
             KeyRange range = KeyRange.ALL.part(part, parts);
             List<Object> found = new ArrayList<>();
-            Sink numbers = Sink.of(
-                    batch -> {
-                        for (int row = 0; row < batch.size(); row++) {
-                            found.add(batch.column(0).get(row));
-                        }
-                    },
-                    () -> {});
             for (int from = 0; from < size; from += Chunk.MAX_ROWS) {
-                scanner.scan(1, segment, from, Math.min(size, from + Chunk.MAX_ROWS), range, numbers);
+                scanner.scan(1, segment, from, Math.min(size, from + Chunk.MAX_ROWS), range, into(found));
             }
             List<Long> expected = IntStream.of(order)
                     .asLongStream()
@@ -73,10 +63,55 @@ class KeyRangeScanTest {
         assertThat(total).isEqualTo(size);
     }
 
-    private static SegmentReader write(Batch rows, TileIndex tiles) {
+    @Property(tries = 6, shrinking = ShrinkingMode.OFF)
+    void aLookupFindsItsKeysAndLooksAtNoOtherTiles(@ForAll Random random) {
+        int size = 8 * Chunk.MAX_ROWS;
+        Batch rows = new RandomTable(random, size).rows;
+        SegmentReader segment = tiled(rows, List.of(0), 32);
+        Plan.Scan scan = new Plan.Scan(new Table(1, "t", COLUMNS, List.of(0), 1), List.of(0));
+        for (int round = 0; round < 50; round++) {
+            List<Long> wanted = random.longs(0, size).distinct().limit(2).boxed().toList();
+            Expression condition = Expressions.test(
+                    Function.IN,
+                    new Expression.Reference(0, Type.BIGINT),
+                    new Expression.Literal(wanted.getFirst(), Type.BIGINT),
+                    new Expression.Literal(wanted.getLast(), Type.BIGINT));
+            List<Object> found = new ArrayList<>();
+            Scanner scanner = new Scanner(scan, condition, List.of(0), List.of());
+            scanner.scan(1, segment, 0, size, into(found));
+            assertThat(found).containsExactlyInAnyOrderElementsOf(wanted);
+
+            int looked = 0;
+            for (int from = 0; from < size; from += Chunk.MAX_ROWS) {
+                Scanner fresh = new Scanner(scan, condition, List.of(0), List.of());
+                fresh.scan(1, segment, from, from + Chunk.MAX_ROWS, into(found));
+                looked += fresh.fetchedOrdinals().size();
+            }
+            assertThat(looked).isBetween(1, 4);
+        }
+    }
+
+    private static Sink into(List<Object> firstColumn) {
+        return Sink.of(
+                batch -> IntStream.range(0, batch.size()).forEach(row -> firstColumn.add(batch.column(0).get(row))),
+                () -> {});
+    }
+
+    private static int[] inTileOrder(long[] positions, int tiles) {
+        return IntStream.range(0, positions.length)
+                .boxed()
+                .sorted(Comparator.comparing(row -> TileIndex.tileOf(positions[row], tiles)))
+                .mapToInt(row -> row)
+                .toArray();
+    }
+
+    private static SegmentReader tiled(Batch rows, List<Integer> key, int tiles) {
+        long[] positions = KeyRange.positions(rows.columns(key), rows.size());
+        int[] rowsOfTile = new int[tiles];
+        LongStream.of(positions).forEach(position -> rowsOfTile[TileIndex.tileOf(position, tiles)]++);
         ByteArrayOutputStream chunks = new ByteArrayOutputStream();
-        SegmentWriter writer = new SegmentWriter(RandomTable.TYPES, tiles, chunks::writeBytes);
-        writer.add(rows);
+        SegmentWriter writer = new SegmentWriter(RandomTable.TYPES, new TileIndex(rowsOfTile), chunks::writeBytes);
+        writer.add(rows.gather(inTileOrder(positions, tiles), rows.size()));
         SegmentWriter.Head head = writer.finish();
         ByteArrayOutputStream file = new ByteArrayOutputStream();
         file.writeBytes(head.directory());

@@ -73,23 +73,32 @@ public final class Pruning {
         return partitions(scan.table(), Expressions.conjuncts(Expressions.remap(condition, scan.ordinals()::get)));
     }
 
+    /** The hashes of the only partition keys that can meet the condition, if it lists them. */
+    public static Optional<long[]> keyHashes(Plan.Scan scan, Expression condition) {
+        return keyHashes(scan.table(), Expressions.conjuncts(Expressions.remap(condition, scan.ordinals()::get)));
+    }
+
     /** If the conditions list the partition key's possible values, only their partitions. */
     private static BitSet partitions(Table table, List<Expression> conjuncts) {
         BitSet partitions = new BitSet();
-        Optional<List<List<Object>>> keys = possibleKeys(table, conjuncts);
-        if (keys.isEmpty()) {
+        Optional<long[]> hashes = keyHashes(table, conjuncts);
+        if (hashes.isEmpty()) {
             partitions.set(0, table.partitions());
             return partitions;
         }
-        List<Type> types = table.partitionKey().stream()
-                .map(ordinal -> table.columns().get(ordinal).type())
-                .toList();
-        Batch batch = Batch.ofRows(types, keys.get());
-        long[] hashes = RowHash.of(batch.columns(), batch.size());
-        for (int row = 0; row < batch.size(); row++) {
-            partitions.set(RowHash.partition(hashes[row], table.partitions()));
+        for (long hash : hashes.get()) {
+            partitions.set(RowHash.partition(hash, table.partitions()));
         }
         return partitions;
+    }
+
+    private static Optional<long[]> keyHashes(Table table, List<Expression> conjuncts) {
+        return possibleKeys(table, conjuncts).map(keys -> {
+            List<Type> types = table.partitionKey().stream()
+                    .map(ordinal -> table.columns().get(ordinal).type())
+                    .toList();
+            return RowHash.of(Batch.ofRows(types, keys).columns(), keys.size());
+        });
     }
 
     private static Optional<List<List<Object>>> possibleKeys(Table table, List<Expression> conjuncts) {
