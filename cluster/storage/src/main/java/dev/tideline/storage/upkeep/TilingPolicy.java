@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * @param memoryBytes what a merge may hold
  */
 public record TilingPolicy(int fewestStretches, long memoryBytes) {
+    private static final int LEAST_ROWS = 2 * Segment.MOST_UNTILED_ROWS;
     private static final int MOST_ROWS = 1 << 25;
 
     /** A file is copied again from its start after a failure, and its receiver verifies it within one call. */
@@ -95,7 +96,7 @@ public record TilingPolicy(int fewestStretches, long memoryBytes) {
         int longest = 0;
         long rows = 0;
         long bytes = 0;
-        long largest = Segment.MOST_UNTILED_ROWS;
+        long largest = 0;
         for (int count = 1; count <= segments.size(); count++) {
             Segment segment = segments.get(count - 1);
             rows += segment.rows();
@@ -107,7 +108,7 @@ public record TilingPolicy(int fewestStretches, long memoryBytes) {
                     || stripeBytes(segment) > memoryBytes / 2) {
                 break;
             }
-            longest = rows >= LEAST_GROWTH * largest ? count : longest;
+            longest = rows >= Math.max(LEAST_GROWTH * largest, LEAST_ROWS) ? count : longest;
         }
         return segments.subList(0, longest);
     }

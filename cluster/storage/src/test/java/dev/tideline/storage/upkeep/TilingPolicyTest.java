@@ -43,6 +43,18 @@ class TilingPolicyTest {
     }
 
     @Test
+    void aPartitionJustOverTheThresholdIsTiledWhateverTheSizeOfItsSegments() {
+        for (int rows = 100_000; rows <= Segment.MOST_UNTILED_ROWS; rows += 7_919) {
+            partition.clear();
+            for (int write = 0; write <= 101_000_000 / rows; write++) {
+                partition.add(segment(rows));
+            }
+            settle();
+            assertThat(partition).as("segments of %d rows", rows).hasSizeLessThan(75);
+        }
+    }
+
+    @Test
     void nothingIsMergedWhileAHolderIsDownOrIfAStripeWouldNotFitInMemory() {
         for (int write = 0; write < 200; write++) {
             partition.add(segment(WRITTEN_ROWS));

@@ -121,7 +121,8 @@ final class ReadAhead {
         SegmentReader reader = segments.open(morsel.segment(), morsel.checksum());
         TileIndex.Span span = reader.tiles().span(keys).within(morsel.fromRow(), morsel.toRow());
         long bytes = reader.storedBytes(span.fromRow(), span.toRow(), wanted);
-        if (bytes > budget.limitBytes() / LARGEST_SHARE || isLookup && reader.tiles().tiles() > 1) {
+        if (bytes > budget.limitBytes() / LARGEST_SHARE
+                || isLookup && reader.tiles().tiles() > 1) {
             return reader;
         }
         try (MemoryBudget decoding = budget.child()) {

@@ -1,10 +1,8 @@
 package dev.tideline.operators.scan;
 
-import java.util.BitSet;
-import dev.tideline.columns.RowHash;
-import dev.tideline.plan.estimate.Pruning;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.KeyRange;
+import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.segment.SegmentReader;
@@ -12,7 +10,9 @@ import dev.tideline.columns.segment.TileIndex;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.estimate.Pruning;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

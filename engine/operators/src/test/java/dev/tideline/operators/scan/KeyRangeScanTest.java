@@ -1,20 +1,20 @@
 package dev.tideline.operators.scan;
 
-import dev.tideline.columns.Type;
-import dev.tideline.plan.Expressions;
-import dev.tideline.plan.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.segment.TileIndex;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -70,7 +70,8 @@ class KeyRangeScanTest {
         SegmentReader segment = tiled(rows, List.of(0), 32);
         Plan.Scan scan = new Plan.Scan(new Table(1, "t", COLUMNS, List.of(0), 1), List.of(0));
         for (int round = 0; round < 50; round++) {
-            List<Long> wanted = random.longs(0, size).distinct().limit(2).boxed().toList();
+            List<Long> wanted =
+                    random.longs(0, size).distinct().limit(2).boxed().toList();
             Expression condition = Expressions.test(
                     Function.IN,
                     new Expression.Reference(0, Type.BIGINT),
@@ -93,7 +94,8 @@ class KeyRangeScanTest {
 
     private static Sink into(List<Object> firstColumn) {
         return Sink.of(
-                batch -> IntStream.range(0, batch.size()).forEach(row -> firstColumn.add(batch.column(0).get(row))),
+                batch -> IntStream.range(0, batch.size())
+                        .forEach(row -> firstColumn.add(batch.column(0).get(row))),
                 () -> {});
     }
 
