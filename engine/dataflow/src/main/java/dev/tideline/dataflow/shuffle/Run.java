@@ -15,7 +15,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Rows that were indexed together, in memory or on disk. Many rows are kept as encoded pages, which are a third of the size and ready to send. They never change, though they may move. Thread-safe. */
+/**
+ * Rows that were indexed together, in memory or on disk. If they are many, they are encoded pages even in memory, which are a
+ * third of the size and ready to send. They never change, though they may move. Thread-safe.
+ */
 public final class Run {
     static final int END = -1;
 
@@ -25,8 +28,8 @@ public final class Run {
     /** Smaller pages would reach the readers as batches too small to be quick. */
     private static final int LEAST_ENCODED_PAGE_ROWS = 512;
 
-    /** Every page has its own copy of each string that it uses, so long strings are better left shared. */
-    private static final int MOST_ENCODED_TEXT_BYTES_PER_ROW = 64;
+    /** Every page has its own copy of each string that it uses. Strings that could make the rows this many times larger stay shared. */
+    private static final int MOST_TEXT_GROWTH = 2;
 
     private sealed interface Place {}
 
@@ -66,7 +69,7 @@ public final class Run {
                 indexed.batches().stream().mapToLong(Batch::size).sum());
         long looseBytes = Math.max(
                 1, indexed.batches().stream().mapToLong(Batches::rowBytes).sum());
-        int[] starts = isWorthEncoding(indexed) ? pageStarts(pageRows(mostPageBytes, looseBytes)) : null;
+        int[] starts = isWorthEncoding(indexed, looseBytes) ? pageStarts(pageRows(mostPageBytes, looseBytes)) : null;
         if (starts != null && starts.length <= HashIndex.MOST_BUCKETS) {
             List<byte[]> pages =
                     PageDealer.deal(indexed.batches(), indexed.order().cutAt(starts));
@@ -88,7 +91,7 @@ public final class Run {
         return Math.clamp(mostPageBytes * rows / allBytes, 1, Batch.USUAL_ROWS);
     }
 
-    private boolean isWorthEncoding(RowIndex.Indexed indexed) {
+    private boolean isWorthEncoding(RowIndex.Indexed indexed, long looseBytes) {
         return index instanceof HashIndex hashes
                 && hashes.pageShift() == hashes.shift()
                 && rows >= (long) LEAST_ENCODED_PAGE_ROWS * (hashes.starts().length - 1)
@@ -96,7 +99,7 @@ public final class Run {
                                 .flatMap(batch -> batch.columns().stream())
                                 .mapToLong(Run::textBytes)
                                 .sum()
-                        <= (long) MOST_ENCODED_TEXT_BYTES_PER_ROW * rows;
+                        <= MOST_TEXT_GROWTH * looseBytes;
     }
 
     private static long textBytes(Vector column) {
