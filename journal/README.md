@@ -46,6 +46,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [What a busy machine showed](what-a-busy-machine-showed.md): two races in judging a full heap, what each job of a wide union keeps, a product that filled the disk, and why large allocations wait for room.
 - [Failing disks under queries](failing-disks-under-queries.md): resuming a sort, leaving a hung read behind, and sending fewer messages.
 - [One-core nodes](one-core-nodes.md): keeping scans, the network thread and the collector out of each other's way.
+- [Waiting for the compiler](waiting-for-the-compiler.md): one method took it eight seconds, while the hot loops queued behind.
 
 ## Work on rows
 - [The storage format](storage-format.md): our own bit-packed segments, with every type stored as ordered integers.
@@ -56,6 +57,8 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Joins and sorts](joins-and-sorts.md): a symmetric join that emits whatever is certain, and a sort without comparisons.
 - [Joins within partitions](joins-within-partitions.md): TPC-H from 3.8 times DuckDB's time to about level, by changing plans.
 - [Shuffling text](shuffling-text.md): where a string's time goes between two nodes, and the query that is still slow.
+- [Arrays that stay in the cache](arrays-that-stay-in-the-cache.md): scratch arrays, dividing as doubles, and a ranked bitmap for joins with a small side.
+- [Pages and slices](pages-and-slices.md): a shuffle that holds encoded pages, reducers that cut their input to fit the cache, and merging that gives up.
 - [Exact sums](exact-sums.md): the same total in any order, doubles included, in a few words.
 - [Brief sums](brief-sums.md): a cheaper state, proved for a bounded number of rows; bitmaps and runs for keys.
 - [Windows from merges](windows-from-merges.md): windows, percentiles and best-per-key recursion, with one new step.

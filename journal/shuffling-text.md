@@ -1,5 +1,7 @@
 # Shuffling text
 
+[Pages and slices](pages-and-slices.md) has replaced the rule for passing rows unmerged, and limits the number of small reducers.
+
 **The problem.** The shop workload was twice as slow as DuckDB: 96 ms against 48 on eight cores, and `largest_orders` 749 against 76 (02db481). Profiles showed no one slow routine. Each string was
 fetched from a random place in a large array four times: to group it, to bucket it, to encode it, and to group it again. The machine's other cores were busy throughout, so memory was slow and
 figures moved by up to half from run to run. They are medians of three to six.
