@@ -34,6 +34,8 @@ mattered. The cache was still growing after 400 queries. `Preloader` now fills s
 A full cache leaves little heap for what the budget does not count, which is probably why a gateway once died on the shop workload. The cache is now held softly, and goes first.
 
 ## The compiler
+[Waiting for the compiler](waiting-for-the-compiler.md) later found where its time went.
+
 It takes a quarter of the gateway's core for hundreds of queries after a start. At a lower priority it uses the gaps between queries. The typical query in four successive runs of 180:
 51, 35, 30, 25 ms before, and 36, 30, 24, 22 after (measured at nice 8; it is set to 5). The cost is a slower warm-up when 40 clients leave no gaps: 17 queries a second over the
 first 540, against 20.
