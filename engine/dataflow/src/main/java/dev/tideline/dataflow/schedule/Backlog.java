@@ -94,6 +94,15 @@ final class Backlog {
         size += more.size();
     }
 
+    /** The nodes with the lightest shares, of those that have any. */
+    List<Integer> leastBusy(int count) {
+        return shares.keySet().stream()
+                .filter(node -> shares.get(node).weight > 0)
+                .sorted(Comparator.comparingLong(node -> shares.get(node).weight))
+                .limit(count)
+                .toList();
+    }
+
     Collection<Integer> shareOf(int node) {
         return shares.containsKey(node) ? shares.get(node).splits : List.of();
     }

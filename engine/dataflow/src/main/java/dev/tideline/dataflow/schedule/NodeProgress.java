@@ -66,6 +66,11 @@ final class NodeProgress {
         restartTimer(now);
     }
 
+    /** Puts off the time at which it is due, for work that is part of no split. */
+    void allowFor(long weight) {
+        weightAtLastAssignment += weight;
+    }
+
     void restartTimer(long now) {
         lastAssignedAt = now;
         polledAt = now;

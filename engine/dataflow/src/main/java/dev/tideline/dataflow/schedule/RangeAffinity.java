@@ -6,10 +6,13 @@ import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.plan.physical.Operation;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
@@ -80,6 +83,19 @@ final class RangeAffinity {
     /** What one more node must spend before it can do this range, as a weight. */
     long passWeight(int split) {
         return (long) (passCost * scan(split).untiledRows());
+    }
+
+    /** What the portion's passes weigh, for a node that has made those of the splits that it was given before. */
+    long newPassWeight(List<Integer> portion, BitSet given) {
+        if (!applies()) {
+            return 0;
+        }
+        Set<Integer> read = new HashSet<>();
+        given.stream().forEach(split -> read.add(scan(split).partition()));
+        return portion.stream()
+                .filter(split -> read.add(scan(split).partition()))
+                .mapToLong(this::passWeight)
+                .sum();
     }
 
     /**

@@ -39,6 +39,10 @@ public final class Scheduler implements StageScheduler {
     private static final long LEAST_FAILING_NANOS = 50 * MILLISECOND;
     private static final long LONG_PAUSE = 400 * MILLISECOND;
     private static final long LEAST_WATCHED_AGE = 100 * MILLISECOND;
+
+    /** One might be slow. */
+    private static final int MOST_HURRIED = 2;
+
     private static final byte[] ALREADY_SENT = new byte[0];
 
     private final JobRegistry jobRegistry;
@@ -71,6 +75,10 @@ public final class Scheduler implements StageScheduler {
     private final BitSet uncovered = new BitSet();
     private final List<NodeProgress> justHedged = new ArrayList<>();
     private Set<Integer> stuttering = Set.of();
+
+    /** The nodes that read their first key range by itself, so that the first rows leave soon. It costs each a scan. */
+    private List<Integer> hurried = List.of();
+
     private long checkedAt;
     private boolean rollCall;
     private boolean stopped;
@@ -112,6 +120,9 @@ public final class Scheduler implements StageScheduler {
         IntFunction<IntUnaryOperator> firstRanks = affinity.firstRanks(node -> ranks[node], weights);
         for (int split = 0; split < splits.size(); split++) {
             uncovered.set(split, !backlog.deal(split, firstRanks.apply(split)));
+        }
+        if (affinity.applies() && job.output().route() instanceof OutputSpec.Route.Send(boolean early) && early) {
+            hurried = backlog.leastBusy(MOST_HURRIED);
         }
         // Everyone gets a first portion before anyone may take over another's.
         assignees.values().forEach(nodeProgress -> feed(nodeProgress, false));
@@ -390,10 +401,8 @@ public final class Scheduler implements StageScheduler {
         List<SplitData> work = affinity.work(
                 portion,
                 apart ? List.of() : backlog.shareOf(nodeProgress.node),
-                !apart
-                        && nodeProgress.sequence == 0
-                        && job.output().route() instanceof OutputSpec.Route.Send(boolean early)
-                        && early);
+                !apart && nodeProgress.sequence == 0 && hurried.contains(nodeProgress.node));
+        long passWeight = affinity.newPassWeight(portion, nodeProgress.given);
         long weight = 0;
         for (int split : portion) {
             weight += weights[split];
@@ -401,6 +410,7 @@ public final class Scheduler implements StageScheduler {
             nodeProgress.given.set(split);
         }
         nodeProgress.assigned(weight, clock.now());
+        nodeProgress.allowFor(passWeight);
         client.attempted(new Counts(portion.size(), 0, 0, 0));
         defineAheadIfLarge(nodeProgress);
         jobRegistry.involve(

@@ -30,8 +30,7 @@ final class PartitionPasses {
 
     /** Finds or plans the task's pass, if it needs one, which is what this returns. */
     synchronized boolean add(Task task) {
-        if (!(task.work() instanceof SplitData.Scan split && split.keys().isPresent())
-                || Integer.getInteger("tideline.rescannedRanges") != null) {
+        if (!(task.work() instanceof SplitData.Scan split && split.keys().isPresent())) {
             return false;
         }
         PartitionPass pass =

@@ -94,7 +94,7 @@ record CoLocation(PhysicalPlanner planner, boolean mayDivide) {
         return Optional.of(
                 whole
                         ? ScanPlacement.recutStage(top, _ -> new Operation.Scan.WholePartitions())
-                        : new RangeCutting(planner, sizes).cut(top));
+                        : new RangeCutting(planner, sizes).cut(top, false));
     }
 
     /** Whether the largest split's share of the joined rows can be one piece, by the estimates. */

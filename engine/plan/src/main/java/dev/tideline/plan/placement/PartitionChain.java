@@ -114,7 +114,7 @@ final class PartitionChain {
         RangeCutting ranges = new RangeCutting(planner, sizes);
         return ranges.count(whole) == 1 && sizes.mostRows() <= planner.capacity.mostSplitRows()
                 ? whole
-                : ranges.cut(whole);
+                : ranges.cut(whole, early && sizes.mostRows() > planner.capacity.mostSplitRows());
     }
 
     /** A step needs a seal unless each of its tasks has all its keys' rows, as the steps above a reducer's lowest have. */

@@ -18,11 +18,14 @@ record RangeCutting(PhysicalPlanner planner, PartitionSizes sizes) {
     /** Finer splits would balance the load no better, and each names all of its partition's segments. */
     private static final int MOST_RANGES = 256;
 
+    private static final int LEAST_EARLY_RANGES = 16;
+
     /** Smaller groups are merged sooner once their rows are dealt, and their table stays in the processor's cache. */
     private static final int LEAST_ROWS_GROUPED_FIRST = 16;
 
-    PhysicalNode cut(PhysicalNode top) {
-        int count = count(top);
+    /** @param early its first rows are wanted soon, so its first range should be narrow */
+    PhysicalNode cut(PhysicalNode top, boolean early) {
+        int count = Math.max(count(top), early ? LEAST_EARLY_RANGES : 1);
         Set<Integer> groupedScans = top.subtree().stream()
                 .filter(this::groupsFirst)
                 .map(grouping -> ScanPlacement.source(grouping).id())
@@ -32,9 +35,6 @@ record RangeCutting(PhysicalPlanner planner, PartitionSizes sizes) {
     }
 
     int count(PhysicalNode top) {
-        if (Integer.getInteger("tideline.rescannedRanges") instanceof Integer count) {
-            return count;
-        }
         double afterPass =
                 rowsLeft(top) * sizes.largestShare() * RANGES_PER_LARGEST_SPLIT / planner.capacity.mostSplitRows();
         double cheapToRead =
