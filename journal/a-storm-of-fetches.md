@@ -48,3 +48,8 @@ did not seem worth that. **It was not built**, and nothing was measured beyond t
 We also looked at whether rows that wait on disk for a slow client could be made again, instead of failing the query with 58000. The lost rows are exactly those that the client has *not* had, and
 a second run gives rows in another order. To tell them apart the gateway would have to remember every row that it had sent, and it spills only when they are too many for that. A sorted result could be resumed
 by counting, but large sorts already wait on the workers and come at the client's pace. It was left as it is: an explicit error, after rows that are all true.
+
+## A second storm
+Work stealing, added the same day, made `SimulationTest` fail at seeds 93 and 3853. A node that has lost its disk hands every split back at once, so it is always idle. Splits were recalled for it from
+the replicas that could do them, without end. Now a node that has refused a split takes no others' work for the rest of that job. Seed 93 still takes 72 s of simulated time, where it took 7 at 56d6e0fe.
+It has thousands of tiny key ranges, which we suspect, but did not look into.

@@ -303,13 +303,16 @@ public final class Scheduler implements StageScheduler {
         }
     }
 
-    /** A node that has lost its disk is always idle, and would take the same splits from their other replicas for ever. */
     private List<Integer> idleNodes() {
         return assignees.values().stream()
-                .filter(each -> !reachability.hasRefusedAny(each.node))
-                .filter(each -> each.owed.isEmpty() && !each.crawling && rank(each) == Rank.GOOD)
+                .filter(each -> each.owed.isEmpty() && !each.crawling && mayTakeOthersWork(each))
                 .map(each -> each.node)
                 .toList();
+    }
+
+    /** A node that has lost its disk is always idle, and would take the same splits from their other replicas for ever. */
+    private boolean mayTakeOthersWork(NodeProgress nodeProgress) {
+        return rank(nodeProgress) == Rank.GOOD && !reachability.hasRefusedAny(nodeProgress.node);
     }
 
     private void stealForIdle() {
@@ -365,7 +368,7 @@ public final class Scheduler implements StageScheduler {
             return;
         }
         List<Integer> portion = new ArrayList<>(backlog.takePortion(nodeProgress));
-        if (portion.isEmpty() && mayTakeOver && !job.prefersFirstReplica() && rank(nodeProgress) == Rank.GOOD) {
+        if (portion.isEmpty() && mayTakeOver && !job.prefersFirstReplica() && mayTakeOthersWork(nodeProgress)) {
             portion.addAll(backlog.takeOver(nodeProgress));
         }
         // A returned split may meanwhile have been hedged, or even counted.
