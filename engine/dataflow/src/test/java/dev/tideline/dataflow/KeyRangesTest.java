@@ -50,6 +50,7 @@ class KeyRangesTest {
                 "SELECT count(m) FROM (SELECT median(x % 7) AS m FROM a GROUP BY x) p",
                 "SELECT count(a.x + b.x) FROM a JOIN b ON a.x = b.x",
                 "SELECT count(b.x) FROM a LEFT JOIN b ON a.x = b.x",
+                "SELECT count(a.x + b.x) FROM a FULL JOIN b ON a.x = b.x",
                 "SELECT sum(n) FROM (SELECT count(*) OVER (PARTITION BY a.x) AS n FROM a JOIN b ON a.x = b.x) w",
                 "SELECT count(*) FROM (SELECT x FROM a INTERSECT ALL SELECT x FROM b) i",
                 "SELECT count(*) FROM (SELECT x FROM a INTERSECT SELECT x FROM b) i",

@@ -38,6 +38,7 @@ final class KeyedRows implements Subject {
             "SELECT k, n, percentile_disc(0.5) WITHIN GROUP (ORDER BY v) FROM a GROUP BY k, n",
             "SELECT a.k, a.v, b.v FROM a JOIN b ON a.k = b.k AND a.n = b.n AND a.v < b.v - 30",
             "SELECT a.v, b.v FROM a LEFT JOIN b ON a.k = b.k AND a.n = b.n AND b.v = 3",
+            "SELECT a.k, a.v, b.n, b.v FROM a FULL JOIN b ON a.k = b.k AND a.n = b.n AND a.v = b.v",
             "SELECT count(*), sum(a.v - b.v) FROM a JOIN b ON a.k IS NOT DISTINCT FROM b.k AND a.n = b.n",
             "SELECT k, v FROM b WHERE NOT EXISTS (SELECT 1 FROM a WHERE a.k = b.k AND a.n = b.n AND a.v > b.v)",
             "SELECT b.v, g.s FROM b JOIN (SELECT k, n, sum(v) AS s FROM a GROUP BY k, n) g ON g.k = b.k AND g.n = b.n",

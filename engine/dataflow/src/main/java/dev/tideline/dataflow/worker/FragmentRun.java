@@ -153,7 +153,7 @@ final class FragmentRun {
             HashJoin turned = new HashJoin(join.step(), budget, out);
             run(node.input(), false, gauges.taking(node, turned.left()));
             run(node.inputs().getLast(), keepsRows, gauges.taking(node, turned.right()));
-        } else if (join.step().kind() == JoinKind.FULL) {
+        } else if (join.step().kind() == JoinKind.FULL && !join.method().isCoLocated()) {
             shuffled.runFullJoin(node, out);
         } else if (!fragment.passInputs().isEmpty()) {
             // Both sides have been scanned already, so neither can filter the other.

@@ -74,7 +74,8 @@ final class RuntimeFilters {
             when step.expressions().get(column) instanceof Expression.Reference copy ->
                 scannedColumn(node.input(), copy.column());
             case Operation.Join(var step, var _)
-            when column < Plans.width(step.left()) -> scannedColumn(node.input(), column);
+            when step.kind() != JoinKind.FULL && column < Plans.width(step.left()) ->
+                scannedColumn(node.input(), column);
             case Operation.Aggregate grouping
             when column < grouping.step().keys().size() ->
                 scannedColumn(node.input(), grouping.inputKeys().get(column));

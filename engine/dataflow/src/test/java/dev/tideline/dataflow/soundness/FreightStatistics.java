@@ -10,6 +10,7 @@ import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.explain.Explain;
 import dev.tideline.plan.placement.LargeSteps;
@@ -74,6 +75,13 @@ final class FreightStatistics {
     /** On sixteen nodes. */
     List<String> stages(Certificate certificate) {
         return stages(certificate, LargeSteps.NONE);
+    }
+
+    /** The label that EXPLAIN gives it. */
+    Wait waits(String sql) {
+        Certificate certificate = certify(sql);
+        return PhysicalPlanner.plan(certificate, snapshot, Sizes.USUAL.capacity(16, 1), false, LargeSteps.NONE)
+                .waits(certificate.waits());
     }
 
     /** As a query runs that has started over, since its recursions outgrew the gateway. */

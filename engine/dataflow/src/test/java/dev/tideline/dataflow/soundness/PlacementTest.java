@@ -2,12 +2,14 @@ package dev.tideline.dataflow.soundness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.plan.certificate.Wait;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,6 +19,14 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class PlacementTest {
     private static final String DASHES = "\n----";
+
+    @Test
+    void aStepThatMustFirstReadItsWholePartitionIsNotSaidToStream() throws IOException {
+        String sql = "SELECT DISTINCT shipment_id FROM shipment_events";
+
+        assertThat(new FreightStatistics().waits(sql)).isEqualTo(Wait.STREAMS);
+        assertThat(new FreightStatistics(100).waits(sql)).isEqualTo(Wait.SEALED);
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {"groupings", "joins", "join-order", "windows", "sorts", "rounds", "key-ranges"})

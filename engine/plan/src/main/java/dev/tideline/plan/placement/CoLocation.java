@@ -37,23 +37,26 @@ record CoLocation(PhysicalPlanner planner, boolean mayDivide) {
 
     /** @param early rows may have left before a partition proves too large */
     Optional<PhysicalNode> join(Plan.Join join, PhysicalNode left, PhysicalNode right, boolean early) {
-        if (join.kind() == JoinKind.FULL
-                || join.kind() == JoinKind.NOT_IN
-                || join.inputs().stream().allMatch(planner.large::contains) && !mayDivide
+        // A full join pads both sides, so it needs each of them whole, and neither may filter the other.
+        boolean full = join.kind() == JoinKind.FULL;
+        if (join.kind() == JoinKind.NOT_IN
                 || !(byKey(left).orElse(null) instanceof PhysicalNode probe
                         && byKey(right).orElse(null) instanceof PhysicalNode build
                         && probe.gives() instanceof Hashed lefts
                         && build.gives() instanceof Hashed rights
                         && !rights.inPasses()
+                        && !(full && lefts.inPasses())
                         && lefts.partitioning().linesUp(rights.partitioning(), join.keys()))) {
             return Optional.empty();
         }
-        boolean leftFirst = planner.estimates.rows(join.right()) > planner.estimates.rows(join.left());
+        boolean leftFirst = !full && planner.estimates.rows(join.right()) > planner.estimates.rows(join.left());
         Operation operation =
                 new Operation.Join(Plans.detached(join), leftFirst ? Method.CO_LOCATED_LEFT_FIRST : Method.CO_LOCATED);
         PhysicalNode joined = planner.nodes.of(join, operation, probe, build).thinkingSmall(join.inputs());
         PartitionSizes sizes = sizes(joined);
+        boolean provedLarge = join.inputs().stream().allMatch(planner.large::contains);
         return cut(joined, sizes, leftFirst ? joined.inputs() : List.of(build))
+                .filter(placed -> !provedLarge || scanOf(placed).cut() instanceof Operation.Scan.KeyRanges)
                 .filter(placed -> !early || resultFits(placed, sizes));
     }
 
