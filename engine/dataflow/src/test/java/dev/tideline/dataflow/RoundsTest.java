@@ -177,6 +177,45 @@ class RoundsTest {
         assertThat(client.counts().tasks()).isLessThan(scans + Graph.CHAIN_HOPS);
     }
 
+    /** Without room for indexes, every round fetches the edges again. */
+    @Test
+    void indexesSpareRoundsTheEdges() {
+        assertThat(bytesMoved(1 << 20)).isLessThan(bytesMoved(256) / 2);
+    }
+
+    /** The gateway has no room for the table of the semi join, and must not gather it for narrow rounds either. */
+    @Test
+    void aLargeTableInTheStepStaysOnTheWorkers() {
+        String sql = """
+                WITH RECURSIVE r(n) AS (
+                  SELECT src FROM edges WHERE src < 300 OR src = 1500 UNION SELECT n + 1 FROM r WHERE n IN (SELECT src FROM edges))
+                SELECT n FROM r""";
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> play(seed, sql, sql));
+    }
+
+    private static long bytesMoved(long mostStateBytes) {
+        String sql = """
+                WITH RECURSIVE r(origin, n) AS (
+                  SELECT src, dst FROM edges WHERE src BETWEEN 1000 AND 1029
+                  UNION SELECT origin, dst FROM r JOIN edges ON src = n WHERE dst + cost < origin + 40)
+                SELECT count(*) FROM r""";
+        Sizes sizes = sizes(0, 5);
+        Snapshot snapshot = GRAPH.place(1, 8);
+        SimulatedCluster cluster = new SimulatedCluster(
+                1,
+                8,
+                GRAPH.dataset,
+                snapshot,
+                sizes.with(sizes.memory().spillingPast(mostStateBytes)),
+                Network.RELIABLE);
+        Client client = GraphRuns.start(cluster, snapshot, sql, QueryOptions.DEFAULT);
+        assertThat(cluster.runUntil(client::isOver, 60 * SECOND)).isTrue();
+        assertThat(Scenario.bag(inRounds(client).rows())).isEqualTo(GRAPH.answer(sql));
+        return cluster.nodes().stream()
+                .mapToLong(node -> node.takeTraffic().bytes())
+                .sum();
+    }
+
     private static void play(long seed, String sql, String reference) {
         inRounds(GraphRuns.withFaults(seed, sql, reference, 6, 40, random -> {
             Sizes sizes = sizes(List.of(0, 10, 10, 20_000).get(random.nextInt(4)), random.nextBoolean() ? 20 : 200);

@@ -60,9 +60,12 @@ final class RecursionLoops {
 
     private GatewayLoop newLoop(PhysicalNode node, Sink out) {
         GatewayLoop loop = new GatewayLoop(query, (Plan.Recursion) ((Operation.OfStep) node.operation()).step(), out);
-        node.origin()
-                .thoughtSmall()
-                .forEach(recursion -> loop.watchSize(() -> checkSize(loop, (Plan.Recursion) recursion)));
+        for (Plan recursion : node.origin().thoughtSmall()) {
+            loop.watchSize(() -> checkSize(loop, (Plan.Recursion) recursion));
+            // A table that doubles beside the pieces that are arriving can fill a small node before the next check.
+            long blamedBytes = query.sizes().memory().mostGatewayBytes() / 4;
+            query.ifOutOfRoom(() -> moveIfStepIsOver(blamedBytes, loop, (Plan.Recursion) recursion));
+        }
         return loop;
     }
 
@@ -73,11 +76,15 @@ final class RecursionLoops {
 
     private void checkSize(GatewayLoop loop, Plan.Recursion recursion) {
         long mostBytes = query.sizes().memory().mostGatewayBytes();
-        if (loop.stepMemory.usedBytes() / STEP_TIMES_USUAL_BYTES > mostBytes) {
-            replanning.startOverIfLarge(List.of(recursion, recursion.step()));
-        } else if (loop.foundMemory.usedBytes() > mostBytes
-                || loop.lookups.stream().anyMatch(Lookup::isBottleneck)) {
+        moveIfStepIsOver(STEP_TIMES_USUAL_BYTES * mostBytes, loop, recursion);
+        if (loop.foundMemory.usedBytes() > mostBytes || loop.lookups.stream().anyMatch(Lookup::isBottleneck)) {
             replanning.startOverIfLarge(List.of(recursion));
+        }
+    }
+
+    private void moveIfStepIsOver(long bytes, GatewayLoop loop, Plan.Recursion recursion) {
+        if (loop.stepMemory.usedBytes() > bytes) {
+            replanning.startOverIfLarge(List.of(recursion, recursion.step()));
         }
     }
 

@@ -41,6 +41,7 @@ public final class Lookup implements Sink {
     private static final int FEW_SPLITS = 8;
 
     private static final int BYTES_PER_ROW = 64;
+    private static final int SCANS_PER_INDEXING = 24;
     private static final long WATCH_INTERVAL = 10 * MILLISECOND;
     private static final long STANDSTILL = 50 * MILLISECOND;
     private static final long LONGEST_LAST_WAIT = 2 * SECOND;
@@ -78,6 +79,7 @@ public final class Lookup implements Sink {
     private int unheardSites;
     private long newsAt;
     private long waves;
+    private long scannedRows;
     private long acceptedRows;
     private long derivedRows;
 
@@ -136,15 +138,31 @@ public final class Lookup implements Sink {
         return unreachable == null && unheardSites == 0 && (stopped || flights.isEmpty() && waiting.isEmpty());
     }
 
+    /** Whether the recursion would be quicker in rounds, even though it had to start over. */
+    public boolean isBottleneck() {
+        return overloadsGateway() || scansTooMuch();
+    }
+
     /**
      * Whether its waves are wide, and will have cost the gateway as much as shuffling the edges would cost each node, once
      * the rows that are found already have been followed.
      */
-    public boolean isBottleneck() {
+    private boolean overloadsGateway() {
         double fanOut = (double) landedRows / Math.max(1, followedRows);
         return Math.max(derivedRows, fanOut * acceptedRows)
                         > Math.max(edgesPerNode, query.sizes().memory().mostGatewayBytes() / BYTES_PER_ROW)
                 && derivedRows > waves * query.sizes().leastReducerRows() / 4;
+    }
+
+    /** Whether a wave's scans take longer than a round would, and have cost as much by now as indexing the edges. */
+    private boolean scansTooMuch() {
+        long scannedPerNode = scannedRows / query.nodeCount();
+        return scannedPerNode > SCANS_PER_INDEXING * edgesPerNode
+                && scannedPerNode
+                        > waves
+                                * query.sizes().mostPortionRows()
+                                / 4
+                                * query.host().cores();
     }
 
     public void launchIfDue() {
@@ -195,6 +213,7 @@ public final class Lookup implements Sink {
         flight.acceptedRowsAtLaunch = acceptedRows;
         flights.add(flight);
         for (int site : flight.load.sites()) {
+            scannedRows += route.edges().scanSplits().get(site).work().weight();
             splitsAtSite[site]++;
             busy.set(site);
         }

@@ -29,11 +29,13 @@ public final class RunAhead {
     /** Most recursions begin and end with a few narrow rounds. The first also takes in the last of the edges. */
     private static final int AFTER_NARROW_ROUNDS = 8;
 
-    /** A round reads all that has been found, so the more that is, the more it must add to be worth its cost. */
+    /** The more has been found, the more shards a round has, and the more it reads if they have no indexes. */
     private static final int FOUND_PER_NARROW_ROW = 64;
 
     /** A burst costs about three rounds. */
     private static final int LEAST_HOPS = 16;
+
+    private static final int REST_TIMES_BURST = 3;
 
     private static final int BYTES_PER_ROW = 64;
 
@@ -51,6 +53,14 @@ public final class RunAhead {
     private long mostRows;
     private long width;
     private int narrowRounds;
+
+    private long quickestRoundNanos = Long.MAX_VALUE;
+
+    /** The query's age when the latest round ended. */
+    private long roundEndedAt;
+
+    /** No burst starts before the query is this old. */
+    private long restUntil;
 
     /** @param latestRows brings the found rows to the hops */
     public RunAhead(Query query, Stage latestRows, Hops hops) {
@@ -89,7 +99,10 @@ public final class RunAhead {
                 Math.clamp(found.rows() / FOUND_PER_NARROW_ROW, query.sizes().leastReducerRows(), leastBurst());
         narrowRounds = newRows > 0 && newRows < narrow ? narrowRounds + 1 : 0;
         width = newRows;
-        phase = narrowRounds > AFTER_NARROW_ROUNDS ? Phase.DUE : Phase.IN_ROUNDS;
+        quickestRoundNanos =
+                narrowRounds > 1 ? Math.min(quickestRoundNanos, query.ageNanos() - roundEndedAt) : Long.MAX_VALUE;
+        roundEndedAt = query.ageNanos();
+        phase = narrowRounds > AFTER_NARROW_ROUNDS && roundEndedAt >= restUntil ? Phase.DUE : Phase.IN_ROUNDS;
     }
 
     /** Call while no stage runs. Returns whether the rounds must wait. */
@@ -124,13 +137,20 @@ public final class RunAhead {
         advance.run();
     }
 
-    /** A burst that found mostly new rows is followed at once by a longer one. */
+    /**
+     * A burst that found mostly new rows, and faster than rounds did, is followed at once by a longer one. One whose hops
+     * scan many edges can be slower, and then the rounds have several times as long to themselves.
+     */
     private void handOverUnfollowed() {
         phase = Phase.IN_ROUNDS;
         step.forEach(Stage::skip);
         rows.add(unfollowed);
         unfollowed = null;
-        boolean paid = 2 * (found.rows() - foundBeforeBurst) >= followedRows;
+        long newRows = found.rows() - foundBeforeBurst;
+        long nanos = query.ageNanos() - roundEndedAt;
+        boolean wasSlower = nanos > (double) newRows / width * quickestRoundNanos;
+        boolean paid = 2 * newRows >= followedRows && !wasSlower;
+        restUntil = query.ageNanos() + (wasSlower ? REST_TIMES_BURST * nanos : 0);
         long longest = Math.max(leastBurst(), query.sizes().memory().mostGatewayBytes() / BYTES_PER_ROW);
         mostRows = paid ? Math.min(2 * mostRows, longest) : leastBurst();
         narrowRounds = paid ? AFTER_NARROW_ROUNDS : 0;

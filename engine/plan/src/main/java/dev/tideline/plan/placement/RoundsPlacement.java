@@ -43,7 +43,7 @@ final class RoundsPlacement {
         Plan.Recursion detached = Plans.detached(recursion);
         List<PhysicalNode> sources = new ArrayList<>(List.of(planner.place(step.input(0)), derived(step.input(1))));
         if (readsFound(recursion.step()) && !planner.large.contains(recursion.step())) {
-            sources.add(runAhead(detached));
+            runAhead(detached).ifPresent(sources::add);
         }
         PhysicalNode rows =
                 nodes.shuffle(nodes.union(Optional.empty(), sources, true), OutputForm.Rows.ALL, keys, true);
@@ -53,11 +53,26 @@ final class RoundsPlacement {
         return nodes.of(recursion, new Operation.Rounds(detached, keys, step.early()), rows);
     }
 
-    private PhysicalNode runAhead(Plan.Recursion detached) {
+    /** Empty if the gateway would have to gather large tables. By then it may have sent too many rows to start over. */
+    private Optional<PhysicalNode> runAhead(Plan.Recursion detached) {
         PhysicalNode latest = nodes.exchange(found(false), Distribution.SINGLE, OutputForm.Rows.ALL, true);
         PhysicalNode derived = planner.recursions.within(recursion, step.input(1));
-        return nodes.helper(new Operation.RunAhead(detached), derived.origin().rows(), List.of(latest, derived))
-                .thinkingSmall(List.of(recursion));
+        if (gatheredRows(derived) > planner.capacity.mostGatheredEdges()) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                nodes.helper(new Operation.RunAhead(detached), derived.origin().rows(), List.of(latest, derived))
+                        .thinkingSmall(List.of(recursion)));
+    }
+
+    /** An estimate of the rows that a step on the gateway must keep. */
+    private static double gatheredRows(PhysicalNode node) {
+        if (node.subtree().stream().noneMatch(below -> below.operation() instanceof Operation.WorkTable)) {
+            return node.origin().rows();
+        }
+        List<PhysicalNode> inputs =
+                node.operation() instanceof Operation.Lookup ? List.of(node.input()) : node.inputs();
+        return inputs.stream().mapToDouble(RoundsPlacement::gatheredRows).sum();
     }
 
     private PhysicalNode derived(Step part) {
