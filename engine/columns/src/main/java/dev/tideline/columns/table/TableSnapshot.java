@@ -24,6 +24,8 @@ public final class TableSnapshot implements TableStatistics {
     private final List<List<SegmentPage>> partitions;
     private final long arrivals;
     private final Map<Integer, Summary> summaries = new ConcurrentHashMap<>();
+    private final Map<Integer, ZoneMaps> pageMarks = new ConcurrentHashMap<>();
+    private volatile List<SegmentPage> pageList;
     private volatile Totals totals;
     private volatile SegmentList kept;
 
@@ -64,6 +66,23 @@ public final class TableSnapshot implements TableStatistics {
     /** By partition. */
     public Stream<SegmentPage> pages() {
         return partitions.stream().flatMap(List::stream);
+    }
+
+    /** The {@link #pages()}, numbered as in {@link #pageMarks}. */
+    public List<SegmentPage> pageList() {
+        if (pageList == null) {
+            pageList = pages().toList();
+        }
+        return pageList;
+    }
+
+    /** All pages' bounds in one place, so that a filter can rule pages out without visiting each. */
+    public ZoneMaps pageMarks(int column) {
+        ColumnStatistics whole = statistics(column);
+        return pageMarks.computeIfAbsent(
+                column,
+                _ -> ZoneMaps.of(
+                        whole, pages().map(page -> page.statistics(column)).toArray(ColumnStatistics[]::new)));
     }
 
     public SegmentList segments() {

@@ -3,8 +3,8 @@ package dev.tideline.columns.table;
 import java.util.BitSet;
 
 /**
- * The bounds of a page's segments in one numeric column, each as a mark on a ruler from the page's least value to its
- * greatest. Marks never fall as values rise, so different marks settle a comparison without unpacking anything.
+ * The bounds of a page's segments, or of a table's pages, in one numeric column, each as a mark on a ruler from the least
+ * value of all to the greatest. Marks never fall as values rise, so different marks settle a comparison without unpacking anything.
  */
 public final class ZoneMaps {
     /** For a column that has no ruler. */

@@ -4,6 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.SegmentList;
+import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -20,6 +21,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /** Leaves out the segments that committed metadata proves to hold no matching row. */
 public final class Pruning {
@@ -29,7 +31,6 @@ public final class Pruning {
 
     /** What a scan must read to find the rows that meet the condition, which is over its columns. */
     public static ScanInput input(Snapshot snapshot, Plan.Scan scan, Expression condition) {
-
         return switch (scan.source().splits(scan.table(), snapshot)) {
             case ScanInput.Segments(TableSnapshot table, SegmentList _) ->
                 new ScanInput.Segments(table, segments(table, scan, condition));
@@ -57,13 +58,14 @@ public final class Pruning {
                 .map(ZoneMapFilter::new)
                 .filter(sieve -> !sieve.passes(table::overlap))
                 .toList();
-        if (telling.isEmpty() && partitions.cardinality() == table.table().partitions()) {
+        boolean everyPartition = partitions.cardinality() == table.table().partitions();
+        if (telling.isEmpty() && everyPartition) {
             return table.segments();
         }
-        return new SegmentList(partitions.stream()
-                .mapToObj(table::pages)
-                .flatMap(List::stream)
-                .map(page -> ZoneMapFilter.sift(page, telling))
+        Stream<SegmentPage> pages = everyPartition
+                ? ZoneMapFilter.likelyPages(table, telling)
+                : partitions.stream().mapToObj(table::pages).flatMap(List::stream);
+        return new SegmentList(pages.map(page -> ZoneMapFilter.sift(page, telling))
                 .filter(slice -> slice.size() > 0)
                 .toList());
     }

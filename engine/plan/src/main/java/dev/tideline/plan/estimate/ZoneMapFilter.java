@@ -3,6 +3,7 @@ package dev.tideline.plan.estimate;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.SegmentPage;
+import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.table.ZoneMaps;
 import dev.tideline.plan.Comparison;
 import dev.tideline.plan.Expression;
@@ -12,6 +13,7 @@ import dev.tideline.plan.Function;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /** One condition on a table's columns, made ready to be tried against a million segments' statistics. */
 final class ZoneMapFilter {
@@ -30,6 +32,19 @@ final class ZoneMapFilter {
                 .filter(found -> found.subject() instanceof Reference && found.function() != Function.NOT_EQUAL)
                 .orElse(null);
         this.constant = simple == null ? null : Range.exactly(simple.constant());
+    }
+
+    /** Leaves out the pages that the table's marks rule out. The others must still be sifted. */
+    static Stream<SegmentPage> likelyPages(TableSnapshot table, List<ZoneMapFilter> filters) {
+        List<SegmentPage> pages = table.pageList();
+        BitSet chosen = new BitSet(pages.size());
+        chosen.set(0, pages.size());
+        for (ZoneMapFilter filter : filters) {
+            if (filter.simple != null) {
+                filter.settle(table.pageMarks(filter.used.nextSetBit(0)), chosen);
+            }
+        }
+        return chosen.stream().mapToObj(pages::get);
     }
 
     /** A page is unpacked only if its summaries and marks leave the matter open, and then only the columns in question. */
@@ -66,13 +81,16 @@ final class ZoneMapFilter {
                 && (!simple.boundsBelow() || constant.mayBeBelow(range, orEqual));
     }
 
+    /** Strikes off what the marks rule out, and says whether they left no doubt about the rest. */
+    private boolean settle(ZoneMaps marks, BitSet chosen) {
+        boolean below = !simple.boundsBelow() || marks.strikeOff(simple.constant(), true, chosen);
+        boolean above = !simple.boundsAbove() || marks.strikeOff(simple.constant(), false, chosen);
+        return below && above;
+    }
+
     private void strikeOff(SegmentPage page, BitSet chosen) {
-        if (simple != null) {
-            ZoneMaps marks = page.marks(used.nextSetBit(0));
-            if ((!simple.boundsBelow() || marks.strikeOff(simple.constant(), true, chosen))
-                    && (!simple.boundsAbove() || marks.strikeOff(simple.constant(), false, chosen))) {
-                return;
-            }
+        if (simple != null && settle(page.marks(used.nextSetBit(0)), chosen)) {
+            return;
         }
         ColumnStatistics[][] columns = new ColumnStatistics[used.length()][];
         for (int ordinal = used.nextSetBit(0); ordinal >= 0; ordinal = used.nextSetBit(ordinal + 1)) {

@@ -18,20 +18,28 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PruningTest {
-    private static final Table TABLE = new Table(1, "t", List.of(new Column("x", Type.BIGINT, false)), List.of(), 1);
-
     @Test
     void fullPagesKeepJustTheSegmentsThatMayMatch() {
+        checkSegmentsIn(1);
+    }
+
+    @Test
+    void soDoManyPagesOfOneSegment() {
+        checkSegmentsIn(300);
+    }
+
+    private static void checkSegmentsIn(int partitions) {
+        Table definition = new Table(1, "t", List.of(new Column("x", Type.BIGINT, false)), List.of(), partitions);
         Random random = new Random(1);
         for (long span : new long[] {50, 1L << 40}) {
             List<Segment> segments = LongStream.range(0, 300)
                     .mapToObj(id -> {
                         long least = random.nextLong(span);
                         var bounds = new ColumnStatistics(least, least + random.nextLong(span / 4), 9, 0, 9);
-                        return new Segment(id, id, 0, 9, 9, List.of(bounds), List.of(0));
+                        return new Segment(id, id, (int) id % partitions, 9, 9, List.of(bounds), List.of(0));
                     })
                     .toList();
-            TableSnapshot table = new TableSnapshot(TABLE, segments);
+            TableSnapshot table = new TableSnapshot(definition, segments);
             for (int round = 0; round < 100; round++) {
                 long value = round % 2 == 0 ? random.nextLong(span) : most(segments.get(round));
                 check(table, Function.LESS, value, segments.stream().filter(each -> least(each) < value));
@@ -51,7 +59,7 @@ class PruningTest {
                 function,
                 List.of(new Expression.Reference(0, Type.BIGINT), new Expression.Literal(value, Type.BIGINT)),
                 Type.BOOLEAN);
-        assertThat(Pruning.segments(table, new Plan.Scan(TABLE, List.of(0)), condition).stream()
+        assertThat(Pruning.segments(table, new Plan.Scan(table.table(), List.of(0)), condition).stream()
                         .map(Segment::id)
                         .toList())
                 .isEqualTo(expected.map(Segment::id).toList());
