@@ -81,6 +81,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Transactions without locks](transactions-without-locks.md): one catalog command, premises in place of locks, and Spark's 17,000 rows of 10,000.
 - [Deletion and compaction](deletion-and-compaction.md): a file goes on proof, never after a grace period.
 - [Upkeep in spare time](upkeep-in-spare-time.md): repair and the scrub take a share of the time that queries leave idle, between a floor and a ceiling.
+- [Tiles on disk](tiles-on-disk.md): segments that grow with their partition, and where reading a key range from tiles beats partitioning it locally.
 - [Netty, not gRPC](netty-not-grpc.md): one transport for everything, Raft included.
 
 ## SQL and clients
