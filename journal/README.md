@@ -37,6 +37,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Tuning the tree on a hundred machines](a-hundred-machines.md): relays that scan nothing, and what two hops are worth.
 - [Spread recursion](spread-recursion.md): over a large graph, the found rows go to the edges.
 - [Recursion in rounds](recursion-in-rounds.md): a large found set is a series of shuffle outputs, which can be made again.
+- [Indexes between rounds](indexes-between-rounds.md): a round costs what its own rows cost, and a shard stays at home.
 - [More than fits](more-than-fits.md): spill the exchange, not the operators.
 - [Sorts and windows on every node](ranges-from-a-sample.md): a sample, marks and outlines, and the first rows of each key.
 - [A pool, and operators that spill](a-pool-and-operators-that-spill.md): grants, revocation, being crowded out, and a window over a partition on disk.

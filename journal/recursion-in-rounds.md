@@ -1,6 +1,7 @@
 # Recursion in rounds
 
-2027-01-05.
+2027-01-05. *Partly replaced by [Indexes between rounds](indexes-between-rounds.md): a round no longer reads all the edges and found rows, and the edges are
+usually shuffled only once.*
 
 ## The problem
 [The gateway kept every row that a recursion found](spread-recursion.md), and every derived row passed through its one thread. Reachability that carries
