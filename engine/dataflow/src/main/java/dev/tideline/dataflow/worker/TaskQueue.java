@@ -304,20 +304,25 @@ final class TaskQueue {
         // Every core can help with a pass over a partition, however few tasks wait for it.
         for (int wanted = passes.add(task) ? host.cores() : 1; wanted > 0 && !idleDrivers.isEmpty(); wanted--) {
             Driver driver = idleDrivers.remove();
-            host.computeFirst(() -> step(driver));
+            host.computeFirst(() -> step(driver, true));
         }
     }
 
     /** Runs tasks for one turn. Turns are equal in time, so a light query is not held to the pace of heavy ones. */
     private void step(Driver driver) {
+        step(driver, false);
+    }
+
+    /** @param wasIdle then it reads for itself after its first task, since a light job would lose its turn by waiting */
+    private void step(Driver driver, boolean wasIdle) {
         if (stopped) {
             return;
         }
         try {
             long startedAt = host.nanos();
-            Task next;
+            Task next = null;
             do {
-                if (awaitedRead() instanceof CompletableFuture<?> read) {
+                if (!(wasIdle && next != null) && awaitedRead() instanceof CompletableFuture<?> read) {
                     read.thenRun(() -> host.compute(() -> step(driver)));
                     return;
                 }
