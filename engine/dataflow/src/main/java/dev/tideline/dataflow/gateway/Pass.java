@@ -7,6 +7,7 @@ import dev.tideline.dataflow.measure.JobMeter;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.Split;
@@ -61,6 +62,9 @@ public final class Pass {
 
     private Downloads downloads;
     private Attempt main;
+
+    /** The job, encoded once for all attempts. It holds the broadcasts, and a long pass may have hundreds of redos. */
+    private byte[] definition;
 
     /** @param atHomes it reads or makes a shuffle that is {@linkplain Shuffle#keptInPlace kept in place} */
     Pass(Query query, Pipeline pipeline, OutputSpec output, int[] from, int[] to, boolean atHomes, Sharding sharding) {
@@ -289,7 +293,8 @@ public final class Pass {
         final PassProgress tally;
 
         Attempt(List<Split> splits, Set<Integer> shunned, BiConsumer<TaskOutput, int[]> onPiece, Runnable whenDone) {
-            this.coordinator = query.coordinate(job, splits, this);
+            definition = definition == null ? Outbox.JOBS.encode(job) : definition;
+            this.coordinator = query.coordinate(job, definition, splits, this);
             this.tally = new PassProgress(job, splits);
             this.splits = splits;
             this.shunned = shunned;
@@ -328,6 +333,7 @@ public final class Pass {
 
         @Override
         public void completed() {
+            query.forget(coordinator);
             meter.isLate(false);
             whenDone.run();
         }

@@ -235,8 +235,12 @@ public final class Query {
     }
 
     StageScheduler coordinate(Job job, List<Split> splits, StageScheduler.Client client) {
-        StageScheduler coordinator =
-                jobRegistry.coordinate(id, job, Outbox.JOBS.encode(job), SplitSource.of(splits), client);
+        return coordinate(job, Outbox.JOBS.encode(job), splits, client);
+    }
+
+    /** Likewise for a job that has been encoded already. */
+    StageScheduler coordinate(Job job, byte[] definition, List<Split> splits, StageScheduler.Client client) {
+        StageScheduler coordinator = jobRegistry.coordinate(id, job, definition, SplitSource.of(splits), client);
         coordinators.add(coordinator);
         return coordinator;
     }
