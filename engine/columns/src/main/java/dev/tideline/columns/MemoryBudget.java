@@ -119,7 +119,12 @@ public final class MemoryBudget implements AutoCloseable {
      * @param whenRevoked runs on any thread, and so should only schedule the spilling
      */
     public RevocableMemory revocable(Runnable whenRevoked) {
-        return new RevocableMemory(pool, this, whenRevoked);
+        return new RevocableMemory(pool, this, whenRevoked, false);
+    }
+
+    /** Likewise, for rows that nobody is working on. They do not make the pool {@linkplain #isTight tight}. */
+    public RevocableMemory evictable(Runnable whenRevoked) {
+        return new RevocableMemory(pool, this, whenRevoked, true);
     }
 
     /**

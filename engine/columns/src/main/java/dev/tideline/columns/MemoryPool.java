@@ -43,6 +43,7 @@ final class MemoryPool {
     /** Without the idle part of grants, where the cache may stay meanwhile. */
     private volatile long occupiedBytes;
 
+    private volatile long evictableBytes;
     private volatile boolean anyWaiting;
 
     /** Why the disk refused the latest write. Null if it did not. */
@@ -63,7 +64,7 @@ final class MemoryPool {
     }
 
     boolean isTight() {
-        return occupiedBytes > limitBytes / 2;
+        return occupiedBytes - evictableBytes > limitBytes / 2;
     }
 
     synchronized boolean isMostlyReserved() {
@@ -98,6 +99,7 @@ final class MemoryPool {
             }
             holder.budget.charge(bytes - holder.bytes);
             revocableBytes += bytes - holder.bytes;
+            evictableBytes += holder.isEvictable ? bytes - holder.bytes : 0;
             holder.revoked = false;
             holder.bytes = bytes;
             if (bytes == 0) {
@@ -279,6 +281,7 @@ final class MemoryPool {
     private synchronized void release(RevocableMemory holder) {
         if (holders.remove(holder)) {
             revocableBytes -= holder.bytes;
+            evictableBytes -= holder.isEvictable ? holder.bytes : 0;
             holder.budget.forget(holder);
         }
     }

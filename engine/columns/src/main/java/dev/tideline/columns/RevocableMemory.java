@@ -5,12 +5,14 @@ public final class RevocableMemory {
     private final MemoryPool pool;
     final MemoryBudget budget;
     final Runnable whenRevoked;
+    final boolean isEvictable;
 
     // Written with the pool locked.
     volatile long bytes;
     volatile boolean revoked;
 
-    RevocableMemory(MemoryPool pool, MemoryBudget budget, Runnable whenRevoked) {
+    RevocableMemory(MemoryPool pool, MemoryBudget budget, Runnable whenRevoked, boolean isEvictable) {
+        this.isEvictable = isEvictable;
         this.pool = pool;
         this.budget = budget;
         this.whenRevoked = whenRevoked;

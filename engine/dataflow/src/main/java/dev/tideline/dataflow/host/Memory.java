@@ -28,7 +28,7 @@ public record Memory(
     public static Memory of(long budgetBytes, int cores) {
         return new Memory(
                 Math.min(budgetBytes / 5 / cores, 128 * MEGABYTE),
-                budgetBytes / 6,
+                budgetBytes / 2,
                 Math.min(budgetBytes / 14 / cores, 32 * MEGABYTE),
                 Math.min(budgetBytes / 10, 64 * MEGABYTE),
                 Math.min(budgetBytes / 2, MOST_STATE_BYTES));

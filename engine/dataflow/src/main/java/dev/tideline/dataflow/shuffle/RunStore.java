@@ -35,7 +35,7 @@ final class RunStore {
         this.mostMemoryBytes = mostMemoryBytes;
         this.mostPageBytes = Math.clamp(host.sizes().memory().mostDraftBytes() / 16, LEAST_PAGE_BYTES, MOST_PAGE_BYTES);
         this.file = new Spill(budget);
-        this.memory = budget.revocable(() -> host.read(this::evict));
+        this.memory = budget.evictable(() -> host.read(this::evict));
     }
 
     /** May wait for the disk. Throws if there is room neither there nor in memory. */
@@ -57,7 +57,7 @@ final class RunStore {
 
     private synchronized boolean tryToKeep(Run run) {
         long bytes = memory.bytes() + run.retainedBytes();
-        return bytes <= mostMemoryBytes && !budget.isTight() && memory.tryResize(bytes) && inMemory.add(run);
+        return bytes <= mostMemoryBytes && memory.tryResize(bytes) && inMemory.add(run);
     }
 
     private boolean tryToWrite(Run run) {
