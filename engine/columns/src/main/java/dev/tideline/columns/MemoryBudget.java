@@ -178,6 +178,11 @@ public final class MemoryBudget implements AutoCloseable {
         }
     }
 
+    /** What all the node's queries really hold, without the parts of their grants that lie idle. */
+    public long occupiedOnNode() {
+        return pool.occupiedBytes();
+    }
+
     /** Whether the node's queries together hold half of all that they may, so that what can go to disk should. */
     public boolean isTight() {
         return pool.isTight();

@@ -63,6 +63,10 @@ final class MemoryPool {
         return Math.min(limitBytes / WORKING_SHARES, MOST_WORKING_BYTES);
     }
 
+    long occupiedBytes() {
+        return occupiedBytes;
+    }
+
     boolean isTight() {
         return occupiedBytes - evictableBytes > limitBytes / 2;
     }
@@ -155,7 +159,7 @@ final class MemoryPool {
 
     /** After any change, gives the grants and makes the demands that are due. Their callbacks run with no lock held. */
     void settle() {
-        if (anyWaiting || usedBytes > highWaterBytes) {
+        if (anyWaiting || occupiedBytes > highWaterBytes) {
             List<Runnable> callbacks = new ArrayList<>();
             synchronized (this) {
                 admit(callbacks);
@@ -224,8 +228,8 @@ final class MemoryPool {
         }
         return growth <= 0
                 || holder.budget.isCovered(growth)
-                || usedBytes <= highWaterBytes - growth
-                || bytes <= fairShare() && usedBytes <= limitBytes - growth;
+                || occupiedBytes <= highWaterBytes - growth
+                || bytes <= fairShare() && occupiedBytes <= limitBytes - growth;
     }
 
     private long fairShare() {
@@ -261,7 +265,7 @@ final class MemoryPool {
     }
 
     private void revoke(List<Runnable> callbacks) {
-        long excess = usedBytes - highWaterBytes;
+        long excess = occupiedBytes - highWaterBytes;
         if (excess <= 0) {
             return;
         }

@@ -94,7 +94,7 @@ public final class Activity {
                         .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                         .sum(),
                 diskReadBytes(),
-                budget.usedBytes());
+                budget.occupiedOnNode());
     }
 
     /** Only Linux says; elsewhere it stays 0. */

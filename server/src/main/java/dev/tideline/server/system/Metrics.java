@@ -45,7 +45,7 @@ public final class Metrics {
         log.onEnd(this::count);
         gauge("queries_running", "Queries that run on this gateway.", () -> log.count("running"));
         gauge("queries_queued", "Queries that wait on this gateway.", () -> log.count("queued"));
-        gauge("query_memory_bytes", "What queries hold on this node.", budget::usedBytes);
+        gauge("query_memory_bytes", "What queries hold on this node.", budget::occupiedOnNode);
         gauge("query_memory_limit_bytes", "What they may hold.", budget::limitBytes);
         gauge("disk_free_bytes", "Left on the disk of this node's folder.", folder.toFile()::getUsableSpace);
         gauge(
