@@ -93,6 +93,19 @@ class MemoryPoolTest {
     }
 
     @Test
+    void rowsThatNobodyWorksOnUseTheIdlePartOfGrantsUntilItIsNeeded() {
+        List<MemoryBudget> granted = new ArrayList<>();
+        node.grant(LIMIT / 2, false, granted::add);
+        RevocableMemory shuffled = node.evictable(() -> {});
+        assertThat(shuffled.tryResize(110_000)).isTrue();
+        assertThat(node.occupiedOnNode()).isEqualTo(110_000);
+        assertThat(node.isTight()).isFalse();
+
+        assertThat(granted.getFirst().revocable().tryResize(LIMIT / 2)).isTrue();
+        assertThat(shuffled.isRevoked()).isTrue();
+    }
+
+    @Test
     void queriesTakeTurnsAndEachMayAlwaysRunOneSmallTask() {
         List<String> order = new ArrayList<>();
         List<MemoryBudget> running = new ArrayList<>();

@@ -17,6 +17,9 @@ public record Memory(
     /** Beyond this, an operator's arrays would be too long to index. */
     private static final long MOST_STATE_BYTES = 2048 * MEGABYTE;
 
+    /** About what tasks' passing copies take, which no budget counts. A small node's heap has no other room for them. */
+    private static final long UNCOUNTED_BYTES = 128 * MEGABYTE;
+
     public static final Memory USUAL = of(384 * MEGABYTE, 1);
 
     /** Operators spill only when the pool is short. */
@@ -28,7 +31,7 @@ public record Memory(
     public static Memory of(long budgetBytes, int cores) {
         return new Memory(
                 Math.min(budgetBytes / 5 / cores, 128 * MEGABYTE),
-                budgetBytes / 2,
+                Math.max(budgetBytes / 6, budgetBytes / 2 - UNCOUNTED_BYTES),
                 Math.min(budgetBytes / 14 / cores, 32 * MEGABYTE),
                 Math.min(budgetBytes / 10, 64 * MEGABYTE),
                 Math.min(budgetBytes / 2, MOST_STATE_BYTES));
