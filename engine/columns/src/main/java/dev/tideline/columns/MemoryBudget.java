@@ -108,6 +108,12 @@ public final class MemoryBudget implements AutoCloseable {
         pool.reserve(this, bytes);
     }
 
+    /** Likewise, for rows that the disk has refused. It cannot count on others' rows going there either. */
+    public void reserveUnspilled(long bytes) {
+        pool.checkRoomWithoutDisk(bytes);
+        reserve(bytes);
+    }
+
     /** Memory for state that can go to disk. The owner learns that it must when it next tries to resize. */
     public RevocableMemory revocable() {
         return revocable(() -> {});

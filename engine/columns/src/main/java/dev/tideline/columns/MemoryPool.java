@@ -184,12 +184,21 @@ final class MemoryPool {
             throw new CrowdedOutException();
         }
         if (reserved > limitBytes - bytes) {
-            throw new MemoryShortageException(
-                    "%sThe query needs more than the %d MB that a node has for queries. Filter earlier, or give the nodes more memory."
-                            .formatted(
-                                    refusal == null ? "" : "Rows could not be spilled, since " + refusal + ". ",
-                                    limitBytes >> 20));
+            throw shortage();
         }
+    }
+
+    synchronized void checkRoomWithoutDisk(long bytes) {
+        if (occupiedBytes - revocableBytes + evictableBytes > limitBytes + limitBytes / 16 - bytes) {
+            throw shortage();
+        }
+    }
+
+    private MemoryShortageException shortage() {
+        String cause = refusal == null ? "" : "Rows could not be spilled, since " + refusal + ". ";
+        return new MemoryShortageException(
+                "%sThe query needs more than the %d MB that a node has for queries. Filter earlier, or give the nodes more memory."
+                        .formatted(cause, limitBytes >> 20));
     }
 
     /** What would still be held if the work ran alone: by its query, but not by that query's other jobs. */

@@ -20,6 +20,7 @@ final class RunStore {
     private static final Logger LOG = LoggerFactory.getLogger(RunStore.class);
     private static final long MOST_PAGE_BYTES = 256 << 10;
     private static final long LEAST_PAGE_BYTES = 1 << 10;
+    private static final int EVICTION_STEPS = 4;
 
     private final MemoryBudget budget;
     private final long mostMemoryBytes;
@@ -43,7 +44,7 @@ final class RunStore {
         Run run = new Run(rows, mostPageBytes);
         budget.reserve(run.index().retainedBytes());
         if (!tryToKeep(run) && !tryToWrite(run)) {
-            budget.reserve(run.retainedBytes());
+            budget.reserveUnspilled(run.retainedBytes());
         }
         return run;
     }
@@ -70,11 +71,12 @@ final class RunStore {
         }
     }
 
-    /** Whoever adds a run meanwhile waits, which is as it should be while memory is short. */
+    /** Frees a part, and is asked again if that was too little. Whoever adds a run meanwhile waits, as memory is short. */
     private synchronized void evict() {
         try {
             long bytes = memory.bytes();
-            for (Iterator<Run> runs = inMemory.iterator(); runs.hasNext(); ) {
+            long keptBytes = bytes - bytes / EVICTION_STEPS;
+            for (Iterator<Run> runs = inMemory.iterator(); runs.hasNext() && bytes >= keptBytes; ) {
                 Run run = runs.next();
                 if (run.isOnDisk() || tryToWrite(run)) {
                     runs.remove();
