@@ -50,6 +50,9 @@ public final class Heap {
         edenBytes = poolBytes("Eden");
         threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         fullCollections = new FullCollections();
+        // Classes that are first needed on a full heap may fail to load, and would then stay broken for good.
+        System.gc();
+        fullCollections.afterLast().ifPresent(Heap::shrinkCacheIfCrowded);
         fullCollections.watch(() -> fullCollections.afterLast().ifPresent(Heap::shrinkCacheIfCrowded));
         setReserveAside();
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
