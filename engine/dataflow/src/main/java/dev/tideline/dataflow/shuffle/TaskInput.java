@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.shuffle;
 
+import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.MemoryBudget;
@@ -90,7 +91,8 @@ public final class TaskInput implements AutoCloseable {
             return List.of(select(selection));
         }
         if (runs.isEmpty() && bufferedBytes <= 2 * sliceBytes) {
-            return cachedSlices(range);
+            // A writer's split is one tile or a few, and dealing its rows again would not divide those.
+            return keys.containsValue(Buckets.MARKED) ? List.of(select(range)) : cachedSlices(range);
         }
         // What has fitted in memory so far may stay there.
         store = store != null ? store : new RunStore(host, budget, Long.MAX_VALUE);
