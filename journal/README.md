@@ -78,6 +78,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Placement](placement.md): where partitions live, so that load is even and a node has many partners.
 - [Drains and racks](draining-and-racks.md): replaying a cluster's life, and why partitions stay whole on 1,000 nodes.
 - [Workers write](workers-write.md): one upload for all writers, tiles, and two ways in which the first version went wrong.
+- [Dealing tiles to writers](dealing-tiles-to-writers.md): why stored results scaled badly, and why they still trail DuckDB.
 - [Tables behind one interface](table-sources.md): what a second source shares with segments, and what it does not.
 - [Loading](loading.md): 800 partitions from one write, in little memory.
 - [Transactions without locks](transactions-without-locks.md): one catalog command, premises in place of locks, and Spark's 17,000 rows of 10,000.

@@ -1,6 +1,6 @@
 # Workers write
 
-2027-01-05
+2027-01-05. Tiles no longer fall into buckets by hash: see [Dealing tiles to writers](dealing-tiles-to-writers.md).
 
 ## The problem
 
