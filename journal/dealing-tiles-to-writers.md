@@ -12,7 +12,7 @@ We suspected syncs and the gateway. It was neither: the threads that sync used 3
 | found | done |
 |---|---|
 | The filter `(a + b) % 2 = 0` was estimated to leave one row. The statement began on the gateway, started over, and then planned for twice its rows. | A remainder has no more values than its divisor. |
-| Tiles fell into reducers by hash, none in one and four in another, while all had the same weight. A node with more looked slow, and for the last quarter of the run two or three nodes worked alone. | Tiles' numbers are spaced out and used as the shuffle's marks. Each split has the same number of whole tiles, and its true weight. With more than 65,536 tiles they are still hashed, and even out. |
+| Tiles fell into reducers by hash, none in one and four in another, while all had the same weight. A node with more looked slow, and in one run about half the nodes stood idle for the last quarter. | Tiles' numbers are spaced out and used as the shuffle's marks. Each split has the same number of whole tiles, and its true weight. With more than 65,536 tiles they are still hashed, and even out. |
 | Statistics took 11% of the Java samples, and partitions were hashed a second time. | Fewer passes over longs, and the partition comes from the tile's number. |
 | Once reducers cut their input to fit the cache, a writer dealt its one tile into one slice, for 13%. | Marked input is left whole. |
 
@@ -32,7 +32,7 @@ So 1.6 times the nodes were 1.3 and 1.6 times as fast. Sixteen nodes were not me
 
 ## What is left
 The target of twice DuckDB's time is missed. DuckDB appends rows where they are read. We shuffle them, sort them so that filters can skip them, and sync them on three nodes. Of a node's processor time,
-42% is the query's own work (a third of it the sort), 13% the network thread, 14% shipping and saving 720 MB of replicas, 10% the compiler and 9% the collector. No one of these is worth more than a sixth.
+44% is the query's own work (over a third of it the sort), 13% the network thread, 14% shipping and saving 720 MB of replicas, 10% the compiler and 9% the collector. No single cut would close the gap.
 
 Writing without a shuffle was weighed and not built. Each scan would make a small segment for every partition, covering all the time of its source. Compaction would then rewrite every row after the clock had stopped,
 and filters on time would still skip nothing.

@@ -67,7 +67,7 @@ stretches short enough for `week` would have two stripes each. By the 7%, tiled 
 
 ## Large files
 Repair read a whole file into memory, and compaction decoded one. Now files are sent in parts straight from the disk, and synced as they arrive. A merge deals its rows into runs on the local disk, and encodes one stripe at a time.
-It has its own thread, because repair must not wait a minute for it.
+It has its own thread, because repair must not wait a minute for it. On five nodes of 2 GB, 105 million rows forced into segments of up to 544 MB were tiled in 30 s, and a node that had lost two such files had them back within seconds.
 
 ## Wrong guesses
 - **Lookups would not notice.** A key that follows time used to be found in a segment of a million rows, and now in one of 33 million. So a scan for listed keys reads only their tiles. For other keys that is a large gain.

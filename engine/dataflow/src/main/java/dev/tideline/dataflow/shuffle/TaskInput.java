@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.shuffle;
 
-import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.MemoryBudget;
@@ -8,6 +7,7 @@ import dev.tideline.columns.RevocableMemory;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Page;
 import dev.tideline.dataflow.protocol.Selection;
+import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
