@@ -1,5 +1,7 @@
 # Joins within partitions, and a search for their order
 
+The limits at the end have been lifted by [Ranges of keys](ranges-of-keys.md).
+
 **The problem.** TPC-H had been checked but never timed. At scale factor 10, on eight one-core nodes, all 22 answers matched DuckDB's, and the geometric mean was
 476 ms against its 126 (02db481; one run of each query, with the machine's other cores busy, as for every figure here). `EXPLAIN` showed why before any profile did:
 

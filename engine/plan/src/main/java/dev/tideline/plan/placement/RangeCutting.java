@@ -20,12 +20,16 @@ record RangeCutting(PhysicalPlanner planner, PartitionSizes sizes) {
 
     private static final int LEAST_EARLY_RANGES = 16;
 
+    /** However small splits are set to be, most ranges should have some rows. */
+    private static final int LEAST_RANGE_ROWS = 8;
+
     /** Smaller groups are merged sooner once their rows are dealt, and their table stays in the processor's cache. */
     private static final int LEAST_ROWS_GROUPED_FIRST = 16;
 
     /** @param early its first rows are wanted soon, so its first range should be narrow */
     PhysicalNode cut(PhysicalNode top, boolean early) {
-        int count = Math.max(count(top), early ? LEAST_EARLY_RANGES : 1);
+        int wanted = Math.max(count(top), early ? LEAST_EARLY_RANGES : 1);
+        int count = Integer.highestOneBit(Math.clamp(sizes.mostRows() / LEAST_RANGE_ROWS, 1, wanted));
         Set<Integer> groupedScans = top.subtree().stream()
                 .filter(this::groupsFirst)
                 .map(grouping -> ScanPlacement.source(grouping).id())
