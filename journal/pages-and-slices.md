@@ -30,6 +30,16 @@ tiny batches. So do runs whose strings could more than triple them, since each p
 A reducer whose smallest input is over 4 MB deals its inputs once more, into slices of about 1 MB of that input, and runs its operators on each. That is the mechanism that it already had for inputs beyond its memory.
 Having holders cut finer pages, and labelling them, would save this second pass, but only up to about 100 million rows: beyond that a run's pages are too few. It was not built.
 
+We expected slices to halve a reducer's time. They give far less, because dealing again costs most of what the cache saves. Two comparisons, in seconds, at 160 to 400 million rows:
+
+| | a grouping | `EXCEPT ALL` | a join | a window |
+|---|--:|--:|--:|--:|
+| no slices | 4.4, 3.8 | 4.7, 4.9 | 2.9, 3.7 | 1.7 |
+| **1 MB** | 4.0, 3.3 | 4.2, 4.0 | 3.4, 3.3 | 1.9 |
+| 256 KB | 4.3 | 4.5 | 2.9 | |
+
+So they are kept for steps with hash tables, though for joins we could not tell, and not for windows. Other work was crowding the shared cache; on a quiet machine they may gain nothing.
+
 With that, reducers need not be small, so there are at most eight for each core until memory needs more. One run each, with different compiler limits too, so this is weak evidence:
 
 | at 40 million events, ms | `join_events` | `anti_join` | `many_groups` | `except_all` | `lag_by_shipment` |
@@ -37,7 +47,7 @@ With that, reducers need not be small, so there are at most eight for each core 
 | 256 reducers | 1,117 | 1,308 | 1,567 | 431 | 701 |
 | **64** | 741 | 792 | 1,112 | 669 | 1,356 |
 
-The last two got slower, probably because their inputs are then just too small to be sliced. At full size, memory sets the number of reducers, and the limit does nothing.
+The last two may have got slower, though other runs with 64 gave 550 to 700 and 790 to 1,100. At full size, memory sets the number of reducers, and the limit does nothing.
 
 ## Together
 Eight one-core nodes of 2 GB, on an overloaded machine. The larger sizes repeat the 40 million events with shifted keys, so they shuffle as much as the full set-up but scan less.

@@ -189,7 +189,7 @@ final class Downloads {
         @Override
         public void fetched() {
             stalls.stop();
-            giveLater(input.slices().getFirst().get(Job.UNPLANNED).iterator(), 0);
+            giveLater(input.slices(false).getFirst().get(Job.UNPLANNED).iterator(), 0);
         }
 
         private void giveLater(Iterator<Batch> rows, long position) {

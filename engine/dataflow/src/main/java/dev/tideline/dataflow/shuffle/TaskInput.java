@@ -85,14 +85,15 @@ public final class TaskInput implements AutoCloseable {
     /**
      * Each slice has every input, and all rows of the keys that it has. They may be read any number of times. Call when
      * all has arrived, on a thread that may wait for the disk.
+     *
+     * @param forTables whether the rows go into hash tables, which are quicker if a slice fits the processor's cache
      */
-    public List<Map<Integer, Iterable<Batch>>> slices() {
+    public List<Map<Integer, Iterable<Batch>>> slices(boolean forTables) {
         if (!(selection instanceof Selection.Hashes range)) {
             return List.of(select(selection));
         }
         if (runs.isEmpty() && bufferedBytes <= 2 * sliceBytes) {
-            // A writer's split is one tile or a few, and dealing its rows again would not divide those.
-            return keys.containsValue(Buckets.MARKED) ? List.of(select(range)) : cachedSlices(range);
+            return forTables ? cachedSlices(range) : List.of(select(selection));
         }
         // What has fitted in memory so far may stay there.
         store = store != null ? store : new RunStore(host, budget, Long.MAX_VALUE);
@@ -214,7 +215,10 @@ public final class TaskInput implements AutoCloseable {
         List<Map<Integer, Iterable<Batch>>> slices = new ArrayList<>();
         for (int from = range.from(), to; from < range.to(); from = to) {
             to = Math.min(range.to(), (from / width + 1) * width);
-            slices.add(select(new Selection.Hashes(from, to)));
+            Selection slice = new Selection.Hashes(from, to);
+    if (bytesIn(slice) > 0) {
+        slices.add(select(slice));
+    }
         }
         return slices;
     }

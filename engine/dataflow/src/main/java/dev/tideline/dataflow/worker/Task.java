@@ -34,9 +34,9 @@ record Task(int split, SplitData work, boolean apart, TaskInput fetched, IndexCa
     }
 
     /** The operators are run once for each of these. */
-    List<Map<Integer, Iterable<Batch>>> slices() {
+    List<Map<Integer, Iterable<Batch>>> slices(boolean forTables) {
         return fetched == null
                 ? List.of(Map.of())
-                : work instanceof SplitData.Ranges ? List.of(fetched.whole()) : fetched.slices();
+                : work instanceof SplitData.Ranges ? List.of(fetched.whole()) : fetched.slices(forTables);
     }
 }

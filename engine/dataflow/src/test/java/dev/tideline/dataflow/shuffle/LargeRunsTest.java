@@ -54,7 +54,7 @@ class LargeRunsTest {
                 new TaskInput.Source(id),
                 rows.stream().<Page>map(Page.Plain::new).toList()));
 
-        List<Map<Integer, Iterable<Batch>>> slices = input.slices();
+        List<Map<Integer, Iterable<Batch>>> slices = input.slices(true);
 
         assertThat(slices).hasSizeGreaterThan(2);
         inputs.forEach((id, rows) -> assertThat(pairs(slices.stream()
