@@ -44,3 +44,8 @@ The first guess was that reading uncached files and sums in 128 bits would matte
 ## What is left
 A small left side is joined by [reading the large side twice](a-few-rows-joined-to-many.md), in up to eight stages. At this scale those cost more than the rows do.
 Doubles and text get no scratch arrays. Functions that make text still work row by row on strings, which was about a third of a grouping by a computed text key.
+
+## All of the day's work on hashing
+`./tideline bench large duckdb --scale 0.1 --query-seed 1 --only …` with the twenty queries that group, join or subtract: the geometric mean went from 1.15 times DuckDB's time at eec923f
+(two runs of each) to 0.66 (three runs, and five seconds more of warming up). That includes [the shuffle](pages-and-slices.md), the compiler's limits, and changes to scheduling made the same day.
+`left_small_left` was still beyond twice DuckDB's time plus 20 ms, at 101 against 36, and `many_groups` took 1.7 times as long as DuckDB.

@@ -7,7 +7,6 @@ import dev.tideline.columns.RevocableMemory;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Page;
 import dev.tideline.dataflow.protocol.Selection;
-import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -216,9 +215,9 @@ public final class TaskInput implements AutoCloseable {
         for (int from = range.from(), to; from < range.to(); from = to) {
             to = Math.min(range.to(), (from / width + 1) * width);
             Selection slice = new Selection.Hashes(from, to);
-    if (bytesIn(slice) > 0) {
-        slices.add(select(slice));
-    }
+            if (bytesIn(slice) > 0) {
+                slices.add(select(slice));
+            }
         }
         return slices;
     }

@@ -256,7 +256,8 @@ final class Driver {
             }
         };
         if (task.claim() == null || !runWithIndex(task, run)) {
-            for (Map<Integer, Iterable<Batch>> slice : pass == null ? task.slices(taskQueue.fragment().hashesRows()) : slices(task, pass, gauges)) {
+            for (Map<Integer, Iterable<Batch>> slice :
+                    pass == null ? task.slices(taskQueue.fragment().hashesRows()) : slices(task, pass, gauges)) {
                 run.accept(slice, null);
                 if (taskQueue.isRollCall()) {
                     break;

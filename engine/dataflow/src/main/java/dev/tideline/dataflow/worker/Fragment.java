@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 final class Fragment {
     private final Job job;
     private final boolean joins;
-private final boolean hashesRows;
+    private final boolean hashesRows;
 
     /** By the id of the join. */
     private final Map<Integer, JoinTable> broadcastTables = new HashMap<>();
@@ -38,12 +38,12 @@ private final boolean hashesRows;
         this.job = job;
         this.passInputs = job.fragment().readsKeyRanges() ? PassInput.of(job) : List.of();
         this.joins = job.fragment().subtree().stream().anyMatch(node -> node.operation() instanceof Operation.Join);
-    this.hashesRows = job.fragment().subtree().stream().anyMatch(node -> switch (node.operation()) {
-        case Operation.Join join -> join.method() != Operation.Join.Method.BROADCAST;
-        case Operation.Aggregate _, Operation.SetOperation _, Operation.NewRows _ -> true;
-        default -> false;
-    });
-    for (PlanFragment node : job.fragment().subtree()) {
+        this.hashesRows = job.fragment().subtree().stream().anyMatch(node -> switch (node.operation()) {
+            case Operation.Join join -> join.method() != Operation.Join.Method.BROADCAST;
+            case Operation.Aggregate _, Operation.SetOperation _, Operation.NewRows _ -> true;
+            default -> false;
+        });
+        for (PlanFragment node : job.fragment().subtree()) {
             if (node.operation() instanceof Operation.Join(var join, var _)
                     && job.broadcasts().get(inputId(node.inputs().getLast())) instanceof List<Batch> rows) {
                 JoinTable table =
