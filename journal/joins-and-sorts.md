@@ -1,5 +1,7 @@
 # Joins that emit whatever is certain, and a sort without comparisons
 
+The sort now packs several keys into one word: see [Sorting by packed keys](sorting-by-packed-keys.md).
+
 ## Joins
 
 A join that waits for its build side does not stream, and reachability must make progress while its edges

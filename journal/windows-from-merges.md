@@ -1,5 +1,6 @@
 # Windows, percentiles and best-per-key recursion, from what was there
 
+Percentiles have since become [a step of their own](percentiles-by-brackets.md), and sums and counts over frames [no longer use the tree](sorting-by-packed-keys.md).
 How `USING KEY` is checked has since been replaced: see [Two answers that depended on timing](answers-that-depended-on-timing.md).
 
 ## The problem

@@ -152,7 +152,8 @@ public sealed interface Plan {
         public List<SortKey> sortKeys() {
             List<SortKey> keys = new ArrayList<>();
             partition.forEach(column -> keys.add(new SortKey(column, false, false)));
-            keys.addAll(order);
+            // DISTINCT ON begins its order with its keys, which would decide nothing a second time.
+            order.stream().filter(key -> !partition.contains(key.column())).forEach(keys::add);
             tieBreakers.stream()
                     .filter(column -> keys.stream().noneMatch(key -> key.column() == column))
                     .toList()

@@ -54,20 +54,14 @@ public final class Changes {
     }
 
     private static void mark(long[] values, int size, byte[] changes) {
-        long previous = size == 0 ? 0 : values[0];
         for (int row = 1; row < size; row++) {
-            long value = values[row];
-            changes[row] |= oneUnlessZero(value ^ previous);
-            previous = value;
+            changes[row] |= values[row] != values[row - 1] ? 1 : 0;
         }
     }
 
     private static void markDoubles(double[] values, int size, byte[] changes) {
-        long previous = size == 0 ? 0 : Values.canonicalBits(values[0]);
         for (int row = 1; row < size; row++) {
-            long value = Values.canonicalBits(values[row]);
-            changes[row] |= oneUnlessZero(value ^ previous);
-            previous = value;
+            changes[row] |= Values.canonicalBits(values[row]) != Values.canonicalBits(values[row - 1]) ? 1 : 0;
         }
     }
 
@@ -80,10 +74,5 @@ public final class Changes {
                 changes[row] = 1;
             }
         }
-    }
-
-    /** Short runs would make a branch hard to guess. */
-    private static byte oneUnlessZero(long bits) {
-        return (byte) ((bits | -bits) >>> 63);
     }
 }
