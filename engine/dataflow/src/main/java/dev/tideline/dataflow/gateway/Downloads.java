@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.columns.RevocableMemory;
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.spill.SpillLostException;
@@ -24,7 +26,8 @@ import java.util.function.BiConsumer;
 /**
  * Gives the gateway a pass's rows, including those of pieces that were too large to be sent. Such a piece is fetched
  * whole, to disk if need be, before any of its rows is used: if its holder were lost halfway, its rows would be made
- * again in another order, and nobody could tell which had left. Then it is read back at the client's pace.
+ * again in another order, and nobody could tell which had left. Then it is read back at the client's pace. From disk,
+ * plain rows come back in {@link Instalments}, so that it can go on even if both the holder's copy and its own are lost.
  */
 final class Downloads {
     private static final int AT_ONCE = 2;
@@ -57,7 +60,9 @@ final class Downloads {
             return;
         }
         unfinished++;
-        download(piece, false, () -> {
+        long mostBytes = query.sizes().memory().mostReducerBytes();
+        Instalments instalments = pass.givesPlainRows() ? Instalments.of(piece.held().bytes(), mostBytes) : Instalments.ONE;
+        download(piece, false, instalments, () -> {
             consumer.accept(sent(piece.splits(), List.of()), counted);
             if (--unfinished == 0) {
                 whenAllGiven.run();
@@ -78,8 +83,8 @@ final class Downloads {
         }
     }
 
-    private void download(TaskOutput piece, boolean remade, Runnable whenGiven) {
-        waiting.add(new Download(piece, remade, whenGiven));
+    private void download(TaskOutput piece, boolean remade, Instalments instalments, Runnable whenGiven) {
+        waiting.add(new Download(piece, remade, instalments, whenGiven));
         startMore();
     }
 
@@ -101,10 +106,17 @@ final class Downloads {
         private Stalls stalls;
         private TaskInput input;
         private Fetcher fetcher;
+        private Instalments instalments;
+        private RevocableMemory readAhead;
+        private MemoryBudget budget;
+
+        /** Of the instalment that is due. */
         private long givenRows;
+
         private int remadeToGive;
 
-        Download(TaskOutput piece, boolean remade, Runnable whenGiven) {
+        Download(TaskOutput piece, boolean remade, Instalments instalments, Runnable whenGiven) {
+            this.instalments = instalments;
             this.remade = remade;
             this.piece = piece;
             this.whenGiven = whenGiven;
@@ -118,6 +130,11 @@ final class Downloads {
                     new Selection.All(),
                     shuffled().keys(),
                     1);
+            if (instalments.count() > 1) {
+                input.markBy(instalments::marked, instalments.count());
+            }
+            budget = query.budget().child();
+            readAhead = budget.revocable();
             fetcher = new Fetcher(query.fetchRequests(), query.id(), query.ageNanos(), input, this);
             int holder = piece.held().node();
             // A piece that was made again on such a node had nowhere else to go.
@@ -189,13 +206,43 @@ final class Downloads {
         @Override
         public void fetched() {
             stalls.stop();
-            giveLater(input.slices(false).getFirst().get(Job.UNPLANNED).iterator(), 0);
+            if (!input.hasSpilled() && instalments.given() == 0 && givenRows == 0) {
+                // In memory nothing can be lost, and the rows may as well keep their order.
+                instalments = Instalments.ONE;
+            }
+            giveLater(null, 0);
         }
 
+        /** On the strand. It reads the instalment whole if it can, since then no damage can be found halfway through giving it. */
+        private Iterator<Batch> due() {
+            if (instalments.count() == 1) {
+                return input.slices(false).getFirst().get(Job.UNPLANNED).iterator();
+            }
+            Iterator<Batch> stored = input.marked(instalments.due()).get(Job.UNPLANNED).iterator();
+            List<Batch> read = new ArrayList<>();
+            for (long bytes = 0; bytes < query.sizes().memory().mostReducerBytes() && stored.hasNext(); ) {
+                read.add(stored.next());
+                readAhead.resize(bytes += Batches.rowBytes(read.getLast()));
+            }
+            Iterator<Batch> first = read.iterator();
+            return new Iterator<>() {
+                @Override
+                public boolean hasNext() {
+                    return first.hasNext() || stored.hasNext();
+                }
+
+                @Override
+                public Batch next() {
+                    return Instalments.unmarked((first.hasNext() ? first : stored).next());
+                }
+            };
+        }
+
+        /** @param rows null at the start of an instalment */
         private void giveLater(Iterator<Batch> rows, long position) {
             query.whenThereIsRoom(() -> {
                 try {
-                    give(rows, position);
+                    give(rows == null ? due() : rows, position);
                 } catch (SpillLostException damaged) {
                     // The holder has the same rows in the same order.
                     query.decide(() -> {
@@ -221,12 +268,17 @@ final class Downloads {
                 room -= Batches.bytes(batch);
             }
             long end = position;
+            boolean more = rows.hasNext();
             query.decide(() -> {
                 givenRows = Math.max(givenRows, end);
                 query.progressed();
                 consumer.accept(sent(Room.NO_INTS, batches), Room.NO_INTS);
-                if (end < piece.held().rows() && !pass.isRollCall()) {
-                    giveLater(rows, end);
+                if (!more) {
+                    instalments = instalments.next();
+                    givenRows = 0;
+                }
+                if (!instalments.areAllGiven() && !pass.isRollCall()) {
+                    giveLater(more ? rows : null, more ? end : 0);
                 } else {
                     stop();
                     whenGiven.run();
@@ -236,11 +288,11 @@ final class Downloads {
         }
 
         private void giveRemade(TaskOutput part) {
-            if (part.content() instanceof TaskOutput.Sent) {
-                consumer.accept(part, Room.NO_INTS);
+            if (part.content() instanceof TaskOutput.Sent(List<Batch> rows)) {
+                consumer.accept(sent(part.splits(), rows.stream().map(instalments::withoutGiven).toList()), Room.NO_INTS);
             } else {
                 remadeToGive++;
-                download(part, true, this::gaveRemade);
+                download(part, true, instalments, this::gaveRemade);
             }
         }
 
@@ -254,6 +306,7 @@ final class Downloads {
             stalls.stop();
             fetcher.stop();
             input.close();
+            budget.close();
         }
 
         private void makeWay() {

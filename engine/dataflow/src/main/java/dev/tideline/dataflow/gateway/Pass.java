@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.plan.physical.Operation;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.SqlException;
@@ -141,6 +142,13 @@ public final class Pass {
         if (main != null) {
             main.coordinator.rollCall();
         }
+    }
+
+    /** Whether a piece that is made again has just the same rows, and nothing depends on their order. */
+    boolean givesPlainRows() {
+        return job.output().form().equals(OutputForm.Rows.ALL)
+                && job.output().route() instanceof OutputSpec.Route.Send
+                && !(job.fragment().operation() instanceof Operation.OfRanges);
     }
 
     boolean isRollCall() {

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.shuffle;
 
+import java.util.function.UnaryOperator;
+import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.MemoryBudget;
@@ -62,6 +64,11 @@ public final class TaskInput implements AutoCloseable {
     private RunStore store;
     private long bufferedBytes;
 
+    /** Null unless rows that are fetched whole are to be {@linkplain #markBy read back by marks}. */
+    private UnaryOperator<Batch> marking;
+
+    private int marks;
+
     /**
      * @param keys has an entry for each input
      * @param slices about how many there will be
@@ -121,6 +128,22 @@ public final class TaskInput implements AutoCloseable {
             takeBuffer().run();
         }
         return select(selection);
+    }
+
+    /** Has the rows indexed by a mark when they are stored, of which there are so many. Call before any have come. */
+    public void markBy(UnaryOperator<Batch> addingMarks, int count) {
+        marking = addingMarks;
+        marks = count;
+    }
+
+    /** The rows with some marks, those of each mark in the order of their coming. The thread may have to wait for the disk. */
+    public Map<Integer, Iterable<Batch>> marked(Selection.Hashes range) {
+        takeBuffer().run();
+        return select(range);
+    }
+
+    public boolean hasSpilled() {
+        return !runs.isEmpty();
     }
 
     @Override
@@ -245,6 +268,9 @@ public final class TaskInput implements AutoCloseable {
     private RowIndex.Indexed indexed(int input, List<Page> pages) {
         List<Batch> batches = pages.stream().map(Page::rows).toList();
         pages.clear();
+        if (marking != null) {
+            return HashIndex.of(batches.stream().map(marking).toList(), Buckets.MARKED, marks, 0);
+        }
         return selection instanceof Selection.Hashes
                 ? HashIndex.of(batches, keys.get(input), buckets, 0)
                 : RowIndex.InOrder.of(batches);
