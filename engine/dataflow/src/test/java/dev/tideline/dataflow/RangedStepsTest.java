@@ -102,6 +102,11 @@ class RangedStepsTest {
         playAll(STACKED);
     }
 
+    @Test
+    void soIsOneOfWhichTooManyRowsHaveLeftToStartOver() {
+        play(269, STACKED);
+    }
+
     private static void playAll(List<String> queries) {
         var failures = new ConcurrentLinkedQueue<String>();
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)

@@ -23,10 +23,11 @@ record Instalments(int count, int given) {
     /** Several fit in the memory that one may take, so that uneven ones do too. */
     private static final int PER_LARGEST = 4;
 
+    /** All the rows at once, in their own order. */
     static final Instalments ONE = new Instalments(1, 0);
 
     static Instalments of(long bytes, long mostBytesEach) {
-        return new Instalments(Integer.highestOneBit(Math.clamp(2 * PER_LARGEST * bytes / mostBytesEach, 1, MOST)), 0);
+        return new Instalments(Integer.highestOneBit(Math.clamp(2 * PER_LARGEST * bytes / mostBytesEach, 2, MOST)), 0);
     }
 
     Instalments next() {
