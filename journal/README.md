@@ -47,6 +47,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [One query cannot stop the others](one-query-cannot-stop-the-others.md): cancelling anywhere, blame for a full heap, a collector that thrashes, and idle cursors.
 - [What a busy machine showed](what-a-busy-machine-showed.md): two races in judging a full heap, what each job of a wide union keeps, a product that filled the disk, and why large allocations wait for room.
 - [Failing disks under queries](failing-disks-under-queries.md): resuming a sort, leaving a hung read behind, and sending fewer messages.
+- [A result that loses both copies](a-result-that-loses-both-copies.md): instalments by hash, which mean the same in any order.
 - [One-core nodes](one-core-nodes.md): keeping scans, the network thread and the collector out of each other's way.
 - [Waiting for the compiler](waiting-for-the-compiler.md): one method took it eight seconds, while the hot loops queued behind.
 
@@ -64,6 +65,8 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Pages and slices](pages-and-slices.md): a shuffle that holds encoded pages, reducers that cut their input to fit the cache, and merging that gives up.
 - [Exact sums](exact-sums.md): the same total in any order, doubles included, in a few words.
 - [Brief sums](brief-sums.md): a cheaper state, proved for a bounded number of rows; bitmaps and runs for keys.
+- [Sorting by packed keys](sorting-by-packed-keys.md): several keys in one word, a batched search for ranges, prefix sums, and where ordered queries still lose.
+- [Percentiles by brackets](percentiles-by-brackets.md): a sample and an exact count rule most values out.
 - [Windows from merges](windows-from-merges.md): windows, percentiles and best-per-key recursion, with one new step.
 
 ## Keeping data
