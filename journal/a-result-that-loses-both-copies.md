@@ -20,4 +20,7 @@ None was timed. An instalment is about 8 MB, and is read whole before any of it 
 Rows keep their order within an instalment, but a piece that went to disk now arrives as several interleaved passes. Sorted results and outlines need their order, and partial states are not the same rows when made again,
 so those go as before. So does an instalment of over 32 MB, which takes a great many identical rows.
 
+Two tests in `ShuffleSizeTest` pinned the old ways. One expected `58000` when both copies are lost, and now expects every row. The other expected a spilled result in just the order in which it was made,
+and now expects that of each instalment.
+
 With the instalments that had left forgotten, 3 of 800 seeds gave wrong rows, so the simulation reaches this.

@@ -4,7 +4,6 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Column;
-import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.gateway.QueryOptions;
@@ -85,11 +84,23 @@ class ShuffleSizeTest {
                 .containsExactly(List.of(ROWS / 10_000 * HOT_ROWS));
     }
 
+    /** Resuming within an instalment relies on that order. */
     @Test
-    void aLargeResultArrivesInTheOrderInWhichItWasMade() {
+    void eachInstalmentOfALargeResultArrivesInTheOrderInWhichItWasMade() {
         List<List<Object>> inMemory = finish(start(PAIRS, Memory.USUAL, 1L << 30, 0));
         assertThat(total(node -> node.spills().writtenBytes())).isZero();
-        assertThat(finish(start(PAIRS, 0)).equals(inMemory)).isTrue();
+        int[] placeOfPair = new int[inMemory.size()];
+        long[] made = pairs(inMemory).toArray();
+        IntStream.range(0, made.length).forEach(place -> placeOfPair[(int) made[place]] = place);
+
+        List<List<Object>> spilled = finish(start(PAIRS, 0));
+
+        assertAllPairs(spilled);
+        int[] places = pairs(spilled).mapToInt(pair -> placeOfPair[(int) pair]).toArray();
+        long stepsBack = IntStream.range(1, places.length)
+                .filter(row -> places[row] < places[row - 1])
+                .count();
+        assertThat(stepsBack).as("fewer than there can be instalments").isLessThan(1024);
         assertThat(cluster.node(0).spills().writtenBytes()).isPositive();
     }
 
@@ -112,15 +123,12 @@ class ShuffleSizeTest {
     }
 
     @Test
-    void ifBothCopiesAreLostAfterRowsHaveLeftTheQueryFails() {
+    void andAlsoIfBothCopiesAreLostAfterRowsHaveLeft() {
         Client client = start(PAIRS, 0);
         cluster.runUntil(() -> client.rows().size() > ROWS, 60 * SECOND);
         cluster.node(0).spills().damage();
         holder().crash();
-        cluster.runUntil(client::isOver, 60 * SECOND);
-        assertThat(client.error().state()).isEqualTo(SqlState.UNREACHABLE);
-        assertThat(pairs(client.rows()).distinct().count())
-                .isEqualTo(client.rows().size());
+        assertAllPairs(finish(client));
     }
 
     private SimulatedNode holder() {

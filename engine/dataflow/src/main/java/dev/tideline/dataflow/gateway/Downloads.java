@@ -1,9 +1,9 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.columns.RevocableMemory;
-import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.dataflow.protocol.Job;
@@ -61,7 +61,8 @@ final class Downloads {
         }
         unfinished++;
         long mostBytes = query.sizes().memory().mostReducerBytes();
-        Instalments instalments = pass.givesPlainRows() ? Instalments.of(piece.held().bytes(), mostBytes) : Instalments.ONE;
+        Instalments instalments =
+                pass.givesPlainRows() ? Instalments.of(piece.held().bytes(), mostBytes) : Instalments.ONE;
         download(piece, false, instalments, () -> {
             consumer.accept(sent(piece.splits(), List.of()), counted);
             if (--unfinished == 0) {
@@ -218,7 +219,8 @@ final class Downloads {
             if (instalments.count() == 1) {
                 return input.slices(false).getFirst().get(Job.UNPLANNED).iterator();
             }
-            Iterator<Batch> stored = input.marked(instalments.due()).get(Job.UNPLANNED).iterator();
+            Iterator<Batch> stored =
+                    input.marked(instalments.due()).get(Job.UNPLANNED).iterator();
             List<Batch> read = new ArrayList<>();
             for (long bytes = 0; bytes < query.sizes().memory().mostReducerBytes() && stored.hasNext(); ) {
                 read.add(stored.next());
@@ -289,7 +291,11 @@ final class Downloads {
 
         private void giveRemade(TaskOutput part) {
             if (part.content() instanceof TaskOutput.Sent(List<Batch> rows)) {
-                consumer.accept(sent(part.splits(), rows.stream().map(instalments::withoutGiven).toList()), Room.NO_INTS);
+                consumer.accept(
+                        sent(
+                                part.splits(),
+                                rows.stream().map(instalments::withoutGiven).toList()),
+                        Room.NO_INTS);
             } else {
                 remadeToGive++;
                 download(part, true, instalments, this::gaveRemade);

@@ -50,7 +50,8 @@ record Instalments(int count, int given) {
     }
 
     static Batch unmarked(Batch marked) {
-        return new Batch(marked.size(), marked.columns().subList(0, marked.columns().size() - 1));
+        return new Batch(
+                marked.size(), marked.columns().subList(0, marked.columns().size() - 1));
     }
 
     /** The marked rows of the instalment that is to be given next. */

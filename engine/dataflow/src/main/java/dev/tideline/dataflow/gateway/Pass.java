@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.plan.physical.Operation;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.SqlException;
@@ -16,6 +15,7 @@ import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.roster.ScanSplits;
 import dev.tideline.dataflow.schedule.StageScheduler;
+import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayDeque;

@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.shuffle;
 
-import java.util.function.UnaryOperator;
-import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.MemoryBudget;
@@ -9,6 +7,7 @@ import dev.tideline.columns.RevocableMemory;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Page;
 import dev.tideline.dataflow.protocol.Selection;
+import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * What has been fetched for one split. It stays as it arrived if it is small. Otherwise it becomes runs on
