@@ -4,7 +4,7 @@
 [How it runs](../docs/recursion.md#how-rounds-run).
 
 ## The problem
-Every round read all the edges and all the rows found. Shortest paths over 50 million links take 28 rounds, of which only about nine derive over three million rows,
+Every round read all the edges and all the rows found. Shortest paths over 50 million links take 28 rounds, of which only eight derive over three million rows,
 and yet each read the 50 million. At a fifth of the large benchmark's size, `reach_with_origin` took 0.95x DuckDB's time. And most of a round's cost
 was the same whatever the round found, so the long, narrow beginning and end of a search cost nearly as much as its middle.
 
@@ -31,7 +31,7 @@ adjacency lists of ints. By arithmetic that halves their memory too. Text, doubl
 | shortest paths | 8.4 and 7.4 | 4.7 |
 
 **Shards must stay at home.** The scheduler's habits all assume that any node can do a reduce split as quickly as any other. With indexes, a hedge makes another node fetch and index a
-shard's edges, and it needs the late node's own rows first. The first build made about 1,000 hedges in a healthy query. Now nobody steals a shard, a failed task is tried
+shard's edges, and it needs the late node's own rows first. The first builds made hundreds of hedges in a healthy query. Now nobody steals a shard, a failed task is tried
 once more where it was, and a late home is waited for until a tenth of the query's age has passed. Then it is given up as a whole. Each shard has the same stand-in in every round, so the chain of
 redos builds each index once. With 16 shards on each of eight nodes, a lost node adds at most 3/16 to another's work.
 
@@ -71,7 +71,7 @@ of messages before and 269 and 187 after. The nodes were busy only half the time
 - **I expected run-ahead to be obsolete.** A round still costs 15 to 30 ms, and a hop along a chain in waves under one. For the band above the two are about equal. So it stays, and
   now rests if the clock shows it slower than the rounds.
 - **A node that paused once lost its home for the whole query,** since homes were chosen among the nodes that had not been slow lately. All now get one.
-- **A false verdict is still dear.** If the scan of the edges gives a healthy node up, its shards are indexed elsewhere, and again when it is forgiven. That is most of the 6.3 s above.
+- **A false verdict is still dear.** If the scan of the edges gives a healthy node up, its shards are indexed elsewhere, and again when it is forgiven. That is why the run above with failing tasks was the slowest.
 - **A step's table could fill a 512 MB gateway between two checks of its size,** and the query got 53200 in two runs of three. Running out of room now moves the recursion as well.
 - **`ON src = place + 1` was a nested loop,** because the key might overflow. It is now computed only if some edge exists, as outside recursions. That guard has a `LIMIT 1`, which stopped the query from
   ever starting over, until a limit on rows without columns was counted as repeatable.
