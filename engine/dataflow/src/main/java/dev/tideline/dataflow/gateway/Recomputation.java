@@ -18,6 +18,7 @@ final class Recomputation {
     private static final long RESEND_LIST_AFTER = 100 * MILLISECOND;
 
     private static final long ANNOUNCE_AFTER = SECOND;
+    private static final long NEVER = Long.MAX_VALUE;
 
     private final Query query;
     private final Supplier<Stream<MapOutput>> holdings;
@@ -25,7 +26,7 @@ final class Recomputation {
     private final Runnable reroute = this::reroute;
     private final Set<Integer> warned = new HashSet<>();
     private long reroutedAt;
-    private boolean reroutePending;
+    private long rerouteDueAt = NEVER;
 
     Recomputation(Query query, Supplier<Stream<MapOutput>> holdings, Runnable sendNewList) {
         this.query = query;
@@ -126,20 +127,27 @@ final class Recomputation {
         }
     }
 
-    /** The list is long and goes to every reducer, so changes that come close together share one. */
+    /**
+     * The list is long and goes to every reducer, so changes that come close together share one. But after the last
+     * change, reducers are waiting for nothing else.
+     */
     private void reroute() {
-        if (reroutePending) {
+        long gap = Math.min(query.ageNanos() / 8, RESEND_LIST_AFTER);
+        boolean isLast = holdings.get().noneMatch(MapOutput::isBeingRemade);
+        long dueAt = Math.max(query.ageNanos(), reroutedAt + (isLast ? gap / 8 : gap));
+        if (dueAt >= rerouteDueAt) {
             return;
         }
-        reroutePending = true;
-        long gap = Math.min(query.ageNanos() / 8, RESEND_LIST_AFTER);
+        rerouteDueAt = dueAt;
         query.host()
                 .controlAfter(
-                        Math.max(0, reroutedAt + gap - query.ageNanos()),
+                        Math.max(0, dueAt - query.ageNanos()),
                         () -> query.decide(() -> {
-                            reroutePending = false;
-                            reroutedAt = query.ageNanos();
-                            sendNewList.run();
+                            if (rerouteDueAt == dueAt) {
+                                rerouteDueAt = NEVER;
+                                reroutedAt = query.ageNanos();
+                                sendNewList.run();
+                            }
                         }));
     }
 }

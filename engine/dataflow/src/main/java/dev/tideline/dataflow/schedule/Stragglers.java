@@ -17,6 +17,9 @@ final class Stragglers {
     /** An answer this recent is still news, once a job is old enough not to mind the wait. */
     private static final long MOST_PING_AGE = 50 * MILLISECOND;
 
+    /** In a younger job every node is soon due anyway, and the pings would only cost time. */
+    private static final long LEAST_AGE_TO_ASK_EARLY = 40 * MILLISECOND;
+
     private static final long NOT_YET = Long.MAX_VALUE;
 
     private final JobRegistry jobRegistry;
@@ -33,13 +36,19 @@ final class Stragglers {
         Lateness lateness = Lateness.of(assignees, now);
         mostFinishedAt = mostHaveFinished(assignees) ? Math.min(mostFinishedAt, now) : NOT_YET;
         for (NodeProgress nodeProgress : assignees) {
-            if (nodeProgress.straggling || !lateness.isLate(nodeProgress)) {
+            boolean isLate = lateness.isLate(nodeProgress);
+            if (nodeProgress.straggling || !isLate && !isAwaited(nodeProgress, now)) {
                 nodeProgress.pingedAt = NOT_YET;
             } else if (isSilent(nodeProgress, lateness) && (allHandedOut || mostFinishedAt != NOT_YET)
-                    || isLeftBehind(nodeProgress, lateness, assignees)) {
+                    || isLate && isLeftBehind(nodeProgress, lateness, assignees)) {
                 found.accept(nodeProgress);
             }
         }
+    }
+
+    /** With a large portion it may not be due for long. But if it is silent, idle nodes need not wait for that. */
+    private boolean isAwaited(NodeProgress nodeProgress, long now) {
+        return now > LEAST_AGE_TO_ASK_EARLY && mostFinishedAt != NOT_YET && !nodeProgress.owed.isEmpty();
     }
 
     private boolean isSilent(NodeProgress nodeProgress, Lateness lateness) {
