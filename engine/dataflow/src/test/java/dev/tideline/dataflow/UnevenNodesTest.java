@@ -74,6 +74,15 @@ class UnevenNodesTest {
         assertThat(share).isGreaterThan(0.7);
     }
 
+    @Test
+    void reducersWorkOnWhileAHolderPauses() {
+        Outcome healthy = run(JOIN, _ -> {});
+        Outcome paused = run(JOIN, cluster -> collect(cluster, 4, 2000, 100));
+
+        System.out.println("XX " + healthy.nanos() + " " + paused.nanos());
+        assertThat(paused.nanos() - healthy.nanos()).isLessThan(50 * MILLISECOND);
+    }
+
     private static void collect(SimulatedCluster cluster, int node, int atMillis, int forMillis) {
         cluster.after(atMillis * MILLISECOND, () -> cluster.node(node).pause(forMillis * MILLISECOND));
     }

@@ -72,9 +72,10 @@ public final class FailureDetector {
         return opinion != null && opinion.slow || stuttering().contains(node);
     }
 
-    /** Whether it has answered the pings that it has had time to. */
+    /** Whether it has answered the pings that it has had time to, and has not just come out of a pause. */
     public boolean isPrompt(int node) {
-        return silence(node) < LATE_ANSWER;
+        return silence(node) < LATE_ANSWER
+                && !(stutters.get(node) instanceof Stutter stutter && stutter.hasPausedLately(host.nanos()));
     }
 
     /** Whether it has stopped altogether, as in a collector's pause, which says nothing about its speed afterwards. */
@@ -196,9 +197,7 @@ public final class FailureDetector {
     public void answered(int node, Message.Pong pong) {
         latestPingAnswered.merge(node, pong.sentAt(), Math::max);
         unansweredSince.remove(node);
-        if (stutters.get(node) instanceof Stutter stutter) {
-            stutter.answered(pong.sentAt(), host.nanos());
-        }
+        boolean onlyCollected = stutters.get(node) instanceof Stutter stutter && stutter.answered(pong.sentAt(), host.nanos());
         usualPause.note(node, host.nanos() - pong.sentAt(), host.nanos());
         Opinion opinion = opinions.get(node);
         if (opinion == null) {
@@ -208,7 +207,7 @@ public final class FailureDetector {
         opinion.awaitingAnswer = false;
         if (now - pong.sentAt() > LATE_ANSWER) {
             opinion.slowUntil = Math.max(opinion.slowUntil, now + LATE_PENALTY);
-        } else if (now > opinion.slowUntil) {
+        } else if (now > opinion.slowUntil || onlyCollected) {
             opinion.slow = false;
         }
     }

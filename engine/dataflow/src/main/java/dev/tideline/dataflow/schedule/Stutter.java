@@ -17,7 +17,7 @@ final class Stutter {
     private static final long MEMORY = 200 * MILLISECOND;
 
     private int pauses;
-    private long pauseEndedAt;
+    private long pauseEndedAt = Long.MIN_VALUE / 2;
     private long heardAt;
 
     Stutter(long now) {
@@ -38,10 +38,18 @@ final class Stutter {
         heardAt = now;
     }
 
-    void answered(long sentAt, long now) {
-        if (now - sentAt <= PAUSE && sentAt - pauseEndedAt > SLICE) {
-            pauses = 0;
+    /** Returns whether this shows that the pause which has just ended was a lone one, as for a collection. */
+    boolean answered(long sentAt, long now) {
+        if (now - sentAt > PAUSE || sentAt - pauseEndedAt <= SLICE) {
+            return false;
         }
+        boolean wasLone = pauses == 1 && sentAt - pauseEndedAt < PAUSE + SLICE;
+        pauses = 0;
+        return wasLone;
+    }
+
+    boolean hasPausedLately(long now) {
+        return now - pauseEndedAt < MEMORY;
     }
 
     boolean hasPaused() {
