@@ -8,6 +8,7 @@ import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.SimulatedCluster;
 import java.time.Duration;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,10 +75,28 @@ class UnevenNodesTest {
         assertThat(share).isGreaterThan(0.7);
     }
 
+    /** As when a shuffle fills the network. No node is worse than its peers, though now one looks so and now another. */
     @Test
-    void reducersWorkOnWhileAHolderPauses() {
+    void unrestEverywhereIsBlamedOnNobody() {
+        Outcome outcome = run(JOIN, cluster -> {
+            Random random = new Random(1);
+            for (int node = 1; node < EightNodes.NODES; node++) {
+                for (int at = 0, length; at < 6000; at += length + random.nextInt(60)) {
+                    length = 20 + random.nextInt(50);
+                    collect(cluster, node, at, length);
+                }
+            }
+        });
+
+        System.out.println("XXU " + outcome.nanos() + outcome.client().counts());
+        assertThat(outcome.client().counts().hedges()).isLessThan(50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2100, 2200, 2300})
+    void reducersWorkOnWhileAHolderPauses(int moment) {
         Outcome healthy = run(JOIN, _ -> {});
-        Outcome paused = run(JOIN, cluster -> collect(cluster, 4, 2000, 100));
+        Outcome paused = run(JOIN, cluster -> collect(cluster, 4, moment, 100));
 
         System.out.println("XX " + healthy.nanos() + " " + paused.nanos());
         assertThat(paused.nanos() - healthy.nanos()).isLessThan(50 * MILLISECOND);

@@ -7,6 +7,7 @@ import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -91,27 +92,41 @@ public final class FailureDetector {
 
     /** For how long a node that is being watched has said nothing at all. */
     long watchedSilence(int node) {
-        boolean watched = host.nanos() - latestPing.getOrDefault(node, Long.MIN_VALUE / 2) < PROBE_AGAIN;
-        return watched && stutters.get(node) instanceof Stutter stutter
-                ? stutter.silence(silence(node), host.nanos())
-                : 0;
+        return isWatched(node) ? stutters.get(node).silence(silence(node), host.nanos()) : 0;
     }
 
-    /** The nodes that look throttled. None if many do, since then it is this node, the network or the whole cluster. */
+    /** The nodes that look throttled. */
     public Set<Integer> stuttering() {
         long now = host.nanos();
         // Schedulers ask once for every split.
         if (now - stutteringAsOf > MILLISECOND) {
             Set<Integer> nodes = new TreeSet<>();
             stutters.forEach((node, stutter) -> {
-                if (stutter.hasPaused() && stutter.isStuttering(silence(node), now)) {
+                if (stutter.hasPaused()
+                        && stutter.isStuttering(silence(node), now)
+                        && (stuttering.contains(node) || arePeersCalm(node))) {
                     nodes.add(node);
                 }
             });
-            stuttering = nodes.size() <= Math.max(1, stutters.size() / 5) ? nodes : Set.of();
+            stuttering = nodes;
             stutteringAsOf = now;
         }
         return stuttering;
+    }
+
+    /** A shuffle that fills the network makes every node look throttled now and then, and redoing work would add to it. */
+    private boolean arePeersCalm(int suspect) {
+        List<Integer> peers = stutters.keySet().stream()
+                .filter(node -> node != suspect && isWatched(node))
+                .toList();
+        long calm = peers.stream()
+                .filter(node -> stutters.get(node).isCalm(silence(node), host.nanos()))
+                .count();
+        return 4 * calm > 3L * peers.size();
+    }
+
+    private boolean isWatched(int node) {
+        return stutters.containsKey(node) && host.nanos() - latestPing.get(node) < PROBE_AGAIN;
     }
 
     /** A wait this long is no sign of trouble. In a young query it is zero: there, a redo is quicker than any pause. */

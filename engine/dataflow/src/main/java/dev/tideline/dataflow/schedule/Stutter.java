@@ -16,7 +16,14 @@ final class Stutter {
     /** Pauses further apart than this have nothing to do with each other. */
     private static final long MEMORY = 200 * MILLISECOND;
 
+    /** An answer that is no later than this shows that neither the node nor the way to it is overloaded. */
+    private static final long PROMPT = 20 * MILLISECOND;
+
+    private static final long UNREST_MEMORY = 1000 * MILLISECOND;
+
     private int pauses;
+    private long latency;
+    private long stutteredAt = Long.MIN_VALUE / 2;
     private long pauseEndedAt = Long.MIN_VALUE / 2;
     private long heardAt;
 
@@ -34,18 +41,24 @@ final class Stutter {
         if (silence > PAUSE) {
             pauses = followsPause(silence, now) ? pauses + 1 : 1;
             pauseEndedAt = now;
+            stutteredAt = pauses > 1 ? now : stutteredAt;
         }
         heardAt = now;
     }
 
     /** Returns whether this shows that the pause which has just ended was a lone one, as for a collection. */
     boolean answered(long sentAt, long now) {
+        latency = now - sentAt;
         if (now - sentAt > PAUSE || sentAt - pauseEndedAt <= SLICE) {
             return false;
         }
         boolean wasLone = pauses == 1 && sentAt - pauseEndedAt < PAUSE + SLICE;
         pauses = 0;
         return wasLone;
+    }
+
+    boolean isCalm(long unanswered, long now) {
+        return latency <= PROMPT && unanswered <= PAUSE && now - stutteredAt > UNREST_MEMORY;
     }
 
     boolean hasPausedLately(long now) {
