@@ -92,16 +92,6 @@ class UnevenNodesTest {
         assertThat(outcome.client().counts().hedges()).isLessThan(50);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {2100, 2200, 2300})
-    void reducersWorkOnWhileAHolderPauses(int moment) {
-        Outcome healthy = run(JOIN, _ -> {});
-        Outcome paused = run(JOIN, cluster -> collect(cluster, 4, moment, 100));
-
-        System.out.println("XX " + healthy.nanos() + " " + paused.nanos());
-        assertThat(paused.nanos() - healthy.nanos()).isLessThan(50 * MILLISECOND);
-    }
-
     private static void collect(SimulatedCluster cluster, int node, int atMillis, int forMillis) {
         cluster.after(atMillis * MILLISECOND, () -> cluster.node(node).pause(forMillis * MILLISECOND));
     }

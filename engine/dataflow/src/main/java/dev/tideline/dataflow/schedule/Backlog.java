@@ -51,9 +51,7 @@ final class Backlog {
         this.weights = weights;
         this.leastNanos = Cells.count(host.nodeCount()) > 1 ? LEAST_DISTANT_PORTION_NANOS : LEAST_PORTION_NANOS;
         this.leastPortion = host.sizes().leastPortionRows();
-        // Reducers that got one split at a time could never build up a stock of fetched inputs.
-        long twoSplits = splits.isEmpty() || splits.getFirst().work().shuffled().isEmpty() ? 0 : 2 * weights[0];
-        this.mostPortion = Math.max(host.sizes().mostPortionRows(), twoSplits) * host.cores();
+        this.mostPortion = host.sizes().mostPortionRows() * host.cores();
     }
 
     /** Adds a split to the lightest share among its best-ranked replicas. False if none may have it. */

@@ -63,7 +63,6 @@ public final class TaskInput implements AutoCloseable {
     private boolean refusedMemory;
     private RunStore store;
     private long bufferedBytes;
-    private long fetchedBytes;
 
     /** Null unless rows that are fetched whole are to be {@linkplain #markBy read back by marks}. */
     private UnaryOperator<Batch> marking;
@@ -152,11 +151,6 @@ public final class TaskInput implements AutoCloseable {
         budget.close();
     }
 
-    /** How much memory all that has arrived would take. */
-    public long fetchedBytes() {
-        return fetchedBytes;
-    }
-
     Selection selection() {
         return selection;
     }
@@ -171,7 +165,6 @@ public final class TaskInput implements AutoCloseable {
             refusedMemory = true;
             buffer.resize(bytes);
         }
-        fetchedBytes += retainedBytes(pages);
         sources.add(source);
         source.pages.addAll(pages);
         bufferedBytes += rowBytes(pages);

@@ -24,7 +24,6 @@ import java.util.stream.Stream;
  */
 final class Fetches {
     private static final long LEAST_REPORTED_NANOS = 4 * MILLISECOND;
-    private static final int MOST_DEPTH = 12;
 
     private final FetchRequests requests;
     private final Outbox post;
@@ -36,7 +35,6 @@ final class Fetches {
     private final Map<Integer, Long> unreportedStarvation = new HashMap<>();
     private ShuffleInputs pieces = ShuffleInputs.NOTHING;
     private int ready;
-    private long largestInputBytes;
     private long blamedUntil = Long.MIN_VALUE;
 
     Fetches(FetchRequests requests, JobId job, TaskQueue tasks, Siblings siblings) {
@@ -105,22 +103,12 @@ final class Fetches {
     }
 
     /**
-     * How many inputs a query has for each core: two, so that the next travels while this one is in use. If memory is
-     * short, one. If they are small, more, so that the core has work while some holder pauses for its collector.
+     * A query has two for each core, so that its next input travels while this one is in use. If memory is short, one.
+     * Each job may always have one, since another job's may be waiting for this one's output.
      */
-    int depth() {
-        if (tasks.budget().isTight()) {
-            return 1;
-        }
-        long fitting = post.host().sizes().memory().mostReducerBytes() / (1 + largestInputBytes);
-        return largestInputBytes == 0 ? 2 : Math.clamp(fitting, 2, MOST_DEPTH);
-    }
-
-    /** Each job may always have one, since another job's may be waiting for this one's output. */
     private void startMore() {
-        int cores = post.host().cores();
-        while (!waiting.isEmpty()
-                && (inHand() == 0 || fetching.size() < 2 * cores && siblings.inputsInHand() < depth() * cores)) {
+        int most = (tasks.budget().isTight() ? 1 : 2) * post.host().cores();
+        while (!waiting.isEmpty() && (inHand() == 0 || siblings.inputsInHand() < most)) {
             waiting.poll().start();
         }
     }
@@ -166,9 +154,7 @@ final class Fetches {
         public void fetched() {
             fetching.remove(this);
             ready++;
-            largestInputBytes = Math.max(largestInputBytes, input.fetchedBytes());
             tasks.enqueue(new Task(split, work, apart, input, claim));
-            startMore();
         }
 
         @Override

@@ -134,7 +134,7 @@ final class TaskQueue {
         return !work.isEmpty()
                         && work.getLast().shuffled().orElse(null) instanceof SplitData.Buckets split
                         && split.weight() >= host.sizes().leastPortionRows()
-                ? split.weight() * host.cores() * Math.max(1, fetches.depth() - 1)
+                ? split.weight() * host.cores()
                 : 0;
     }
 
