@@ -120,7 +120,7 @@ public final class FailureDetector {
                 .filter(node -> node != suspect && isWatched(node))
                 .toList();
         long calm = peers.stream()
-                .filter(node -> stutters.get(node).isCalm(silence(node), host.nanos()))
+                .filter(node -> stutters.get(node).isCalm(silence(node)))
                 .count();
         return 4 * calm > 3L * peers.size();
     }

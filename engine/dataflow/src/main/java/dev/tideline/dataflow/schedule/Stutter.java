@@ -19,11 +19,16 @@ final class Stutter {
     /** An answer that is no later than this shows that neither the node nor the way to it is overloaded. */
     private static final long PROMPT = 20 * MILLISECOND;
 
-    private static final long UNREST_MEMORY = 1000 * MILLISECOND;
+    /** One collection in the last dozen answers stays below this share. */
+    private static final double MOST_LATE_WHEN_CALM = 0.2;
 
     private int pauses;
     private long latency;
-    private long stutteredAt = Long.MIN_VALUE / 2;
+    private long answeredAt = Long.MIN_VALUE;
+
+    /** A moving average, in which pings that waited through the same pause count once. */
+    private double lateShare;
+
     private long pauseEndedAt = Long.MIN_VALUE / 2;
     private long heardAt;
 
@@ -41,7 +46,6 @@ final class Stutter {
         if (silence > PAUSE) {
             pauses = followsPause(silence, now) ? pauses + 1 : 1;
             pauseEndedAt = now;
-            stutteredAt = pauses > 1 ? now : stutteredAt;
         }
         heardAt = now;
     }
@@ -49,6 +53,10 @@ final class Stutter {
     /** Returns whether this shows that the pause which has just ended was a lone one, as for a collection. */
     boolean answered(long sentAt, long now) {
         latency = now - sentAt;
+        if (sentAt >= answeredAt) {
+            lateShare += ((latency > PROMPT ? 1 : 0) - lateShare) / 8;
+            answeredAt = now;
+        }
         if (now - sentAt > PAUSE || sentAt - pauseEndedAt <= SLICE) {
             return false;
         }
@@ -57,8 +65,8 @@ final class Stutter {
         return wasLone;
     }
 
-    boolean isCalm(long unanswered, long now) {
-        return latency <= PROMPT && unanswered <= PAUSE && now - stutteredAt > UNREST_MEMORY;
+    boolean isCalm(long unanswered) {
+        return latency <= PROMPT && unanswered <= PAUSE && lateShare < MOST_LATE_WHEN_CALM;
     }
 
     boolean hasPausedLately(long now) {

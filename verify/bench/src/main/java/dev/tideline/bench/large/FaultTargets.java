@@ -156,7 +156,8 @@ final class FaultTargets {
     private static boolean warm(LargeStudy study, TargetRow row, Template.Instance query) throws Exception {
         double millis = 0;
         do {
-            Measurement run = study.run("warming", query);
+            // Otherwise a cold node would be relieved of its work, and stay cold.
+            Measurement run = study.run("warming", "SET tideline.hedging = off", query, Mishap.Kind.NONE, 0);
             if (!row.accept(run)) {
                 return false;
             }
