@@ -88,7 +88,6 @@ class UnevenNodesTest {
             }
         });
 
-        System.out.println("XXU " + outcome.nanos() + outcome.client().counts());
         assertThat(outcome.client().counts().hedges()).isLessThan(50);
     }
 

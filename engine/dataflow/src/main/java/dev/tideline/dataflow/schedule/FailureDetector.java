@@ -212,7 +212,8 @@ public final class FailureDetector {
     public void answered(int node, Message.Pong pong) {
         latestPingAnswered.merge(node, pong.sentAt(), Math::max);
         unansweredSince.remove(node);
-        boolean onlyCollected = stutters.get(node) instanceof Stutter stutter && stutter.answered(pong.sentAt(), host.nanos());
+        boolean onlyCollected =
+                stutters.get(node) instanceof Stutter stutter && stutter.answered(pong.sentAt(), host.nanos());
         usualPause.note(node, host.nanos() - pong.sentAt(), host.nanos());
         Opinion opinion = opinions.get(node);
         if (opinion == null) {

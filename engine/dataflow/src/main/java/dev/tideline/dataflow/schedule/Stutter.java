@@ -26,8 +26,8 @@ final class Stutter {
     private long latency;
     private long answeredAt = Long.MIN_VALUE;
 
-    /** A moving average, in which pings that waited through the same pause count once. */
-    private double lateShare;
+    /** A moving average, in which pings that waited through the same pause count once. Calm has to be shown first. */
+    private double lateShare = 2 * MOST_LATE_WHEN_CALM;
 
     private long pauseEndedAt = Long.MIN_VALUE / 2;
     private long heardAt;
