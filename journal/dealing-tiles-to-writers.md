@@ -16,6 +16,8 @@ We suspected syncs and the gateway. It was neither: the threads that sync used 3
 | Statistics took 11% of the Java samples, and partitions were hashed a second time. | Fewer passes over longs, and the partition comes from the tile's number. |
 | Once reducers cut their input to fit the cache, a writer dealt its one tile into one slice, for 13%. | Marked input is left whole. |
 
+The spacing is a new component of the step, so an earlier build refuses it. At first it was implied, and during an upgrade a writer could have put an older node's rows in the wrong partition.
+
 The simulation found one more thing, in seed 279 of `WorkersWriteTest`, which ran into its deadline with a fifth of all stores failing. One failed parcel threw away all that its attempt had stored. A parcel is now tried four times if earlier ones have gone through.
 
 ## Figures

@@ -223,26 +223,25 @@ public sealed interface Operation {
      *
      * @param orderedBy the column whose values the stretches divide. Without one, rows are dealt among them by hash.
      * @param bounds that column's least value in each stretch but the first
+     * @param isMarked whether the numbers are spaced out to serve as a shuffle's marks, which deals tiles evenly among
+     *     reducers. Tiles that outnumber the marks are shuffled by hash, and are so many that they even out.
      */
-    record Tile(Table table, int stretches, Optional<Integer> orderedBy, long[] bounds) implements Local {
+    record Tile(Table table, int stretches, Optional<Integer> orderedBy, long[] bounds, boolean isMarked)
+            implements Local {
         /** As many numbers as a shuffle has marks. */
         public static final int MARKS = 1 << 16;
+
+        public Tile(Table table, int stretches, Optional<Integer> orderedBy, long[] bounds) {
+            this(table, stretches, orderedBy, bounds, table.partitions() * stretches <= MARKS);
+        }
 
         public int count() {
             return table.partitions() * stretches;
         }
 
-        /**
-         * Whether the numbers are spaced out to serve as a shuffle's marks, which deals tiles evenly among reducers. More
-         * tiles than that are shuffled by hash, and are so many that they even out.
-         */
-        public boolean isMarked() {
-            return count() <= MARKS;
-        }
-
         /** The distance between neighbouring tiles' numbers: a power of two, as the width of a shuffle's buckets is. */
         public int spacing() {
-            return Math.max(1, Integer.highestOneBit(MARKS / count()));
+            return isMarked ? Integer.highestOneBit(MARKS / count()) : 1;
         }
 
         @Override
