@@ -38,9 +38,7 @@ public final class KeyPiles {
         this.memory = budget.revocable(() -> background.execute(this::spill));
         this.store = new BlockStore(budget);
         this.rowsByPile = new long[pileAt(range.to())];
-        this.spilledByPile = Stream.<List<StoredBlock>>generate(ArrayList::new)
-                .limit(count())
-                .toList();
+        this.spilledByPile = emptyPiles();
     }
 
     public synchronized long rowsIn(KeyRange some) {
@@ -83,14 +81,25 @@ public final class KeyPiles {
         return blocks;
     }
 
-    /** A pile's rows from all the deals are written together, so that its blocks are large. */
+    /**
+     * A pile's rows from all the deals are written together, so that its blocks are large. No block counts until all
+     * are written: after a failure, other threads would find its rows both here and on disk.
+     */
     private synchronized void spill() {
+        List<List<StoredBlock>> written = emptyPiles();
         for (int pile = 0; pile < count(); pile++) {
             for (PiledBatch rows : PiledBatch.of(held, pile, pile + 1)) {
-                store.writeAll(List.of(rows.read()), spilledByPile.get(pile)::add);
+                store.writeAll(List.of(rows.read()), written.get(pile)::add);
             }
+        }
+        for (int pile = 0; pile < count(); pile++) {
+            spilledByPile.get(pile).addAll(written.get(pile));
         }
         held.clear();
         memory.resize(0);
+    }
+
+    private List<List<StoredBlock>> emptyPiles() {
+        return Stream.<List<StoredBlock>>generate(ArrayList::new).limit(count()).toList();
     }
 }
