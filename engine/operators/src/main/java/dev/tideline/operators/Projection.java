@@ -13,6 +13,9 @@ import java.util.List;
 
 /** Computes new columns from each row. */
 public final class Projection implements Sink {
+    /** Later steps copy the batch, a grouping into states of several words each, and every core does so at once. */
+    private static final int COPIES = 8;
+
     private final List<Evaluator> expressions;
     private final Sink out;
 
@@ -54,7 +57,7 @@ public final class Projection implements Sink {
         for (Evaluator expression : expressions) {
             columns.add(out.keepsBatches() ? expression.evaluate(batch) : expression.evaluate(batch, scratchpad));
             bytes += expression.newBytes(columns.getLast());
-            BatchTooLargeException.check(bytes, batch.size());
+            BatchTooLargeException.check(COPIES * bytes, batch.size());
         }
         return new Batch(batch.size(), columns);
     }

@@ -24,6 +24,9 @@ final class GroupTable implements SpillableTable {
 
     private static final byte CLOSED = 3;
 
+    /** A table is exported when memory is short, and nobody is charged for the batch on its way out. */
+    private static final long MOST_EXPORTED_BYTES = 2 << 20;
+
     private final Groups groups;
     private final Evaluator condition;
     private final Sink out;
@@ -51,8 +54,9 @@ final class GroupTable implements SpillableTable {
 
     @Override
     public void export(Consumer<Batch> spilled) {
-        for (int from = 0; from < size(); from += Batch.USUAL_ROWS) {
-            int count = Math.min(Batch.USUAL_ROWS, size() - from);
+        int step = Math.clamp(MOST_EXPORTED_BYTES * size() / (1 + retainedBytes()), 1, Batch.USUAL_ROWS);
+        for (int from = 0; from < size(); from += step) {
+            int count = Math.min(step, size() - from);
             long[] progress = new long[count];
             for (int i = 0; i < count; i++) {
                 progress[i] = states[from + i];

@@ -5,6 +5,7 @@ import dev.tideline.algebra.Aggregates;
 import dev.tideline.algebra.state.Accumulator;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Type;
@@ -18,7 +19,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The keys of a grouping, and every aggregate's state for each of them. */
+/**
+ * The keys of a grouping, and every aggregate's state for each of them. Hundreds of aggregates can fill the heap within
+ * one batch, so it checks for {@link Cancellation} before each.
+ */
 final class Groups {
     private final Plan.Grouped plan;
     private final GroupHashTable table;
@@ -100,6 +104,7 @@ final class Groups {
 
     private void accumulate(int[] groups, Batch rows) {
         for (int call = 0; call < accumulators.length; call++) {
+            Cancellation.check();
             accumulators[call].add(
                     groups, rows.size(), rows.columns(plan.calls().get(call).arguments()));
         }
@@ -109,6 +114,7 @@ final class Groups {
         int column = table.columns();
         int[] groups = number(partials.columns().subList(0, column), partials.size());
         for (int call = 0; call < accumulators.length; call++) {
+            Cancellation.check();
             int end = column + stateWidths[call];
             accumulators[call].merge(groups, partials.size(), partials.columns().subList(column, end));
             column = end;
@@ -122,6 +128,7 @@ final class Groups {
         List<Vector> columns = new ArrayList<>();
         rows.columns(plan.keys()).forEach(key -> columns.add(Batches.slice(key, 0, rows.size())));
         for (int call = 0; call < accumulators.length; call++) {
+            Cancellation.check();
             accumulators[call].ensureGroups(each.length);
             accumulators[call].add(
                     each, each.length, rows.columns(plan.calls().get(call).arguments()));
@@ -144,6 +151,7 @@ final class Groups {
     Batch partials(int[] groups, int count) {
         List<Vector> columns = table.keys(groups, count);
         for (Accumulator accumulator : accumulators) {
+            Cancellation.check();
             columns.addAll(accumulator.export(groups, count));
         }
         return new Batch(count, columns);
@@ -153,6 +161,7 @@ final class Groups {
     Batch results(int[] groups, int count) {
         List<Vector> columns = table.keys(groups, count);
         for (Accumulator accumulator : accumulators) {
+            Cancellation.check();
             columns.add(accumulator.finish(groups, count));
         }
         return new Batch(count, columns);
@@ -170,6 +179,7 @@ final class Groups {
         latest = Room.ensure(latest, count);
         table.insert(keys, count, latest);
         for (Accumulator accumulator : accumulators) {
+            Cancellation.check();
             accumulator.ensureGroups(table.size());
         }
         return latest;
