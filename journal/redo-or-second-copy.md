@@ -1,6 +1,6 @@
 # Redo a holder's work, or push a second copy
 
-2027-01-05. This replaces the way of finding a slow holder in [Shuffles and late rows](shuffles-and-late-rows.md).
+2027-01-05. This replaces the way of finding a slow holder in [Shuffles and late rows](shuffles-and-late-rows.md). Its waits were later shortened: see [Throttled, or only collecting](throttled-or-collecting.md).
 
 ## The problem
 A node that turned 20x slow during a shuffled query made it take up to 3.2 times as long, with the cores mostly idle. A holder was given up only if it missed a ping by an
