@@ -5,9 +5,11 @@ import dev.tideline.bench.workload.Template;
 import dev.tideline.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.stream.Gatherers;
 
@@ -15,6 +17,7 @@ import java.util.stream.Gatherers;
 final class FaultTargets {
     private static final double FACTOR = 1.35;
     private static final double SLACK_MILLIS = 50;
+    private static final double NEARLY_WARM = 1.1;
     private static final int WARMING_RUNS_PER_KIND = 30;
     private static final Set<String> DISK_SAMPLE = Set.of(
             "filter_lost",
@@ -38,11 +41,19 @@ final class FaultTargets {
         }
     }
 
+    /**
+     * A fault can slow the healthy runs that follow it, and so flatter the hindered ones: a restarted node is cold for
+     * a long time. So every query is first timed before the row's first fault.
+     */
     static void heavy(LargeStudy study, TargetRow row, Mishap.Kind kind) throws Exception {
+        Map<Template.Instance, Double> undisturbed = new LinkedHashMap<>();
+        for (Template.Instance query : study.heavy()) {
+            undisturbedMedian(study, row, query).ifPresent(millis -> undisturbed.put(query, millis));
+        }
         List<Double> ratios = new ArrayList<>();
         double worst = Double.NEGATIVE_INFINITY;
-        for (Template.Instance query : study.heavy()) {
-            for (double ratio : ratios(study, row, query, kind)) {
+        for (Template.Instance query : undisturbed.keySet()) {
+            for (double ratio : ratios(study, row, query, kind, undisturbed.get(query))) {
                 ratios.add(ratio);
                 row.check(Check.atMost(
                         "p95", Measurement.percentile(ratios.stream().mapToDouble(x -> x), 0.95), FACTOR, "x"));
@@ -54,18 +65,33 @@ final class FaultTargets {
         }
     }
 
+    /** Empty if the query fails. */
+    private static OptionalDouble undisturbedMedian(LargeStudy study, TargetRow row, Template.Instance query)
+            throws Exception {
+        if (!warm(study, row, query)) {
+            return OptionalDouble.empty();
+        }
+        List<Measurement> runs = new ArrayList<>();
+        while (runs.size() < study.options().repeats) {
+            runs.add(study.run("undisturbed", query));
+            if (!row.accept(runs.getLast())) {
+                return OptionalDouble.empty();
+            }
+        }
+        return OptionalDouble.of(median(runs));
+    }
+
     /**
      * Healthy and hindered runs take turns. A query goes on getting quicker for five runs or more, as it is compiled, so
-     * healthy runs that all came first would flatter the others.
+     * the undisturbed runs alone would flatter the others too. The lower of the two medians counts.
      */
-    private static double[] ratios(LargeStudy study, TargetRow row, Template.Instance query, Mishap.Kind kind)
+    private static double[] ratios(
+            LargeStudy study, TargetRow row, Template.Instance query, Mishap.Kind kind, double undisturbedMillis)
             throws Exception {
         List<Measurement> healthy = new ArrayList<>();
         List<Measurement> hindered = new ArrayList<>();
         for (int repeat = 0; repeat < study.options().repeats; repeat++) {
-            // A node that was killed has to compile it afresh.
-            boolean isCold = repeat == 0 || kind == Mishap.Kind.KILLED;
-            if (isCold && !warm(study, row, query)) {
+            if (!warmAgain(study, row, query, undisturbedMillis)) {
                 return new double[0];
             }
             healthy.add(study.run("healthy", query));
@@ -79,7 +105,7 @@ final class FaultTargets {
                 hindered.add(run);
             }
         }
-        double median = median(healthy);
+        double median = Math.min(undisturbedMillis, median(healthy));
         return hindered.stream()
                 .mapToDouble(run -> (run.millis() - SLACK_MILLIS) / median)
                 .toArray();
@@ -156,14 +182,33 @@ final class FaultTargets {
     private static boolean warm(LargeStudy study, TargetRow row, Template.Instance query) throws Exception {
         double millis = 0;
         do {
-            // Otherwise a cold node would be relieved of its work, and stay cold.
-            Measurement run = study.run("warming", "SET tideline.hedging = off", query, Mishap.Kind.NONE, 0);
+            Measurement run = warmingRun(study, query);
             if (!row.accept(run)) {
                 return false;
             }
             millis += run.millis();
         } while (millis < 1000.0 * study.options().warmUpSeconds / 2);
         return true;
+    }
+
+    /** Runs a query until it is about as quick as it once was, or for three warm-ups. Returns whether it works. */
+    private static boolean warmAgain(LargeStudy study, TargetRow row, Template.Instance query, double onceMillis)
+            throws Exception {
+        double millis = 0;
+        Measurement run;
+        do {
+            run = warmingRun(study, query);
+            if (!row.accept(run)) {
+                return false;
+            }
+            millis += run.millis();
+        } while (run.millis() > NEARLY_WARM * onceMillis && millis < 3000.0 * study.options().warmUpSeconds);
+        return true;
+    }
+
+    /** With hedging, a cold node would be relieved of its work, and stay cold. */
+    private static Measurement warmingRun(LargeStudy study, Template.Instance query) throws Exception {
+        return study.run("warming", "SET tideline.hedging = off", query, Mishap.Kind.NONE, 0);
     }
 
     private static double median(List<Measurement> runs) {
