@@ -3,7 +3,10 @@ package dev.tideline.dataflow;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.RowHash;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.gateway.QueryOptions;
@@ -35,6 +38,11 @@ class ShuffleSizeTest {
 
     /** One morsel's rows all match one another: 23 MB from one task. */
     private static final String PAIRS = "SELECT a.x, b.x FROM hot a JOIN hot b ON a.y = b.y";
+
+    /** As many rows, of only three kinds, which no hash can divide further. */
+    private static final String REPEATS = "SELECT a.x % 3, b.x / 5000 FROM hot a JOIN hot b ON a.y = b.y";
+
+    private static final int EACH_REPEAT = (int) (HOT_ROWS * HOT_ROWS / 3);
 
     private SimulatedCluster cluster;
 
@@ -96,11 +104,17 @@ class ShuffleSizeTest {
         List<List<Object>> spilled = finish(start(PAIRS, 0));
 
         assertAllPairs(spilled);
-        int[] places = pairs(spilled).mapToInt(pair -> placeOfPair[(int) pair]).toArray();
-        long stepsBack = IntStream.range(1, places.length)
-                .filter(row -> places[row] < places[row - 1])
-                .count();
-        assertThat(stepsBack).as("fewer than there can be instalments").isLessThan(1024);
+        // Rows whose hashes begin with the same ten bits are in one instalment, however many there are.
+        long[] hashes = RowHash.of(Batch.ofRows(List.of(Type.BIGINT, Type.BIGINT), spilled).columns(), spilled.size());
+        long[] arrived = pairs(spilled).toArray();
+        int[] latestPlace = new int[1024];
+        int stepsBack = 0;
+        for (int row = 0; row < arrived.length; row++) {
+            int kind = (int) (hashes[row] >>> Long.SIZE - 10);
+            stepsBack += placeOfPair[(int) arrived[row]] < latestPlace[kind] ? 1 : 0;
+            latestPlace[kind] = placeOfPair[(int) arrived[row]];
+        }
+        assertThat(stepsBack).isZero();
         assertThat(cluster.node(0).spills().writtenBytes()).isPositive();
     }
 
@@ -129,6 +143,26 @@ class ShuffleSizeTest {
         cluster.node(0).spills().damage();
         holder().crash();
         assertAllPairs(finish(client));
+    }
+
+    @Test
+    void anInstalmentTooLargeToReadWholeResumesToo() {
+        Client client = start(REPEATS, 0);
+        cluster.runUntil(() -> client.rows().size() > ROWS, 60 * SECOND);
+        cluster.node(0).spills().damage();
+        assertThat(Scenario.bag(finish(client)).values()).hasSize(3).containsOnly(EACH_REPEAT);
+        assertThat(cluster.node(0).spills().damagedReads()).isPositive();
+    }
+
+    @Test
+    void ifBothCopiesAreLostHalfwayThroughItTheQueryFails() {
+        Client client = start(REPEATS, 0);
+        cluster.runUntil(() -> client.rows().size() > ROWS, 60 * SECOND);
+        cluster.node(0).spills().damage();
+        holder().crash();
+        cluster.runUntil(client::isOver, 60 * SECOND);
+        assertThat(client.error().state()).isEqualTo(SqlState.UNREACHABLE);
+        assertThat(Scenario.bag(client.rows()).values()).allMatch(copies -> copies <= EACH_REPEAT);
     }
 
     private SimulatedNode holder() {
