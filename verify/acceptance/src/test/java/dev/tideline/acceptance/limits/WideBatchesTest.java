@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** No budget is charged for the batch in hand. On the smallest nodes, six cores with a wide one each could fill the heap. */
-class WideRowsTest {
+class WideBatchesTest {
     private static final int CLIENTS = 2;
 
     private static final List<String> WIDE = List.of(
