@@ -73,6 +73,7 @@ public final class Percentiles implements Sink {
                 picker.begin(sorted, from, picker.valuesIn(sorted, from, to));
                 picker.pass(sorted, from, to);
             }
+            picker.giveIfMany(out);
             from = to;
         }
         keep(Batches.slice(sorted, from, sorted.size() - from));

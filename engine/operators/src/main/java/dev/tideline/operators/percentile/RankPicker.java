@@ -18,8 +18,8 @@ import java.util.List;
 
 /** Builds the result for one group after another, from the values at its percentiles' ranks. */
 final class RankPicker {
-    /** Results that are not yet charged to anyone should stay small, however long their texts. */
-    private static final int MOST_TEXT_BYTES = 1 << 20;
+    /** Results that are not yet charged to anyone should stay small, however many and long they are. */
+    private static final int MOST_BYTES = 1 << 20;
 
     private final List<Column> columns;
     private final List<Percentile> percentiles;
@@ -37,7 +37,7 @@ final class RankPicker {
     private final List<VectorBuilder> shares = new ArrayList<>();
 
     private int groups;
-    private long textBytes;
+    private long bytes;
 
     /** How many of the group's values have been passed. */
     private long passed;
@@ -67,6 +67,7 @@ final class RankPicker {
     /** Starts the group that has this row's keys. All its rows must then be passed, in order. */
     void begin(Batch rows, int row, long values) {
         groups++;
+        bytes += (long) Long.BYTES * (keys.size() + picked.size() + shares.size());
         passed = 0;
         for (int key = 0; key < keys.size(); key++) {
             copy(rows.column(key), row, keys.get(key));
@@ -95,8 +96,9 @@ final class RankPicker {
         passed += values;
     }
 
+    /** Call only between groups. */
     void giveIfMany(Sink out) {
-        if (groups >= Batch.USUAL_ROWS || textBytes > MOST_TEXT_BYTES) {
+        if (groups >= Batch.USUAL_ROWS || bytes > MOST_BYTES) {
             give(out);
         }
     }
@@ -123,7 +125,7 @@ final class RankPicker {
 
     private void startBatch() {
         groups = 0;
-        textBytes = 0;
+        bytes = 0;
         List.of(keys, picked, shares).forEach(List::clear);
         columns.subList(0, valueColumn).forEach(key -> keys.add(new VectorBuilder(key.type())));
         for (Column result : columns.subList(valueColumn, columns.size())) {
@@ -161,7 +163,7 @@ final class RankPicker {
             target.addDouble(doubles.values()[row] + 0.0);
         } else {
             target.add(source, row);
-            textBytes += source instanceof TextVector text ? text.dictionary().length(text.codes()[row]) : 0;
+            bytes += source instanceof TextVector text ? text.dictionary().length(text.codes()[row]) : 0;
         }
     }
 

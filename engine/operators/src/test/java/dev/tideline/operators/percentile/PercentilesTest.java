@@ -18,6 +18,7 @@ import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -79,6 +80,22 @@ class PercentilesTest {
 
         assertThat(Batches.concatenate(left).size()).isLessThan(2000);
         assertThat(percentiles(step, left, new MemoryBudget(1L << 30))).isEqualTo(byDefinition(step, rows));
+    }
+
+    /** Nobody is charged for results that are being built, and one batch of sorted rows can end thousands of groups. */
+    @Example
+    void manyPercentilesOfLongTextsLeaveInSmallBatches() {
+        List<Type> types = List.of(Type.BIGINT, Type.TEXT);
+        PercentileStep step = step(types, Collections.nCopies(50, new Percentile(0.5, false, false)));
+        List<List<Object>> rows = LongStream.range(0, 1000)
+                .mapToObj(key -> List.<Object>of(key, key + "x".repeat(1000)))
+                .toList();
+        List<Batch> results = new ArrayList<>();
+        Sink percentiles = new Percentiles(step, new MemoryBudget(1L << 30), Sink.of(results::add, () -> {}));
+        percentiles.accept(Batch.ofRows(types, rows));
+        percentiles.finish();
+        assertThat(results.stream().mapToInt(Batch::size).sum()).isEqualTo(rows.size());
+        assertThat(results.stream().map(Batches::bytes)).allMatch(bytes -> bytes < 2 << 20);
     }
 
     /** Each batch is a split of its own. */
