@@ -105,7 +105,8 @@ class ShuffleSizeTest {
 
         assertAllPairs(spilled);
         // Rows whose hashes begin with the same ten bits are in one instalment, however many there are.
-        long[] hashes = RowHash.of(Batch.ofRows(List.of(Type.BIGINT, Type.BIGINT), spilled).columns(), spilled.size());
+        long[] hashes = RowHash.of(
+                Batch.ofRows(List.of(Type.BIGINT, Type.BIGINT), spilled).columns(), spilled.size());
         long[] arrived = pairs(spilled).toArray();
         int[] latestPlace = new int[1024];
         int stepsBack = 0;

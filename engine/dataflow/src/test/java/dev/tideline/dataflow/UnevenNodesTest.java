@@ -37,6 +37,19 @@ class UnevenNodesTest {
         assertThat((double) hindered.nanos() / healthy.nanos()).isLessThan(1.2);
     }
 
+    /** Such a node is late enough to be hedged as well. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200, 400})
+    void oneThatIsFourTimesSlowerCostsLittleMore(int moment) {
+        Outcome healthy = run(SCAN, _ -> {});
+        Outcome hindered = run(
+                SCAN,
+                cluster -> cluster.after(
+                        moment * MILLISECOND, () -> cluster.node(3).slowDown(4)));
+        assertThat(hindered.client().rows()).isEqualTo(healthy.client().rows());
+        assertThat((double) hindered.nanos() / healthy.nanos()).isLessThan(1.2);
+    }
+
     /** Pauses on two nodes teach the gateway to excuse long waits, which must not shelter a third that is throttled. */
     @ParameterizedTest
     @ValueSource(ints = {900, 1300, 1700, 2100, 2500})
