@@ -13,6 +13,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [What monotonicity changed](what-monotonicity-changed.md): one bit for each operator is not enough; merging, leaving and finishing are separate questions.
 - [Merges are terms](merges-are-terms.md): the loop that runs and the formula that Z3 proves have one source.
 - [Proving the plan rules](proving-the-plan-rules.md): operators as functions in Coq, and how the proof is tied to the Java.
+- [Proving the ledger](proving-the-ledger.md): overlap, relays and recomputation in Coq, two checkers on the same plans, and planted faults.
 - [Leaving by bounds](leaving-by-bounds.md): outer joins' matches, extremes and the head of a sort go early too.
 - [Closing the gaps in the rule table](waiting-less.md): mostly by restating a query in steps that already stream.
 - [A seal is a condition](a-seal-is-a-condition.md): one device for ranges, extremes and sums of both signs, on the gateway and on reducers.

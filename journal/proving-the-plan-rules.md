@@ -1,5 +1,7 @@
 # Proving the plan rules
 
+[Proving the ledger](proving-the-ledger.md) has since modelled the real ledger, and ties more than the table to Java.
+
 ## The problem
 
 A wrong rule does not crash. It sends a plausible row, only under one arrival order. The design's spike proved nine

@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tideline-proofs</artifactId>
-  <description>Machine-checked laws of the merges and the plan rules.</description>
+  <description>Machine-checked laws of the merges, the plan rules and the ledger.</description>
 
   <dependencies>
     <dependency>
@@ -23,9 +23,8 @@
     </dependency>
     <dependency>
       <groupId>dev.tideline</groupId>
-      <artifactId>tideline-operators</artifactId>
+      <artifactId>tideline-dataflow</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

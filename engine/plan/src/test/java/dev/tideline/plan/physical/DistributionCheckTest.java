@@ -47,6 +47,14 @@ class DistributionCheckTest {
                 .isFalse();
     }
 
+    /** Each table's partition key is among the join's keys, but is compared with the other's second column. */
+    @Test
+    void partitionKeysMustBeComparedWithEachOther() {
+        List<Plan.Join.Key> crossed = List.of(new Plan.Join.Key(0, 1, false), new Plan.Join.Key(1, 0, false));
+        assertThat(isAccepted(join(crossed, Method.CO_LOCATED, wholePartitions(8), wholePartitions(8))))
+                .isFalse();
+    }
+
     @Test
     void aShufflesBucketsAreNotATablesPartitions() {
         assertThat(isAccepted(join(0, Method.SHUFFLED, shuffle(0, false), shuffle(0, false))))
@@ -75,7 +83,10 @@ class DistributionCheckTest {
     }
 
     private PhysicalNode join(int key, Method method, PhysicalNode left, PhysicalNode right) {
-        List<Plan.Join.Key> keys = List.of(new Plan.Join.Key(key, key, false));
+        return join(List.of(new Plan.Join.Key(key, key, false)), method, left, right);
+    }
+
+    private PhysicalNode join(List<Plan.Join.Key> keys, Method method, PhysicalNode left, PhysicalNode right) {
         return node(
                 new Operation.Join(new Plan.Join(JoinKind.INNER, ROWS, ROWS, keys, Expression.TRUE), method),
                 left,

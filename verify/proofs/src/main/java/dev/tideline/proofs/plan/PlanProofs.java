@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 
-/** Has Coq check the theorems about plans, that they assume nothing, and that they are about the Java's rules. */
+/** Has Coq check the theorems about plans and the ledger, that they assume nothing, and that the Java agrees with them. */
 public final class PlanProofs {
     private static final Pattern THEOREM = Pattern.compile("^\\s*Theorem (\\w+)", Pattern.MULTILINE);
     private static final String NO_ASSUMPTIONS = "Closed under the global context";
@@ -25,6 +25,8 @@ public final class PlanProofs {
             System.out.printf(
                     "The checker's rule table is Coq's, in all %d cells.%n",
                     JavaTable.cells().size());
+            System.out.printf("Java's ledger and Coq's agree on %d random trees of relays.%n", LedgerTraces.TREES);
+            System.out.printf("Java's checker and Coq's agree on %d random plans.%n", RandomCertificates.PLANS);
             return true;
         } catch (Coq.Rejected rejected) {
             System.err.println("The plan rules are not proved. " + rejected.getMessage());
@@ -68,6 +70,8 @@ public final class PlanProofs {
                         "A theorem rests on something unproved:\n" + assumptions.replace(NO_ASSUMPTIONS + "\n", ""));
             }
             coq.compile("JavaTable.v", JavaTable.asCoq(JavaTable.cells()));
+            coq.compile("LedgerTraces.v", LedgerTraces.asCoq());
+            coq.compile("RandomCertificates.v", RandomCertificates.asCoq());
         }
         return theorems;
     }

@@ -1,2 +1,2 @@
-/** Runs Coq on the plan rules, and compares its table with the checker's. */
+/** Runs Coq on the plan rules and the ledger, and compares its models with the Java. */
 package dev.tideline.proofs.plan;

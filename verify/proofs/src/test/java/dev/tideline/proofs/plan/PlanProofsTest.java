@@ -3,19 +3,35 @@ package dev.tideline.proofs.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.plan.check.Checker;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class PlanProofsTest {
     private static final Path REPOSITORY = Path.of("../..");
 
     @Test
-    void theTheoremsHoldAndAreAboutTheCheckersTable() throws Exception {
+    void theTheoremsHoldAndTheJavaAgreesWithThem() throws Exception {
         assertThat(PlanProofs.prove(PlanProofs.sources(REPOSITORY)).get("Soundness.v"))
                 .contains("released_rows_are_right", "nothing_is_retracted", "final_means_covered");
+    }
+
+    /** Two checkers that refused everything would agree too. */
+    @Test
+    void theRandomPlansHaveTrueAndFalseClaimsOfEveryKind() {
+        Map<String, Long> verdicts = RandomCertificates.all().stream()
+                .collect(Collectors.groupingBy(
+                        plan -> Checker.step(plan.java().plan()) + " "
+                                + Checker.timing(plan.java().release()) + " " + plan.isAccepted(),
+                        Collectors.counting()));
+        for (String claim : List.of("HAVING AT_ONCE", "HAVING BY_SEAL", "AGGREGATE BY_SEAL", "WINDOW BY_SEAL")) {
+            assertThat(verdicts.get(claim + " true")).as(claim).isGreaterThan(20);
+            assertThat(verdicts.get(claim + " false")).as(claim).isGreaterThan(20);
+        }
     }
 
     @Test
