@@ -93,6 +93,25 @@ class KeyRangesTest {
         assertThat(client.counts().retries() + client.counts().hedges()).isBetween(1L, 32L);
     }
 
+    /** The largest partition has about 4,000 rows in both tables, and so could be one split. */
+    @Test
+    void oneSwollenPartitionDoesNotHaveAllTheSmallOnesCut() {
+        String sql = "SELECT count(n) FROM (SELECT row_number() OVER (PARTITION BY x) AS n FROM a) w";
+        Trial even = new Trial().table("a", 64_000, 16, 40_000);
+        Trial skewed = new Trial().table("a", 4000, 16, 40_000);
+        skewed.dataset.load(
+                skewed.dataset.table("a").orElseThrow(), Collections.nCopies(4000, Collections.singletonList(null)));
+        even.on(SIZES);
+        skewed.on(SIZES);
+
+        Client client = skewed.run(sql);
+
+        assertThat(client.rows()).containsExactly(List.of(8000L));
+        assertThat(client.counts().tasks()).isEqualTo(16);
+        assertThat(client.tactics()).doesNotContain(Tactic.KEY_RANGES);
+        assertThat(even.run(sql).tactics()).contains(Tactic.KEY_RANGES);
+    }
+
     /** Half of all rows are NULL. No key range can divide those, but a shuffle by ranges can. */
     @Test
     void aHotKeyIsSpreadWhileTheOtherPartitionsStayInPlace() {

@@ -112,7 +112,7 @@ final class PartitionChain {
     private PhysicalNode inPlace(PhysicalNode rows) {
         PhysicalNode whole = withSteps(ScanPlacement.recut(rows, new Operation.Scan.WholePartitions()), false);
         RangeCutting ranges = new RangeCutting(planner, sizes);
-        return ranges.count(whole) == 1 && sizes.mostRows() <= planner.capacity.mostSplitRows()
+        return !ranges.paysOff(whole) && sizes.mostRows() <= planner.capacity.mostSplitRows()
                 ? whole
                 : ranges.cut(whole, early && sizes.mostRows() > planner.capacity.mostSplitRows());
     }

@@ -11,6 +11,7 @@ final class PartitionSizes {
     private final Collection<PartitionSize> all;
     private final long rows;
     private final long mostRows;
+    private final long usualRows;
     private final long mostEvenRows;
 
     /** @param partitions how many the tables have, whether or not the scans read them all */
@@ -20,6 +21,7 @@ final class PartitionSizes {
         int middle = sorted.length - 1 - partitions / 2;
         this.rows = LongStream.of(sorted).sum();
         this.mostRows = sorted.length == 0 ? 0 : sorted[sorted.length - 1];
+        this.usualRows = sorted.length == 0 ? 0 : sorted[sorted.length / 2];
         long mostForOneCore = rows / capacity.nodes() / Math.max(1, capacity.coresPerNode() / 2);
         this.mostEvenRows = (middle < 0 ? 0 : sorted[middle]) + Math.max(capacity.mostSplitRows(), mostForOneCore);
     }
@@ -35,6 +37,11 @@ final class PartitionSizes {
     /** The largest partition's part of all the rows. */
     double largestShare() {
         return (double) mostRows / Math.max(1, rows);
+    }
+
+    /** Likewise for the median of those that are read. */
+    double usualShare() {
+        return (double) usualRows / Math.max(1, rows);
     }
 
     /** The part of the rows that is in segments without tiles. One partition stands for all. */

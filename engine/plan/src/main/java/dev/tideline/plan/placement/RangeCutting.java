@@ -28,7 +28,7 @@ record RangeCutting(PhysicalPlanner planner, PartitionSizes sizes) {
 
     /** @param early its first rows are wanted soon, so its first range should be narrow */
     PhysicalNode cut(PhysicalNode top, boolean early) {
-        int wanted = Math.max(count(top), early ? LEAST_EARLY_RANGES : 1);
+        int wanted = Math.max(count(top, sizes.largestShare()), early ? LEAST_EARLY_RANGES : 1);
         int count = Integer.highestOneBit(Math.clamp(sizes.mostRows() / LEAST_RANGE_ROWS, 1, wanted));
         Set<Integer> groupedScans = top.subtree().stream()
                 .filter(this::groupsFirst)
@@ -38,9 +38,17 @@ record RangeCutting(PhysicalPlanner planner, PartitionSizes sizes) {
                 top, scan -> new Operation.Scan.KeyRanges(count, groupedScans.contains(scan.id())));
     }
 
-    int count(PhysicalNode top) {
-        double afterPass =
-                rowsLeft(top) * sizes.largestShare() * RANGES_PER_LARGEST_SPLIT / planner.capacity.mostSplitRows();
+    /**
+     * Whether to cut partitions that could each be one split. All of them would pay for a pass, so a few that hot keys
+     * have swollen are no reason.
+     */
+    boolean paysOff(PhysicalNode top) {
+        return count(top, sizes.usualShare()) > 1;
+    }
+
+    /** @param share one partition's part of all the rows */
+    private int count(PhysicalNode top, double share) {
+        double afterPass = rowsLeft(top) * share * RANGES_PER_LARGEST_SPLIT / planner.capacity.mostSplitRows();
         double cheapToRead =
                 Math.min(1 / sizes.untiledShare() / 2, (double) sizes.mostRows() / Segment.MOST_UNTILED_ROWS);
         return Integer.highestOneBit(Math.clamp((long) Math.max(afterPass, cheapToRead), 1, MOST_RANGES));
