@@ -18,7 +18,7 @@ with hot and NULL keys, keys of text, decimals, doubles and two columns, NaN, mi
 
 Most hostile queries were cancelled after 10 or 20 s, so they show only that their beginnings are safe. Crashes during tiling, and old folders, were not tried.
 
-**A wrong guess.** The first 4,000 queries joined `INTEGER` to `BIGINT` keys on purpose, to catch positions that differ by width. But the planner casts one side and shuffles both, so
+**A wrong guess.** Most joins among the first 4,000 queries had keys of unlike types on purpose, such as `INTEGER` and `BIGINT`, to catch positions that differ by width. But the planner casts one side and shuffles both, so
 those joins never met a key range. With keys of one type, 1,450 runs of joins did.
 
 ## What was found
