@@ -84,12 +84,9 @@ record NodeResources(long memoryBytes, int cores) {
                 "-XX:FreqInlineSize=80",
                 "-XX:MaxInlineLevel=7",
                 "-XX:InlineSmallCode=1000",
-                // A method that loops over a batch is optimised soon, and once. One that is only called now and then
-                // waits.
+                // A method that loops over a batch is optimised soon, and once.
                 "-XX:Tier4MinInvocationThreshold=100",
-                "-XX:Tier4CompileThreshold=100000",
                 "-XX:Tier4BackEdgeThreshold=600000",
-                "-XX:Tier4InvocationThreshold=25000",
                 // Scans and hash tables touch memory all over, and small pages cost them a miss each time.
                 "-XX:+UseTransparentHugePages",
                 // The cache and the heap's reserve are to be dropped only as the last step before running out.
