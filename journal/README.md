@@ -79,7 +79,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [A catalog that came up empty](a-catalog-that-came-up-empty.md): a skipped commit, and two ways to found a cluster over old data.
 - [Quorum reads](quorum-reads.md): a snapshot without the leader, which may be the slow node.
 - [A million segments](a-million-segments.md): packed pages with summaries, shared between snapshots.
-- [A slower freight mix](a-slower-freight-mix.md): a regression of a fifth, what is known of its cause, and three wrong guesses.
+- [A slower freight mix](a-slower-freight-mix.md): a regression of a fifth, two later causes that were removed, and many wrong guesses.
 - [A thousand members](a-thousand-members.md): one tree for commits, reads and pins, and why busy is not dead.
 - [Placement](placement.md): where partitions live, so that load is even and a node has many partners.
 - [Drains and racks](draining-and-racks.md): replaying a cluster's life, and why partitions stay whole on 1,000 nodes.

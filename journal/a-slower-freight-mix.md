@@ -2,7 +2,7 @@
 
 Between 023b783 and 398d077, more than a hundred commits added catalog pages, rosters, a query queue, read-ahead and memory charging.
 On an idle machine the mix's tail then rose by 18% ([the figures](../docs/benchmarks.md)).
-A check on a busy machine had shown nothing, and could not have. **No fix has been shown to work.**
+A check on a busy machine had shown nothing, and could not have. [A second look](#a-second-look) found two newer causes and removed them. **The first is still not cured.**
 
 ## What we know
 These come from eight pinned nodes with 20 million rows on a busy machine, one run each
@@ -28,5 +28,69 @@ These come from eight pinned nodes with 20 million rows on a busy machine, one r
 - **That keeping an unpruned table's units would cure it** (5e4b6c5). In three more alternating runs the median tail was 7% higher than at 023b783, and the typical query 20%, with
   overlapping ranges. After the full table's long warm-up the p99s are as they were, which points back at the compiler for most of it.
 
+## A second look
+2027-01-05. With key ranges and new limits on the compiler, the gap had grown to a half, and the typical query had stopped improving from round to round.
+Figures are for the same set-up unless they say otherwise, in three rounds of 480 queries. The machine was overloaded, and two runs of one build could differ by a fifth.
+
+| typical query, in ms | 1 | 2 | 3 |
+|---|--:|--:|--:|
+| 023b783 | 18.5, 17.6 | 13.7, 13.6 | 12.6, 14.2 |
+| ca311749 | 22.4 | 17.7 | 16.9 |
+| with both changes below | 20.3, 21.6 | 15.4, 17.0 | 12.1, 16.2 |
+
+These come from a throwaway client that sends the mix and checks no answers, since checking took longer than the queries. They do not show that we have caught up.
+
+### One hot key had every partition cut
+`max_by_sensor` took 14 to 18 ms, against 7. Profiles of the whole mix hid the reason, and `EXPLAIN` gave it in one line: "in 2 key ranges". One sensor has 400,000 readings,
+and the planner went by the largest partition, so all 148 that were read paid for a pass and two tasks. No range can divide one key anyway.
+If every partition could be one split, the median now decides (9a0635ad), and the query takes 7 to 10 ms.
+
+### Messages were handled by unoptimised code
+A worker's network thread had 179 samples in code from the quick compiler, which counts every branch, and 94 in optimised code. At 023b783 it had 31 and 70.
+[The new thresholds](waiting-for-the-compiler.md) asked for 25,000 calls, and most of that code runs a few times in a query.
+To cancel the noise, three workers of one cluster got the JVM's usual two thresholds back, and three did not. Milliseconds of processor time for each query, on one worker:
+
+| queries since the start | network, raised | usual | compute, raised | usual | optimising, raised | usual |
+|---|--:|--:|--:|--:|--:|--:|
+| to 780 | 3.5 | 3.1 | 7.8 | 7.5 | 3.1 | 5.5 |
+| to 2,040 | 1.9 | 1.4 | 5.0 | 4.9 | 0.4 | 0.7 |
+| to 3,300 | 1.6 | 1.2 | 4.9 | 4.7 | 0.3 | 0.3 |
+| to 4,560 | 1.4 | 1.0 | 4.8 | 4.6 | 0.1 | 0.2 |
+
+So those two are as usual again (52aea45c), and the two that favour loops over batches stay. The cost is more compiling in the first seconds. The mix's first 300 queries
+were no slower that we could see, and heavy queries on cold nodes were not measured again.
+
+### What did not help
+**Flags.** With 40 million rows on a quiet machine, before those thresholds were raised, the third round of two runs:
+
+| | typical query, ms |
+|---|--:|
+| 023b783 | 17.7, 15.6 |
+| ours (its first rounds took 33.0 and 29.0, against 31.4 and 24.0) | 23.7, 25.7 |
+| no optimising of the control plane | 28.0, 30.8 |
+| nor of the JDK's collections | 25.9, 28.2 |
+| no inlining there | 24.6, 26.8 |
+| smaller limits on inlining | 24.0, 23.8 |
+| no uncommon traps | 25.4, 24.5 |
+| more use of tier 2 | 24.6, 24.3 |
+
+**Relieving the gateway.** Its core is busy for about three quarters of a query, and a worker's for less than half, so this looked certain. Each variant got every fourth query of one run, 960 each.
+They were a few lines each, and were not committed.
+
+| | typical query, ms |
+|---|--:|
+| as it is | 14.9 |
+| the gateway gets no first share of a scan, and only takes work over | 14.9 |
+| nor of any other job | 14.7 |
+| a portion is four fifths of what is left, not half | 14.8 |
+
+### What is left
+- The gateway's network thread wakes about 35 times in a query, against 30, and a worker's 16 times, against 14.
+- A large query waits 0.4 to 0.6 ms for its seat, about 3% of the typical query.
+- The gateway spends about 0.75 ms encoding messages, two fifths of that in reflection, and half as much at 023b783. That was measured before the thresholds changed back.
+- The scrubber takes 0.25 ms for each query, or 2% of a core, while a pass lasts. We left it alone.
+
+On a noisy machine, compare within one run: give the variants alternate queries, or alternate nodes. And compare plans before profiles.
+
 ## Not tried
-Asking for the seat while the query is laid out, bisecting on an idle machine, and starting nodes from a cache of compiled profiles.
+Asking for the seat while the query is laid out, generated code in place of the codec's reflection, bisecting on an idle machine, and starting nodes from a cache of compiled profiles.

@@ -1,6 +1,6 @@
 # Waiting for the compiler
 
-2027-01-05. This adds to [One-core nodes](one-core-nodes.md).
+2027-01-05. This adds to [One-core nodes](one-core-nodes.md). Two of its thresholds [were taken back](a-slower-freight-mix.md#messages-were-handled-by-unoptimised-code), since they slowed warm nodes.
 
 ## The problem
 The first profiles of the heavy queries were meant to find slow operators. Instead, up to half of the samples were in the JVM's optimising compiler, even on a query's third run. We first blamed the profiler.
