@@ -63,3 +63,8 @@ probably since a node that collects garbage looks slow. Percentiles were not tri
 ## Not done
 Rows that the gateway keeps for workers still cannot spill. They travel inside their splits, which the control thread encodes, and it may not wait for a disk. The cure is to hold them as pieces of a shuffle
 that cannot be made again. A broadcast would still need the fallback to the gateway, or a shuffle in its place.
+
+## A few rows that kept whole dictionaries alive
+The benchmark's `state` row then failed with 53200 on `rank()` by a text, with one key holding half of 120 million rows, on five nodes of 512 MB. The gateway's queries held 29 MB, and its heap 182.
+A recording of old objects showed 65 MB of dictionaries behind a few hundred batches of six rows: the outlines of ranges, which are charged for their share of a dictionary and had kept all of it.
+Only the gateway's own tasks did that, since other nodes' output is trimmed by being encoded. Now every output is trimmed as it reaches the gateway's operators (`Batches.trimmed`), and the query answers.

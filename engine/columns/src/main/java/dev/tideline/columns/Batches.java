@@ -56,6 +56,25 @@ public final class Batches {
                         .toList());
     }
 
+    /**
+     * The same rows, without dictionaries that they hardly use. A few rows that are kept for long would otherwise keep
+     * alive far more than {@link #bytes} charges for.
+     */
+    public static Batch trimmed(Batch batch) {
+        return new Batch(
+                batch.size(), batch.columns().stream().map(Batches::trimmed).toList());
+    }
+
+    private static Vector trimmed(Vector column) {
+        if (!(column instanceof TextVector text) || text.dictionary().size() <= 2L * text.size()) {
+            return column;
+        }
+        DictionaryBuilder used = DictionaryBuilder.allowingRepeats();
+        int[] codes = new int[text.size()];
+        used.addAll(text, codes, 0);
+        return new TextVector(codes, used.build(), text.nulls(), text.size());
+    }
+
     public static Vector slice(Vector vector, int from, int count) {
         int to = from + count;
         boolean[] nulls = vector.nulls() == null ? null : Arrays.copyOfRange(vector.nulls(), from, to);

@@ -19,6 +19,16 @@ class BatchesTest {
     }
 
     @Property(tries = 200)
+    void aFewRowsOnceTrimmedKeepLittleOfTheirDictionaries(@ForAll Random random) {
+        Batch few = Batches.slice(RandomRows.batch(random, 500), random.nextInt(490), random.nextInt(4));
+        Batch trimmed = Batches.trimmed(few);
+        assertThat(rows(List.of(trimmed))).isEqualTo(rows(List.of(few)));
+        assertThat(trimmed.columns())
+                .allMatch(column -> !(column instanceof TextVector text)
+                        || text.dictionary().size() <= 2 * few.size() + 1);
+    }
+
+    @Property(tries = 200)
     void slicesConcatenateToTheWhole(@ForAll Random random) {
         Batch whole = RandomRows.batch(random, 100);
         int cut = random.nextInt(101);

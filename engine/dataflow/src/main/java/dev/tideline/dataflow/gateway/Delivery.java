@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import java.util.function.Consumer;
@@ -9,7 +10,8 @@ public record Delivery(Query query, Sink sink, Consumer<int[]> whenMerged) imple
     @Override
     public void accept(Pass pass, TaskOutput piece, int[] counted) {
         TaskOutput.Sent sent = (TaskOutput.Sent) piece.content();
-        query.merge(sent.bytes(), () -> sent.batches().forEach(sink::accept));
+        // This node's own output was never encoded, so it still shares the dictionaries of all that its task read.
+        query.merge(sent.bytes(), () -> sent.batches().forEach(rows -> sink.accept(Batches.trimmed(rows))));
     }
 
     @Override
