@@ -10,7 +10,7 @@ import java.util.Set;
 /**
  * If a semi or anti join asks only whether {@code x < y} for some right row, then the greatest y matches
  * every left row that any y does, and the other right rows can be dropped. So for the mirror images,
- * for a {@link Rising} function of y, and for such tests joined by AND and OR with others of the left row alone.
+ * for a function of y that {@linkplain Monotonic keeps order}, and for such tests joined by AND and OR with others of the left row alone.
  */
 public final class Witness {
     private Witness() {}
@@ -49,7 +49,7 @@ public final class Witness {
 
     private static Optional<SortKey> order(List<Expression> lesserFirst, int leftWidth) {
         for (int side = 0; side < 2; side++) {
-            if (Rising.subject(lesserFirst.get(side)) instanceof Reference reference
+            if (Monotonic.subject(lesserFirst.get(side)) instanceof Reference reference
                     && reference.column() >= leftWidth
                     && Expressions.readsOnly(lesserFirst.get(1 - side), 0, leftWidth)) {
                 return Optional.of(new SortKey(reference.column() - leftWidth, side == 1, false));

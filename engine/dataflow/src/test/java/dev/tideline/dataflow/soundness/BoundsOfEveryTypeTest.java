@@ -61,7 +61,34 @@ class BoundsOfEveryTypeTest {
                             .map(condition ->
                                     Arguments.of(type, values, "SELECT k % 3 FROM t GROUP BY 1 HAVING " + condition));
                 });
-        return Stream.concat(onAnyType, onSums);
+        return Stream.of(onAnyType, onSums, onTimes(), onThresholds()).flatMap(queries -> queries);
+    }
+
+    /** The times lie either side of midnight, of a shifted midnight, and of the ends of months and years. */
+    private static Stream<Arguments> onTimes() {
+        String times = "1969-12-31T18:59:59.999999 1969-12-31T19:00 1970-01-01T00:00 1999-12-31T23:59:59.999999"
+                + " 2000-01-01T00:00 2024-02-29T19:00 2024-03-01T04:59 2025-10-01T00:00 2026-09-30T23:00";
+        return Stream.of(
+                        "SELECT CAST(v + INTERVAL '5' HOUR AS DATE), count(*) FROM t GROUP BY 1",
+                        "SELECT CAST(v AS DATE) - 1, sum(k) FROM t GROUP BY 1 ORDER BY 1",
+                        "SELECT extract(year FROM v), count(DISTINCT k) FROM t GROUP BY 1",
+                        "SELECT to_char(v - INTERVAL '5' HOUR, 'YYYY-MM-DD'), count(*) FROM t GROUP BY 1",
+                        "SELECT to_char(v, 'YYYY-MM'), count(*) FROM t GROUP BY 1 ORDER BY 1 DESC NULLS LAST",
+                        "SELECT v, count(*) OVER (PARTITION BY to_char(v, 'YYYY')) FROM t")
+                .map(sql -> Arguments.of("TIMESTAMP", times, sql));
+    }
+
+    private static Stream<Arguments> onThresholds() {
+        return Stream.of("DOUBLE PRECISION", "DECIMAL(9,2)")
+                .flatMap(type -> Stream.of(
+                                "GROUP BY k HAVING round(max(v)) >= 0",
+                                "GROUP BY k HAVING 32 + 1.8 * max(v) > 32 OR floor(min(v) / 2) < 0",
+                                "GROUP BY k HAVING coalesce(max(v), -1) >= 0 AND count(*) / -2 <= -1",
+                                "HAVING count(*) / 10.0 >= 0.3 AND ceil(max(v)) >= 0")
+                        .map(rest -> Arguments.of(
+                                type,
+                                VALUES.get(type),
+                                (rest.startsWith("GROUP") ? "SELECT k FROM t " : "SELECT 1 FROM t ") + rest)));
     }
 
     @ParameterizedTest

@@ -82,6 +82,20 @@ class QueriesInEveryOrderTest {
         check(sql, sql);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT day FROM t0 GROUP BY day HAVING coalesce(max(amount), 0) > 0 OR count(*) / -2 < -1",
+                "SELECT day FROM t0 GROUP BY day HAVING 1 < coalesce(max(count), 0) * 2 + 1",
+                "SELECT 1 FROM t0 HAVING count(*) / 2 >= 1",
+                "SELECT 1 FROM t0 WHERE day < day HAVING count(*) >= 0 UNION ALL SELECT 2 FROM t1 HAVING count(DISTINCT day) > 1",
+                "SELECT key, amount FROM t0 WHERE (SELECT count(*) FROM t1) > 2",
+                "SELECT key, amount FROM t0 a WHERE (SELECT count(*) FROM t1 b WHERE b.count = a.day) >= 1"
+            })
+    void thresholds(String sql) {
+        check(sql, sql);
+    }
+
     /** No statistics can show that these inputs are empty. */
     @ParameterizedTest
     @ValueSource(strings = {"%s a FULL JOIN t1 b", "t1 a FULL JOIN %s b", "%1$s a FULL JOIN %1$s b"})

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 class RangesTest {
     private static final Type MONEY = Type.decimal(5, 2);
     private static final Type WIDE = Type.decimal(38, 2);
-    private static final Map<Type, List<String>> VALUES = Map.of(
+    static final Map<Type, List<String>> VALUES = Map.of(
             Type.SMALLINT,
             List.of("-32768", "-3", "0", "1", "200", "32767"),
             Type.BIGINT,
@@ -86,6 +86,8 @@ class RangesTest {
             "date_trunc('week', a)",
             "extract(year FROM a)",
             "extract(epoch FROM a)",
+            "extract(month FROM a)",
+            "to_char(a, 'YYYY-MM')",
             "a <= b");
     private static final List<String> TEXT = List.of(
             "a || b",
@@ -146,7 +148,7 @@ class RangesTest {
     }
 
     /** The expression over a scan of columns a and b. */
-    private static Expression bind(String sql, Type type) {
+    static Expression bind(String sql, Type type) {
         Table table =
                 new Table(0, "t", List.of(new Column("a", type, true), new Column("b", type, true)), List.of(), 1);
         Planner.Context context = new Planner.Context(_ -> Optional.of(table), List.of(), Instant.EPOCH);

@@ -8,6 +8,7 @@ import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Function;
+import dev.tideline.plan.Monotonic;
 import java.util.List;
 
 /**
@@ -50,8 +51,11 @@ record Motions(List<Motion> columns, boolean finite, boolean neverNull) {
         }
         List<Motion> arguments = call.arguments().stream().map(this::of).toList();
         Motion all = arguments.stream().reduce(Motion.FIXED, Motions::together);
-        if (all == Motion.FIXED || Casts.keepsOrder(call)) {
+        if (all == Motion.FIXED) {
             return all;
+        }
+        if (Monotonic.of(call).orElse(null) instanceof Monotonic.Slope slope) {
+            return !slope.reverses() ? all : isQuantity(call.type()) ? opposite(all) : Motion.UNKNOWN;
         }
         if (call.function() == Function.LEAST || call.function() == Function.GREATEST) {
             return neverNull ? all : Motion.UNKNOWN;
@@ -61,9 +65,9 @@ record Motions(List<Motion> columns, boolean finite, boolean neverNull) {
         }
         return switch (call.function()) {
             case CAST, ADD -> all;
-            case NEGATE -> opposite(all);
             case SUBTRACT -> together(arguments.getFirst(), opposite(arguments.getLast()));
-            case MULTIPLY -> scaled(all, call.arguments().get(call.arguments().getFirst() instanceof Literal ? 0 : 1));
+            // The table has every other constant factor. Zero is safe only for doubles that are known to be finite.
+            case MULTIPLY -> call.arguments().stream().anyMatch(Motions::isZero) ? all : Motion.UNKNOWN;
             default -> Motion.UNKNOWN;
         };
     }
@@ -80,11 +84,8 @@ record Motions(List<Motion> columns, boolean finite, boolean neverNull) {
         return together(of(pair.getFirst()), opposite(of(pair.getLast())));
     }
 
-    private static Motion scaled(Motion motion, Expression factor) {
-        if (!(factor instanceof Literal(Number number, Type _)) || !Double.isFinite(number.doubleValue())) {
-            return Motion.UNKNOWN;
-        }
-        return number.doubleValue() < 0 ? opposite(motion) : motion;
+    private static boolean isZero(Expression factor) {
+        return factor instanceof Literal(Number number, Type _) && number.doubleValue() == 0;
     }
 
     static boolean moves(Motion motion, Motion direction) {

@@ -66,14 +66,14 @@ final class Rules {
         if (PercentileStep.of(grouped).isPresent()) {
             return Seals.byPartition(grouped).orElse(atEnd("any partition may hold a value that moves a percentile"));
         }
+        if (grouped instanceof Plan.Having having && Thresholds.staysTrue(having.condition(), type.motions())) {
+            return streams(Thresholds.describe(having, type.motions()) + ", so once true it stays true");
+        }
         if (grouped.keys().isEmpty()) {
             return Frontiers.ofExtremes(grouped, snapshot).orElse(atEnd("every partition adds to its one row"));
         }
         if (grouped instanceof Plan.Aggregate && grouped.calls().isEmpty()) {
             return streams("a key once seen stays seen");
-        }
-        if (grouped instanceof Plan.Having having && Thresholds.staysTrue(having.condition(), type.motions())) {
-            return streams(Thresholds.describe(having, type.motions()) + ", so once true it stays true");
         }
         return Seals.byPartition(grouped)
                 .or(() -> Seals.byRange(grouped, grouped.keys(), snapshot))

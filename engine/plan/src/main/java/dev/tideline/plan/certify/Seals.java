@@ -8,18 +8,20 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Monotonic;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
-import dev.tideline.plan.Rising;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.estimate.Range;
 import dev.tideline.plan.estimate.Ranges;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -71,7 +73,10 @@ final class Seals {
             TableSnapshot table = source == null
                     ? null
                     : Bounds.table(snapshot, source.scan()).orElse(null);
-            if (table == null || !boundsDiffer(table, source.ordinal()) || mayFail(table, source)) {
+            if (table == null
+                    || !boundsDiffer(table, source.ordinal())
+                    || !mapsBounds(table, source)
+                    || hasOneKey(table, source)) {
                 continue;
             }
             Release release = new Release.ByRange(key, source.ordinal(), source.mapping());
@@ -104,7 +109,7 @@ final class Seals {
             boolean useful = false;
             for (Source source : sources) {
                 if (Bounds.table(snapshot, source.scan()).orElse(null) instanceof TableSnapshot table
-                        && !mayFail(table, source)) {
+                        && mapsBounds(table, source)) {
                     scans.add(new Release.ByRange(key, source.ordinal(), source.mapping()));
                     useful |= boundsDiffer(table, source.ordinal());
                 }
@@ -153,16 +158,42 @@ final class Seals {
             case Plan.Filter filter -> trace(filter.input(), key);
             case Plan.Project project -> trace(project.input(), Expressions.substitute(key, project.expressions()));
             case Plan.Scan scan
-            when Rising.subject(key) instanceof Reference column ->
+            when Monotonic.subject(Monotonic.formattedTime(key).orElse(key)) instanceof Reference column ->
                 new Source(scan, scan.ordinals().get(column.column()), Expressions.remap(key, _ -> 0));
             default -> null;
         };
     }
 
-    /** The mapping is applied to segments' bounds, which may belong to rows that a filter would have dropped. */
-    private static boolean mayFail(TableSnapshot table, Source source) {
-        return Ranges.of(source.mapping(), _ -> Range.of(table.statistics(source.ordinal())))
-                .mayFail();
+    /**
+     * Whether the mapping turns segments' bounds into bounds of the key. It must not fail, even on the rows that a filter
+     * would have dropped, and a time that it formats must have a year of four digits.
+     */
+    private static boolean mapsBounds(TableSnapshot table, Source source) {
+        return !overTable(source.mapping(), table, source).mayFail()
+                && Monotonic.formattedTime(source.mapping())
+                        .map(time -> overTable(time, table, source))
+                        .map(times -> isOrdinaryTime(times.low()) && isOrdinaryTime(times.high()))
+                        .orElse(true);
+    }
+
+    /** Leaves centuries to spare, since the checker's own bounds are rougher. */
+    private static boolean isOrdinaryTime(Object time) {
+        if (!(time instanceof Long microseconds)) {
+            return false;
+        }
+        int year =
+                LocalDate.ofEpochDay(TimeUnit.MICROSECONDS.toDays(microseconds)).getYear();
+        return year >= 1000 && year < 9000;
+    }
+
+    /** A seal by the year of a table that spans a month would settle nothing, and displace a rule that might. */
+    private static boolean hasOneKey(TableSnapshot table, Source source) {
+        Range keys = overTable(source.mapping(), table, source);
+        return keys.low() != null && keys.low().equals(keys.high());
+    }
+
+    private static Range overTable(Expression function, TableSnapshot table, Source source) {
+        return Ranges.of(function, _ -> Range.of(table.statistics(source.ordinal())));
     }
 
     private static boolean boundsDiffer(TableSnapshot table, int ordinal) {

@@ -34,7 +34,7 @@ public final class Checker {
             case ALWAYS -> true;
             case IF_THRESHOLD ->
                 ThresholdCheck.holds((Plan.Having) plan, certificate.type().motions(), Map.of(), snapshot);
-            case IF_CONFINED -> SealCheck.holds(certificate);
+            case IF_CONFINED -> new SealCheck(snapshot).holds(certificate);
             case IF_BOUNDED -> BoundsCheck.holds(certificate, snapshot);
             case NEVER -> false;
         };

@@ -54,8 +54,10 @@ record MotionCheck(List<Motion> claimed, boolean finite, boolean neverNull) {
         Motion first = arguments.getFirst();
         Motion last = arguments.getLast();
         boolean onNumbers = isNumber(call) && call.arguments().stream().allMatch(this::isNumber);
-        if (call.function() == Function.CAST || call.function() == Function.SATURATING_CAST) {
-            return Checker.orderedCast(call) || onNumbers ? first : Motion.UNKNOWN;
+        Motion slope = OrderCheck.slope(call);
+        if (slope == Motion.RISING || slope == Motion.FALLING && onNumbers) {
+            Motion variable = arguments.get(OrderCheck.variable(call));
+            return slope == Motion.RISING ? variable : RuleTable.negate(variable);
         }
         if (call.function() == Function.LEAST || call.function() == Function.GREATEST) {
             return neverNull ? arguments.stream().reduce(Motion.FIXED, RuleTable::add) : Motion.UNKNOWN;
@@ -64,13 +66,13 @@ record MotionCheck(List<Motion> claimed, boolean finite, boolean neverNull) {
             return Motion.UNKNOWN;
         }
         return switch (call.function()) {
-            case NEGATE -> RuleTable.negate(first);
+            case CAST -> first;
             case ADD -> RuleTable.add(first, last);
             case SUBTRACT -> RuleTable.add(first, RuleTable.negate(last));
             case MULTIPLY ->
-                call.arguments().getFirst() instanceof Literal
-                        ? scale(last, Checker.signOf(call.arguments().getFirst()))
-                        : scale(first, Checker.signOf(call.arguments().getLast()));
+                call.arguments().stream().anyMatch(factor -> Checker.signOf(factor) == 0)
+                        ? RuleTable.add(first, last)
+                        : Motion.UNKNOWN;
             default -> Motion.UNKNOWN;
         };
     }
@@ -82,9 +84,5 @@ record MotionCheck(List<Motion> claimed, boolean finite, boolean neverNull) {
             case DOUBLE, REAL -> finite;
             case BOOLEAN, TEXT, INTERVAL -> false;
         };
-    }
-
-    private static Motion scale(Motion motion, double sign) {
-        return sign >= 0 ? motion : sign < 0 ? RuleTable.negate(motion) : Motion.UNKNOWN;
     }
 }

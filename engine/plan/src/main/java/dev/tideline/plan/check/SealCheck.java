@@ -1,8 +1,10 @@
 package dev.tideline.plan.check;
 
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
-import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
@@ -14,10 +16,8 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** Checks that the rows of each group, or window, can come only from the segments that its seal waits for. */
-final class SealCheck {
-    private SealCheck() {}
-
-    static boolean holds(Certificate certificate) {
+record SealCheck(Snapshot snapshot) {
+    boolean holds(Certificate certificate) {
         Plan plan = certificate.plan();
         List<Integer> keyColumns =
                 plan instanceof Plan.Window window ? window.partition() : ((Plan.Grouped) plan).keys();
@@ -48,7 +48,7 @@ final class SealCheck {
     }
 
     /** Carries one key down both sides of unions and the left of joins. Each scan uses up the next claim. */
-    private static boolean confinedToScans(Certificate step, List<Expression> key, Iterator<Release.ByRange> claims) {
+    private boolean confinedToScans(Certificate step, List<Expression> key, Iterator<Release.ByRange> claims) {
         if (key.contains(null) || step.release() instanceof Release.AtEnd) {
             return false;
         }
@@ -73,7 +73,7 @@ final class SealCheck {
     }
 
     /** Carries the keys down to the scan, where they must be what the seal says they are. */
-    private static boolean confined(Certificate step, List<Expression> keys, Release seal) {
+    private boolean confined(Certificate step, List<Expression> keys, Release seal) {
         if (keys.contains(null) || step.release() instanceof Release.AtEnd) {
             return false;
         }
@@ -89,12 +89,13 @@ final class SealCheck {
         };
     }
 
-    private static boolean matches(Plan.Scan scan, List<Expression> keys, Release seal) {
+    private boolean matches(Plan.Scan scan, List<Expression> keys, Release seal) {
         List<Expression> overTable = below(scan, keys);
         if (seal instanceof Release.ByRange(int _, int ordinal, Expression mapping)) {
             Reference column =
                     new Reference(ordinal, scan.table().columns().get(ordinal).type());
-            return neverDecreases(mapping) && overTable.getFirst().equals(expand(mapping, _ -> column));
+            return OrderCheck.neverDecreases(mapping, statistics(scan, ordinal))
+                    && overTable.getFirst().equals(expand(mapping, _ -> column));
         }
         return overTable.stream()
                 .map(key -> key instanceof Reference column ? column.column() : -1)
@@ -102,20 +103,10 @@ final class SealCheck {
                 .equals(scan.table().partitionKey());
     }
 
-    private static boolean neverDecreases(Expression mapping) {
-        if (!(mapping instanceof Call call)) {
-            return mapping instanceof Reference reference && reference.column() == 0;
-        }
-        Expression first = call.arguments().getFirst();
-        Expression last = call.arguments().getLast();
-        return switch (call.function()) {
-            case CAST -> Checker.orderedCast(call) && neverDecreases(first);
-            case DATE_TRUNC -> first instanceof Literal && neverDecreases(last);
-            case ADD, SUBTRACT ->
-                call.type().isNumber() && !Double.isNaN(Checker.signOf(last)) && neverDecreases(first);
-            case MULTIPLY, DIVIDE -> call.type().isNumber() && Checker.signOf(last) > 0 && neverDecreases(first);
-            default -> false;
-        };
+    /** Null unless the snapshot has that very table. */
+    private ColumnStatistics statistics(Plan.Scan scan, int ordinal) {
+        TableSnapshot table = snapshot.tables().get(scan.table().name());
+        return table == null || table.table().id() != scan.table().id() ? null : table.statistics(ordinal);
     }
 
     /** The same values in terms of what the step reads; null for one that depends on other rows. */

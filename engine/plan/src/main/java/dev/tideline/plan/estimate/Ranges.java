@@ -7,6 +7,8 @@ import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Function;
+import dev.tideline.plan.Monotonic;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -78,6 +80,7 @@ public final class Ranges {
                         ? DoubleRanges.of(call.function(), first, arguments[arguments.length - 1], nullable, mayFail)
                         : ExactRanges.of(call, arguments, nullable, mayFail);
             case DATE_TRUNC -> truncated(first.low(), arguments[1]);
+            case EXTRACT -> extracted(first.low(), arguments[1], mayFail);
             default ->
                 neverFails(call, arguments)
                         ? new Range(null, null, all(arguments, Range::hasValues), nullable, mayFail)
@@ -108,7 +111,7 @@ public final class Ranges {
             case BIT_AND, BIT_OR, BIT_XOR -> true;
             case SUBSTRING -> arguments[2].low() instanceof Long length && length >= 0;
             case SPLIT_PART -> !arguments[2].mayEqual(Range.exactly(0L));
-            case EXTRACT -> !"epoch".equals(arguments[0].low());
+            case TO_CHAR -> Monotonic.formattedTime(call).isPresent();
             case ROUND, TRUNC, FLOOR, CEIL, SIGN ->
                 arguments.length == 1 && call.arguments().getFirst().type().equals(Type.DOUBLE);
             case LIKE ->
@@ -117,6 +120,22 @@ public final class Ranges {
                         && (escape.isEmpty() || (escape.length() == 1 && !pattern.endsWith(escape)));
             default -> false;
         };
+    }
+
+    private static Range extracted(Object field, Range time, boolean mayFail) {
+        if ("epoch".equals(field)) {
+            return Range.ANY.withMayFail(true);
+        }
+        return "year".equals(field)
+                ? map(time, Ranges::year)
+                : new Range(null, null, field != null && time.hasValues(), field == null || time.nullable(), mayFail);
+    }
+
+    /** The year before 1 is -1. */
+    private static Object year(Object time) {
+        long year = LocalDate.ofEpochDay(Math.floorDiv((Long) time, MICROSECONDS_PER_DAY))
+                .getYear();
+        return year > 0 ? year : year - 1;
     }
 
     private static Range truncated(Object unit, Range time) {

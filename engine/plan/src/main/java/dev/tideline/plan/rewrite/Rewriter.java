@@ -40,6 +40,7 @@ public final class Rewriter {
         plan = plan == pruned ? plan : PruneColumns.apply(plan);
         plan = Plans.transformUp(plan, step -> {
             step = MergeProjections.apply(step);
+            step = DropDefaults.apply(step);
             step = InnerAsSemiJoin.apply(step);
             step = ExtremeAsSemiJoin.apply(step);
             step = DistinctRightSide.apply(step, estimates);
