@@ -16,6 +16,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Proving the ledger](proving-the-ledger.md): overlap, relays and recomputation in Coq, two checkers on the same plans, and planted faults.
 - [Leaving by bounds](leaving-by-bounds.md): outer joins' matches, extremes and the head of a sort go early too.
 - [Closing the gaps in the rule table](waiting-less.md): mostly by restating a query in steps that already stream.
+- [Keeping a stream through the optimiser](keeping-streams.md): grouping before a join gives way to a threshold, unless it spares a shuffle.
 - [One table of functions that keep order](functions-that-keep-order.md): thresholds through division, rounding and COALESCE, and seals by local days and formatted dates.
 - [A seal is a condition](a-seal-is-a-condition.md): one device for ranges, extremes and sums of both signs, on the gateway and on reducers.
 - [Seals through other steps](seals-through-other-steps.md): sorted groups, and groups over unions and joins.

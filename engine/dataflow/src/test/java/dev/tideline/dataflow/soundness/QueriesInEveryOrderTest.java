@@ -150,7 +150,7 @@ class QueriesInEveryOrderTest {
         return early;
     }
 
-    private static Plan plan(String sql, RandomTables tables) {
+    static Plan plan(String sql, RandomTables tables) {
         return new Planner(Evaluator::fold)
                 .plan(
                         (Statement.Query) Statements.parse(sql),

@@ -34,7 +34,8 @@ class RewritesTest {
             SingleNode node = new SingleNode(tables.rows);
             RandomPlans plans = new RandomPlans(random, tables);
             for (int i = 0; i < 20; i++) {
-                Snapshot snapshot = random.nextBoolean() ? tables.snapshot() : enlarged(tables.snapshot(), random);
+                Snapshot snapshot =
+                        random.nextBoolean() ? tables.snapshot() : enlarged(tables.snapshot(), 1_000_000, random);
                 Plan plan = plans.plan(1 + random.nextInt(4));
                 Plan rewritten = Rewriter.rewrite(plan, snapshot);
                 Certificate certificate = Certifier.certify(rewritten, snapshot, false);
@@ -76,11 +77,11 @@ class RewritesTest {
         assertThat(pruned).isGreaterThan(SEEDS);
     }
 
-    /** Claims that some tables hold their rows a million times, which is what it takes to set some rewrites off. */
-    private static Snapshot enlarged(Snapshot snapshot, Random random) {
+    /** Claims that some tables hold their rows many times, which is what it takes to set some rewrites off. */
+    static Snapshot enlarged(Snapshot snapshot, int times, Random random) {
         Map<String, TableSnapshot> tables = new HashMap<>();
         snapshot.tables().forEach((name, table) -> {
-            int factor = random.nextBoolean() ? 1 : 1_000_000;
+            int factor = random.nextBoolean() ? 1 : times;
             tables.put(
                     name,
                     new TableSnapshot(

@@ -80,9 +80,18 @@ final class Rules {
                 .or(() -> Frontiers.ofExtremes(grouped, snapshot))
                 .or(() -> Seals.byRanges(grouped, snapshot))
                 .or(() -> Margins.of(grouped, type.motions(), snapshot))
-                .orElse(atEnd(
-                        grouped instanceof Plan.Having
-                                ? "no rule proves that its condition stays true"
-                                : "any partition may still change a group's values"));
+                .orElse(atEnd(whyItWaits(grouped)));
+    }
+
+    private static String whyItWaits(Plan.Grouped grouped) {
+        if (!(grouped instanceof Plan.Having)) {
+            return "any partition may still change a group's values";
+        }
+        Plan beneath = grouped.input() instanceof Plan.Project project ? project.input() : grouped.input();
+        return beneath instanceof Plan.Join join
+                        && join.left() instanceof Plan.Aggregate early
+                        && !early.calls().isEmpty()
+                ? "its rows are grouped before the join, so that fewer move, and no rule then proves a threshold"
+                : "no rule proves that its condition stays true";
     }
 }

@@ -145,7 +145,7 @@ record BroadcastSmallSide(Estimates estimates) {
         return used.stream().boxed().toList();
     }
 
-    private static boolean isCoLocated(Plan.Join join) {
+    static boolean isCoLocated(Plan.Join join) {
         return Partitioning.of(join.left())
                 .flatMap(left -> Partitioning.of(join.right()).filter(right -> left.linesUp(right, join.keys())))
                 .isPresent();

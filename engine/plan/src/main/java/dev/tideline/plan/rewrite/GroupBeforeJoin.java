@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 
 /**
  * Groups a join's left input first, if all the aggregates read only that side and few groups result. Left
@@ -31,9 +32,22 @@ final class GroupBeforeJoin {
     /** A join that drops most rows is better done first, where its keys can filter the scan. */
     private static final double LEAST_SHARE_MATCHED = 0.25;
 
+    /** A right side of up to this many rows is taken to be broadcast, so that the left rows stay where they are. */
+    private static final double MOST_BROADCAST_ROWS = 200_000;
+
     private GroupBeforeJoin() {}
 
-    static Plan apply(Plan plan, Bounds bounds, Estimates estimates) {
+    static Plan whereItPays(Plan plan, Bounds bounds, Estimates estimates) {
+        return Plans.transformUp(plan, step -> apply(MergeProjections.apply(step), bounds, estimates, _ -> true));
+    }
+
+    static Plan whereItSparesAShuffle(Plan plan, Bounds bounds, Estimates estimates) {
+        Predicate<Plan.Join> shuffles =
+                join -> estimates.rows(join.right()) > MOST_BROADCAST_ROWS && !BroadcastSmallSide.isCoLocated(join);
+        return Plans.transformUp(plan, step -> apply(MergeProjections.apply(step), bounds, estimates, shuffles));
+    }
+
+    private static Plan apply(Plan plan, Bounds bounds, Estimates estimates, Predicate<Plan.Join> chosen) {
         // A DISTINCT streams as it is. Without keys, a COUNT of nothing would become a NULL sum.
         if (!(plan instanceof Plan.Aggregate grouping)
                 || grouping.calls().isEmpty()
@@ -41,7 +55,7 @@ final class GroupBeforeJoin {
             return plan;
         }
         Plan.Project between = Projector.view(grouping.input());
-        if (!(between.input() instanceof Plan.Join join) || join.kind() != JoinKind.INNER) {
+        if (!(between.input() instanceof Plan.Join join) || join.kind() != JoinKind.INNER || !chosen.test(join)) {
             return plan;
         }
         int leftWidth = Plans.width(join.left());

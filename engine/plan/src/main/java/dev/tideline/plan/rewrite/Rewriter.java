@@ -11,7 +11,7 @@ import java.util.List;
 
 /**
  * Turns a literal translation of a query into a cheaper plan for the same rows. There is no search:
- * each rewrite runs once, in the order below.
+ * each rewrite runs once, in the order below. The one choice is whether to group before a join.
  *
  * <p>A rewrite may spare work, and with it an error in a value that the answer does not need. None
  * may raise an error that the original plan would not have raised.
@@ -34,11 +34,27 @@ public final class Rewriter {
             // Some input has shrunk, so another order may now be better.
             plan = new OrderJoins(estimates).apply(plan);
         }
-        plan = Plans.transformUp(plan, step -> GroupBeforeJoin.apply(MergeProjections.apply(step), bounds, estimates));
+        return named(groupedEarlyUnlessItStreams(plan, snapshot, estimates), original.columns());
+    }
+
+    /** A grouping beneath a join saves probes, but waits for all its input. Only sparing a shuffle is worth a stream. */
+    private static Plan groupedEarlyUnlessItStreams(Plan plan, Snapshot snapshot, Estimates estimates) {
+        Bounds bounds = new Bounds(snapshot);
+        Plan eager = GroupBeforeJoin.whereItPays(plan, bounds, estimates);
+        Plan sparing = GroupBeforeJoin.whereItSparesAShuffle(plan, bounds, estimates);
+        Plan cheapest = finish(eager, bounds, estimates);
+        if (eager.equals(sparing)) {
+            return cheapest;
+        }
+        Plan earliest = finish(sparing, bounds, estimates);
+        return Streams.areLost(earliest, cheapest, snapshot) ? earliest : cheapest;
+    }
+
+    private static Plan finish(Plan plan, Bounds bounds, Estimates estimates) {
         Plan pruned = PruneColumns.apply(plan);
         plan = Plans.transformUp(pruned, new BroadcastSmallSide(estimates)::apply);
         plan = plan == pruned ? plan : PruneColumns.apply(plan);
-        plan = Plans.transformUp(plan, step -> {
+        return Plans.transformUp(plan, step -> {
             step = MergeProjections.apply(step);
             step = DropDefaults.apply(step);
             step = InnerAsSemiJoin.apply(step);
@@ -47,7 +63,6 @@ public final class Rewriter {
             step = NarrowSums.apply(step, bounds);
             return TopRows.apply(step);
         });
-        return named(plan, original.columns());
     }
 
     private static Plan named(Plan plan, List<Column> columns) {

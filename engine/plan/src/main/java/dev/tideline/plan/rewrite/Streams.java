@@ -1,0 +1,31 @@
+package dev.tideline.plan.rewrite;
+
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Wait;
+import dev.tideline.plan.certify.Certifier;
+
+/** Compares two plans for one query by when their rows reach the client. */
+public final class Streams {
+    private Streams() {}
+
+    /** Whether the second plan has a worse label, or holds back until the end the rows that the first lets through. */
+    public static boolean areLost(Plan before, Plan after, Snapshot snapshot) {
+        Certificate first = Certifier.certify(before, snapshot, false);
+        Certificate second = Certifier.certify(after, snapshot, false);
+        return second.waits().compareTo(first.waits()) > 0 || flows(first) && !flows(second);
+    }
+
+    /** Whether some table's rows get through without waiting for all of that table. */
+    private static boolean flows(Certificate step) {
+        return switch (step.release()) {
+            case Release.AtEnd _ -> false;
+            case Release.AfterRight _ -> flows(step.inputs().getFirst());
+            case Release release when release.isSealed() && step.delay() == Wait.BARRIER -> false;
+            default ->
+                step.plan() instanceof Plan.Scan || step.inputs().stream().anyMatch(Streams::flows);
+        };
+    }
+}
