@@ -20,6 +20,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [One table of functions that keep order](functions-that-keep-order.md): thresholds through division, rounding and COALESCE, and seals by local days and formatted dates.
 - [A seal is a condition](a-seal-is-a-condition.md): one device for ranges, extremes and sums of both signs, on the gateway and on reducers.
 - [Seals through other steps](seals-through-other-steps.md): sorted groups, and groups over unions and joins.
+- [Witnesses, and a measure of caution](witnesses-and-caution.md): one search shows why a barrier is needed, and counts the certain rows that wait.
 - [Rewriting without new errors](rewriting-without-new-errors.md): an expression moves only if the data's bounds show that it cannot fail.
 - [`CREATE AGGREGATE`](create-aggregate.md): proving an analyst's merge while they wait, in exact fractions.
 

@@ -131,8 +131,8 @@ public final class Node {
             LOG.warn("The catalog will hear later what this disk holds: {}", e.getMessage());
         }
         logins.findUsersIn(catalog);
-        Database database =
-                new Gateway(catalog, storage, engine, new SystemTables(catalog, storage, log, activity), log, queue);
+        Database database = new Gateway(
+                catalog, storage, engine, new SystemTables(catalog, storage, log, activity), log, queue, budget);
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
         readiness.watch(catalog);
         listener.serve(database);

@@ -24,7 +24,8 @@ public sealed interface Statement {
         }
     }
 
-    record Explain(Statement subject, boolean json, boolean analyze) implements Statement {}
+    /** @param witness whether each barrier is to be shown with rows that make an early result false */
+    record Explain(Statement subject, boolean json, boolean analyze, boolean witness) implements Statement {}
 
     /** Without a PARTITION BY clause the key is empty and {@code partitions} is zero. */
     record CreateTable(

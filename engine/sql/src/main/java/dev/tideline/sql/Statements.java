@@ -154,11 +154,13 @@ public final class Statements {
     private Statement explain() {
         boolean json = false;
         boolean analyze = false;
+        boolean witness = false;
         if (tokens.sees("(") && !Respelling.startsQuery(tokens.peek(1))) {
             for (Option option : tokens.list(() -> Option.read(tokens))) {
                 switch (option.name()) {
                     case "format" -> json = option.choose("json", "text");
                     case "analyze" -> analyze = option.isOn();
+                    case "witness" -> witness = option.isOn();
                     case "verbose", "costs", "timing", "summary", "buffers" -> {}
                     default -> throw SqlException.notSupported("The EXPLAIN option " + option.name());
                 }
@@ -175,7 +177,10 @@ public final class Statements {
         if (stores && analyze) {
             throw SqlException.notSupported("EXPLAIN ANALYZE of a statement that writes");
         }
-        return new Statement.Explain(subject, json, analyze);
+        if (witness && json) {
+            throw SqlException.notSupported("EXPLAIN (WITNESS) in JSON");
+        }
+        return new Statement.Explain(subject, json, analyze, witness);
     }
 
     private Statement set() {

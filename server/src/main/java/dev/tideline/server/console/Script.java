@@ -96,7 +96,7 @@ final class Script {
             case Statement.Explain explain when explain.subject() instanceof Statement.Query plain -> plain;
             default -> throw SqlException.notSupported("EXPLAIN of anything but a query");
         };
-        return new Request(text, new Statement.Explain(query, true, mode == Mode.ANALYZE), List.of());
+        return new Request(text, new Statement.Explain(query, true, mode == Mode.ANALYZE, false), List.of());
     }
 
     /** Returns the command tag, which is empty for a statement that has rows. */

@@ -3,11 +3,13 @@ package dev.tideline.server.gateway;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.operators.witness.WitnessReport;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.explain.Explain;
@@ -26,6 +28,7 @@ import dev.tideline.sql.Statement;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.WriteSet;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -37,16 +40,26 @@ import java.util.stream.Stream;
 public final class Gateway implements Database {
     private static final List<Column> PLAN_COLUMNS = List.of(new Column("QUERY PLAN", Type.TEXT, false));
 
+    private static final Duration LONGEST_WITNESS_SEARCH = Duration.ofSeconds(10);
+
     private final Planner planner = new Planner(Evaluator::fold);
     private final Catalog catalog;
     private final Storage storage;
+    private final MemoryBudget memory;
     private final Queries queries;
     private final Writes writes;
 
     public Gateway(
-            Catalog catalog, Storage storage, Engine engine, SystemTables system, QueryLog log, QueryQueue queue) {
+            Catalog catalog,
+            Storage storage,
+            Engine engine,
+            SystemTables system,
+            QueryLog log,
+            QueryQueue queue,
+            MemoryBudget memory) {
         this.catalog = catalog;
         this.storage = storage;
+        this.memory = memory;
         this.queries = new Queries(engine, system, log, queue);
         this.writes = new Writes(catalog, planner, queries, log);
     }
@@ -153,13 +166,23 @@ public final class Gateway implements Database {
             return queries.certify(each, view, caller);
         };
         List<String> hints = Hints.of(plan, certifier);
+        List<String> witnesses = explain.witness() ? witnesses(certifier.apply(plan)) : List.of();
         List<String> lines = explain.analyze()
                 ? analyze(queries.measure(request.text(), plan, view, caller), hints, explain.json())
                 : lines(
                         queries.explain(certifier.apply(plan), target, hints, view, caller),
                         Optional.empty(),
                         explain.json());
-        return Rows.of(PLAN_COLUMNS, lines.stream().map(List::of).toList());
+        return Rows.of(
+                PLAN_COLUMNS,
+                Stream.concat(lines.stream(), witnesses.stream()).map(List::of).toList());
+    }
+
+    private List<String> witnesses(Certificate certificate) {
+        long deadline = System.nanoTime() + LONGEST_WITNESS_SEARCH.toNanos();
+        try (MemoryBudget budget = memory.forQuery(new Object())) {
+            return WitnessReport.lines(certificate, budget, () -> System.nanoTime() - deadline > 0);
+        }
     }
 
     private static List<String> analyze(Execution execution, List<String> hints, boolean json) {

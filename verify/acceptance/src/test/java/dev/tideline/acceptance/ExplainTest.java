@@ -1,9 +1,12 @@
 package dev.tideline.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -85,6 +88,22 @@ class ExplainTest extends SharedCluster {
         assertThat(CLUSTER.query(0, "EXPLAIN " + query))
                 .filteredOn(line -> line.startsWith("Hint: "))
                 .isEqualTo(hint == null ? List.of() : List.of("Hint: " + hint));
+    }
+
+    @Test
+    void theWitnessInTheDocumentationIsWhatAClientGets() throws Exception {
+        String section = Files.readString(Path.of("../../docs/console.md")).split("## EXPLAIN \\(WITNESS\\)")[1];
+        String[] blocks = section.split("```\\w*\n");
+        List<String> statements = blocks[1].lines().toList();
+        CLUSTER.execute(0, statements.getFirst(), "INSERT INTO parcels VALUES (7001, 7002, 7003)");
+        for (int node = 0; node < 2; node++) {
+            assertThat(CLUSTER.query(node, statements.getLast()))
+                    .endsWith(blocks[3].lines().toArray(String[]::new));
+        }
+        assertThatThrownBy(() -> CLUSTER.query(0, "EXPLAIN (WITNESS, FORMAT JSON) SELECT count(*) FROM parcels"))
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getSQLState()).isEqualTo("0A000"));
     }
 
     private static JsonNode actual(JsonNode answer, String kind) {

@@ -12,10 +12,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One line that says what a step does. */
-final class StepText {
+public final class StepText {
     private StepText() {}
 
-    static String of(Plan plan) {
+    public static String of(Plan plan) {
         return switch (plan) {
             case Plan.Scan scan -> "Scan " + scan.table().name() + " (" + names(scan.columns()) + ")";
             case Plan.Rows rows ->

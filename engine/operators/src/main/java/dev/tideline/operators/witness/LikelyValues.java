@@ -1,0 +1,111 @@
+package dev.tideline.operators.witness;
+
+import dev.tideline.columns.Interval;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.text.ValueText;
+import dev.tideline.plan.Expression.Literal;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The values worth trying in a column: a few plain ones, and those at and beside a constant of the query. */
+final class LikelyValues {
+    private static final LocalDate SOME_DAY = LocalDate.of(2026, 1, 1);
+    private static final long SOME_TIME = micros(SOME_DAY);
+
+    private LikelyValues() {}
+
+    /** The easiest to read come first. */
+    static List<Object> plain(Type type) {
+        Stream<?> values = switch (type.kind()) {
+            case BOOLEAN -> Stream.of(1L, 0L);
+            case TEXT -> Stream.of("a", "b", "c");
+            case INTERVAL ->
+                Stream.of(1, 2, -1).map(days -> Interval.of(0, days, 0).pack());
+            case DATE, TIMESTAMP ->
+                Stream.of(0, 1, 24, -24, 40 * 24).map(hours -> time(type, SOME_TIME + hours * Interval.HOUR));
+            case SMALLINT, INTEGER, BIGINT, DECIMAL, DOUBLE, REAL ->
+                Stream.of(1, 2, 3, 0, -1, 10, -100).flatMap(n -> number(type, BigDecimal.valueOf(n)));
+        };
+        return values.map(Object.class::cast).distinct().toList();
+    }
+
+    static Stream<?> near(Literal constant, Type type) {
+        if (constant.value() == null) {
+            return Stream.empty();
+        }
+        return switch (type.kind()) {
+            case BOOLEAN, INTERVAL -> constant.type().equals(type) ? Stream.of(constant.value()) : Stream.empty();
+            // Without its wildcards, a pattern of LIKE is a text that matches it.
+            case TEXT ->
+                constant.value() instanceof String text
+                        ? Stream.of(text, text.replace("%", "").replace('_', 'a'))
+                        : Stream.empty();
+            case DATE, TIMESTAMP -> instants(constant).map(micros -> time(type, micros));
+            case SMALLINT, INTEGER, BIGINT, DECIMAL, DOUBLE, REAL ->
+                asNumber(constant).stream()
+                        .flatMap(n -> Stream.of(n, n.add(BigDecimal.ONE), n.subtract(BigDecimal.ONE), n.negate()))
+                        .flatMap(n -> number(type, n));
+        };
+    }
+
+    static Optional<BigDecimal> asNumber(Literal constant) {
+        Type type = constant.type();
+        boolean isNumber = constant.value() instanceof Double real
+                ? Double.isFinite(real)
+                : constant.value() != null && type.isNumber();
+        return isNumber ? Optional.of(new BigDecimal(ValueText.format(type, constant.value()))) : Optional.empty();
+    }
+
+    private static Stream<Long> instants(Literal constant) {
+        return switch (constant.type().kind()) {
+            case DATE -> around((long) constant.value() * Interval.DAY);
+            case TIMESTAMP -> around((long) constant.value());
+            case INTERVAL ->
+                around(SOME_TIME + Interval.unpack(constant.value()).span());
+            case SMALLINT, INTEGER, BIGINT -> withField((long) constant.value());
+            default -> Stream.empty();
+        };
+    }
+
+    /** A number that meets a time is most often its year, or else its hour, day or month. */
+    private static Stream<Long> withField(long n) {
+        if (n >= 1900 && n <= 2200) {
+            return around(micros(SOME_DAY.withYear((int) n)));
+        }
+        return n < 0 || n > 31
+                ? Stream.empty()
+                : Stream.of(
+                        SOME_TIME + n * Interval.HOUR,
+                        micros(SOME_DAY.plusDays(n - 1)),
+                        micros(SOME_DAY.plusMonths(n - 1)));
+    }
+
+    private static Stream<Long> around(long micros) {
+        return Stream.of(micros, micros + Interval.DAY, micros - Interval.DAY)
+                .filter(each -> each >= micros(LocalDate.of(1, 1, 1)) && each < micros(LocalDate.of(10_000, 1, 1)));
+    }
+
+    private static long micros(LocalDate day) {
+        return day.toEpochDay() * Interval.DAY;
+    }
+
+    private static long time(Type type, long micros) {
+        return type.kind() == Type.Kind.DATE ? Math.floorDiv(micros, Interval.DAY) : micros;
+    }
+
+    /** Nothing, if the type cannot hold it. */
+    private static Stream<Object> number(Type type, BigDecimal value) {
+        BigDecimal rounded =
+                type.layout() == Type.Layout.DOUBLE ? value : value.setScale(type.scale(), RoundingMode.HALF_UP);
+        try {
+            return Stream.of(ValueText.parse(type, rounded.toPlainString()));
+        } catch (SqlException _) {
+            return Stream.empty();
+        }
+    }
+}
