@@ -79,7 +79,7 @@ final class RandomCertificates {
         return source.append("End Claims.\n").toString();
     }
 
-    /** @param underSeal Coq's checker does not follow a seal through an inner grouping, so those there wait to the end */
+    /** @param underSeal Coq's checker does not follow a seal through an inner grouping, a join or a union, so those there wait to the end */
     private Claimed plan(int depth, boolean underSeal) {
         return switch (depth == 0 ? 0 : random.nextInt(10)) {
             case 0, 1 -> scan();
@@ -87,8 +87,8 @@ final class RandomCertificates {
             case 3, 4 -> project(plan(depth - 1, underSeal), 1 + random.nextInt(3));
             case 5 -> distinct(plan(depth - 1, underSeal));
             case 6 -> sort(plan(depth - 1, underSeal));
-            case 7 -> join(plan(depth - 1, underSeal), plan(depth - 1, underSeal));
-            case 8 -> setOperation(project(plan(depth - 1, underSeal), 2), project(scan(), 2));
+            case 7 -> join(plan(depth - 1, underSeal), plan(depth - 1, underSeal), underSeal);
+            case 8 -> setOperation(project(plan(depth - 1, underSeal), 2), project(scan(), 2), underSeal);
             default -> grouped(depth - 1, underSeal);
         };
     }
@@ -128,7 +128,7 @@ final class RandomCertificates {
         return step(plan, mostly(AT_END), "Stepped", "(Sort f orderless)", input);
     }
 
-    private Claimed join(Claimed left, Claimed right) {
+    private Claimed join(Claimed left, Claimed right, boolean underSeal) {
         JoinKind kind = oneOf(JoinKind.values());
         String coq = switch (kind) {
             case INNER -> "(InnerJoin on)";
@@ -138,10 +138,10 @@ final class RandomCertificates {
             case FULL -> "(FullJoin on [] [])";
         };
         Plan plan = new Plan.Join(kind, planOf(left), planOf(right), List.of(), Expression.FALSE);
-        return step(plan, anyClaim(), "Combined", coq, left, right);
+        return step(plan, underSeal ? AT_END : anyClaim(), "Combined", coq, left, right);
     }
 
-    private Claimed setOperation(Claimed left, Claimed right) {
+    private Claimed setOperation(Claimed left, Claimed right, boolean underSeal) {
         String coq = oneOf("Union", "Intersect", "Except");
         Plan plan = coq.equals("Union")
                 ? new Plan.Union(
@@ -150,7 +150,7 @@ final class RandomCertificates {
                         coq.equals("Except") ? Plan.SetOperation.Kind.EXCEPT : Plan.SetOperation.Kind.INTERSECT,
                         planOf(left),
                         planOf(right));
-        return step(plan, anyClaim(), "Combined", coq, left, right);
+        return step(plan, underSeal ? AT_END : anyClaim(), "Combined", coq, left, right);
     }
 
     private Claimed grouped(int depth, boolean underSeal) {
