@@ -45,6 +45,18 @@ Proof.
   intros k; constructor; intros piece r [<-|[<-|[]]] [<-|[]] <-%row_eqb_eq; now left.
 Qed.
 
+(** Each piece has one key. A row of the first has no match there, so it leaves an anti join while the second is unheard. *)
+Theorem sealed_join_leaves_early :
+  let content := two_pieces [Some 0] [Some 1] in
+  let awaits x := if row_eqb x [Some 0] then [0%nat] else [1%nat] in
+  let p := Binary (BySeal awaits) (AntiJoin (fun x y => row_eqb y x && row_eqb y [Some 1])) all all in
+  well_typed content p /\ released (run (halfway content) p) = [[Some 0]].
+Proof.
+  split; [split; [right; eexists; split; [reflexivity | split; [easy|]] | split; apply all_typed] | easy].
+  intros x; exists (fun y => row_eqb y x); split; [now intros y [Same _]%andb_prop|].
+  constructor; intros piece r [<-|[<-|[]]] [<-|[]] <-%row_eqb_eq; now left.
+Qed.
+
 (** 20 has come, and the piece to come can take 5 at most. So the key leaves, though its sum will fall. *)
 Theorem wide_margin_leaves_early :
   let content := two_pieces [Some 20; Some 0] [Some (-5); Some 0] in
@@ -84,6 +96,7 @@ Theorem waits_are_needed :
   /\ releases_a_false_row twins (Binary AtOnce (LeftJoin row_eqb [None]) early late)
   /\ releases_a_false_row twins (Binary AtOnce (FullJoin row_eqb [None] [None]) early late)
   /\ releases_a_false_row twins (Binary AfterRight (FullJoin row_eqb [None] [None]) late early)
+  /\ releases_a_false_row twins (Binary (BySeal (fun _ => [0%nat])) (AntiJoin row_eqb) early late)
   /\ releases_a_false_row twins (Binary AtOnce Except early late)
   /\ releases_a_false_row twins (Unary AtOnce only_if_alone all)
   /\ releases_a_false_row refund (Group AtOnce (sums Values) all)

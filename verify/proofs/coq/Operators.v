@@ -128,6 +128,30 @@ Proof.
   now rewrite !filter_app, !filter_map, Pairs, Kept.
 Qed.
 
+(** The right rows that can make a difference to a left one. *)
+Definition partners (op : binary) : row -> row -> bool :=
+  match op with
+  | InnerJoin matches | SemiJoin matches | AntiJoin matches | LeftJoin matches _ => matches
+  | _ => fun _ _ => true
+  end.
+
+(** Such a join needs nothing of its right input but the partners of its left rows. *)
+Lemma only_partners op l r r' :
+  extends_left op -> (forall x, In x l -> Permutation (filter (partners op x) r) (filter (partners op x) r')) ->
+  Permutation (apply_binary op l r) (apply_binary op l r').
+Proof.
+  intros Extends Same.
+  assert (Pairs : Permutation (pairs (partners op) l r) (pairs (partners op) l r')).
+  { apply within_antisym; apply within_flat_map; auto with bags. }
+  assert (Found : forall x, In x l -> existsb (partners op x) r = existsb (partners op x) r').
+  { intros x X; apply eq_true_iff_eq; rewrite !existsb_exists.
+    split; intros [y Y%filter_In]; exists y; apply filter_In; [now rewrite <- (Same x X) | now rewrite (Same x X)]. }
+  assert (Unmatched : unmatched (partners op) l r = unmatched (partners op) l r')
+    by (apply filter_ext_in; intros x X; now rewrite Found).
+  destruct op; try easy; simpl in *; rewrite ?Unmatched, ?Pairs; try easy.
+  now rewrite (filter_ext_in _ _ _ Found).
+Qed.
+
 (** An outer join so far: its matches, and each side's padded rows if the other side is whole. *)
 Definition matches_first (op : binary) (left_whole right_whole : bool) (l r : bag) : bag :=
   let given (whole : bool) (rows : bag) := if whole then rows else [] in

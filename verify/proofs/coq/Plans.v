@@ -1,7 +1,7 @@
 (** Plans: their answer on one node, what they have released at some moment, and when they are well typed. *)
 From Tideline Require Export Ledger Operators Groups Recursion.
 
-(** A seal says, for each key, which pieces its group waits for. Bounds say, from the pieces heard, whether a
+(** A seal says, for each key, which pieces its group waits for; in a join, it says so for each left row. Bounds say, from the pieces heard, whether a
     group's keys and values so far, or a row to be sorted, are settled. *)
 Inductive release :=
   | AtOnce | AfterRight | MatchesFirst | AtEnd
@@ -75,6 +75,11 @@ Section Meaning.
                apply_unary op (filter (fun r => finished (run input) || settled (heard now) r) (released (run input)));
              finished := finished (run input) |}
       | Unary when op input => gate when false (finished (run input)) (apply_unary op (released (run input)))
+      | Binary (BySeal awaits) op l r =>
+          {| released :=
+               apply_binary op (filter (fun x => finished (run r) || forallb (heard now) (awaits x)) (released (run l)))
+                 (released (run r));
+             finished := finished (run l) && finished (run r) |}
       | Binary when op l r =>
           gate when (finished (run r)) (finished (run l) && finished (run r))
             (offered when op (finished (run l)) (finished (run r)) (released (run l)) (released (run r)))
@@ -115,7 +120,19 @@ Section Meaning.
         (forall x y, region (x ++ y) = true -> left_region x = true) ->
         (forall now, (forall piece, In piece pieces -> heard now piece = true) -> finished (run now r) = true) ->
         confined l left_region pieces ->
-        confined (Binary when op l r) region pieces.
+        confined (Binary when op l r) region pieces
+    (** If the join is sealed too, they include only what the partners of the region's left rows need. *)
+    | confined_sealed_join awaits op l r region left_region right_region pieces :
+        extends_left op ->
+        (forall x y, region (x ++ y) = true -> left_region x = true) ->
+        (forall x y, left_region x = true -> partners op x y = true -> right_region y = true) ->
+        (forall x, left_region x = true -> incl (awaits x) pieces) ->
+        confined l left_region pieces -> confined r right_region pieces ->
+        confined (Binary (BySeal awaits) op l r) region pieces.
+
+  (** Every partner of a left row comes from the pieces that the row waits for. *)
+  Definition partners_confined (op : binary) (awaits : row -> list nat) (r : plan) : Prop :=
+    forall x, exists region, (forall y, partners op x y = true -> region y = true) /\ confined r region (awaits x).
 
   (** Only filters and projections lead down to a scan, so that statistics of the pieces bound the rows. *)
   Fixpoint row_by_row (p : plan) : Prop :=
@@ -166,7 +183,10 @@ Section Meaning.
         | IF_BOUNDED, ByBounds settled => bounded_sort (apply_unary op) settled input
         | _, _ => False
         end /\ well_typed input
-    | Binary when op l r => rule (binary_step op) (timing_of when) = ALWAYS /\ well_typed l /\ well_typed r
+    | Binary when op l r =>
+        (rule (binary_step op) (timing_of when) = ALWAYS
+         \/ exists awaits, when = BySeal awaits /\ rule (binary_step op) BY_SEAL = IF_CONFINED /\ partners_confined op awaits r)
+        /\ well_typed l /\ well_typed r
     | Group when g input =>
         match rule (grouping_step g) (timing_of when), when with
         | ALWAYS, _ => True

@@ -8,14 +8,19 @@ Section Seals.
   Lemma unary_finishes now when op input : finished (run now (Unary when op input)) = finished (run now input).
   Proof. now destruct when. Qed.
 
+  Lemma binary_finishes now when op l r :
+    finished (run now (Binary when op l r)) = finished (run now l) && finished (run now r).
+  Proof. now destruct when. Qed.
+
   Lemma finished_is_answer now p :
     well_typed content p -> finished (run now p) = true -> Permutation (released (run now p)) (answer content p).
   Proof.
     induction p as [when pieces|when op input IH|when op l IHl r IHr|when g input IH|when derive unique depth seed IHs edges IHe];
-      intros [_ Typed] Done; try rewrite unary_finishes in Done; simpl in *; unfold ready; rewrite Done; simpl.
+      intros [_ Typed] Done; rewrite ?unary_finishes, ?binary_finishes in Done; simpl in *; unfold ready; rewrite ?Done; simpl.
     - rewrite (scanned_once _ now pieces Typed), (filter_constant _ true); [easy | now apply forallb_forall].
     - destruct when; simpl; rewrite ?(filter_constant _ true); auto using unary_same.
-    - apply andb_prop in Done as [Left Right]; rewrite Left, Right, offered_at_last; apply binary_same; tauto.
+    - apply andb_prop in Done as [Left Right]; rewrite Left, Right, offered_at_last.
+      destruct when; simpl; rewrite ?(filter_constant _ true) by easy; apply binary_same; tauto.
     - specialize (IH Typed Done); apply within_antisym; apply groups_settled; intros k _;
         (split; [easy | apply same_filter; auto with bags]).
     - apply andb_prop in Done as [[Seed Edges]%andb_prop ->%nothing_queued]; destruct Typed.
@@ -39,13 +44,23 @@ Section Seals.
     destruct (row_eqb (key g r) k) eqn:Same; [apply row_eqb_eq in Same; now rewrite Same | easy].
   Qed.
 
+  Lemma same_in_less (less region : row -> bool) a b :
+    (forall r, less r = true -> region r = true) ->
+    Permutation (filter region a) (filter region b) -> Permutation (filter less a) (filter less b).
+  Proof.
+    intros Inside Same%(same_filter less); rewrite !filter_filter in Same.
+    rewrite !(filter_ext (fun r => less r && region r) less) in Same; [easy | |];
+      intros r; destruct (less r) eqn:Less; simpl; auto.
+  Qed.
+
   Theorem sealed_is_complete (now : moment content) p region pieces :
     confined content p region pieces -> well_typed content p ->
     (forall piece, In piece pieces -> heard now piece = true) ->
     Permutation (filter region (released (run now p))) (filter region (answer content p)).
   Proof.
     induction 1 as [all region pieces Only | | | ? region ? ? IH | when g input region key_region pieces ByKey Awaits _ IH
-                   | l r region pieces _ IHl _ IHr | when op l r region left_region pieces Extends When Begins Right _ IH];
+                   | l r region pieces _ IHl _ IHr | when op l r region left_region pieces Extends When Begins Right _ IH
+                   | awaits op l r region left_region right_region pieces Extends Begins Partners Awaits _ IHl _ IHr];
       intros [_ Typed] Heard; simpl; rewrite ?orb_true_r.
     - rewrite (same_filter region _ _ (scanned_once _ now all Typed)); clear Typed.
       induction all as [|piece all IH]; simpl; [easy|].
@@ -69,10 +84,19 @@ Section Seals.
       apply forallb_forall; intros piece Awaited; now apply Heard, (Awaits k).
     - rewrite !filter_app; apply Permutation_app; tauto.
     - destruct Typed as [L R]; specialize (Right now Heard); rewrite Right.
-      replace (if _ || _ then _ else _) with (apply_binary op (released (run now l)) (released (run now r)))
-        by (destruct When as [<-|[<-|[<-|[]]]]; rewrite orb_true_r; now destruct op).
+      match goal with |- Permutation (filter _ ?given) _ =>
+        replace given with (apply_binary op (released (run now l)) (released (run now r)))
+          by (destruct When as [<-|[<-|[<-|[]]]]; simpl; rewrite orb_true_r; now destruct op)
+      end.
       rewrite (only_left_region op region left_region (released _)), (only_left_region op region left_region (answer _ _)) by easy.
       apply same_filter, binary_same; auto using finished_is_answer.
+    - destruct Typed as [L R].
+      rewrite (only_left_region op region left_region (filter _ _)), (only_left_region op region left_region (answer _ _)) by easy.
+      apply same_filter; rewrite filter_swap, (filter_constant _ true).
+      + rewrite (binary_same op _ _ _ _ (IHl L Heard) (Permutation_refl _)).
+        apply only_partners; [easy|]; intros x [_ X]%filter_In; apply (same_in_less _ right_region); eauto.
+      + intros x [_ X]%filter_In; apply orb_true_iff; right.
+        apply forallb_forall; intros piece Awaited; now apply Heard, (Awaits x).
   Qed.
 
   (** ByPartition: if rows are placed by a hash of the key, a group waits for one partition. *)

@@ -6,7 +6,7 @@ Section Soundness.
   Implicit Types now later : moment content.
 
   Lemma ends p : finished (run (the_end content) p) = true.
-  Proof. induction p; rewrite ?unary_finishes; simpl; rewrite ?andb_true_iff, ?forallb_forall; auto. Qed.
+  Proof. induction p; rewrite ?unary_finishes, ?binary_finishes; simpl; rewrite ?andb_true_iff, ?forallb_forall; auto. Qed.
 
   Definition advances (before after : progress) : Prop :=
     within (released before) (released after) /\ (finished before = true -> finished after = true).
@@ -109,6 +109,28 @@ Section Soundness.
     repeat split; [now apply Seed | now apply Edges | intros r; rewrite <- Same; auto].
   Qed.
 
+  (** The left rows that a sealed join has let through have met all their partners. *)
+  Lemma sealed_join_advances now later awaits op l r :
+    let p := Binary (BySeal awaits) op l r in
+    well_typed content p -> precedes now later ->
+    advances (run now l) (run later l) -> advances (run now r) (run later r) ->
+    advances (run now p) (run later p).
+  Proof.
+    intros p [[Never|(same & [= <-] & Rule & Confined)] [L R]] [Heard _] Left Right; [now destruct op|]; split; simpl.
+    - set (due (at_ : moment content) x := finished (run at_ r) || forallb (heard at_) (awaits x)).
+      assert (Whole : forall at_ rows, Permutation (apply_binary op (filter (due at_) rows) (released (run at_ r)))
+                                                   (apply_binary op (filter (due at_) rows) (answer content r))).
+      { intros at_ rows; apply only_partners; [now destruct op|]; intros x [_ [Done|Sealed]%orb_true_iff]%filter_In.
+        - now apply same_filter, finished_is_answer.
+        - destruct (Confined x) as (region & Partners & Only); apply (same_in_less _ region); [easy|].
+          apply (sealed_is_complete content at_ _ _ _ Only R); now apply forallb_forall. }
+      eapply within_trans; [apply within_same, (Whole now)|].
+      eapply within_trans; [|apply within_same, Permutation_sym, (Whole later)].
+      apply binary_grows_left; [now destruct op | | easy]; apply within_filter; [apply Left|].
+      intros x; unfold due; rewrite !orb_true_iff, !forallb_forall; intros [Done|Sealed]; [left; now apply Right | auto].
+    - rewrite !andb_true_iff; intros []; split; [now apply Left | now apply Right].
+  Qed.
+
   Lemma advances_to_answer now p :
     well_typed content p -> advances (run now p) (run (the_end content) p) ->
     within (released (run now p)) (answer content p).
@@ -133,7 +155,14 @@ Section Soundness.
         try (intros Done; now apply unary_same, finished_stays).
       intros _; apply unary_grows; [now destruct op | apply IH].
     - destruct Typed as [L R]; specialize (IHl L now later Order); specialize (IHr R now later Order).
-      cbn [run]; apply gate_advances; rewrite ?andb_true_iff.
+      assert (Gated : (exists awaits, when = BySeal awaits)
+        \/ rule (binary_step op) (timing_of when) = ALWAYS
+           /\ forall at_ : moment content, run at_ (Binary when op l r) =
+                gate when (finished (run at_ r)) (finished (run at_ l) && finished (run at_ r))
+                  (offered when op (finished (run at_ l)) (finished (run at_ r)) (released (run at_ l)) (released (run at_ r))))
+        by (destruct Rule as [Always|(awaits & Sealed & _)]; [destruct when|]; eauto).
+      clear Rule; destruct Gated as [[awaits ->]|[Rule Gate]]; [now apply sealed_join_advances|].
+      rewrite !Gate; apply gate_advances; rewrite ?andb_true_iff.
       + apply IHr.
       + intros []; split; [now apply IHl | now apply IHr].
       + intros [Left Right].
@@ -183,7 +212,7 @@ Section Soundness.
 
   (** "Final" means full coverage: no sooner, and no later. *)
   Theorem final_means_covered now p : finished (run now p) = true <-> covered now p.
-  Proof. induction p; rewrite ?unary_finishes; simpl; rewrite ?andb_true_iff, ?forallb_forall; tauto. Qed.
+  Proof. induction p; rewrite ?unary_finishes, ?binary_finishes; simpl; rewrite ?andb_true_iff, ?forallb_forall; tauto. Qed.
 
   (** An unordered LIMIT has many right answers. Passing on the first rows to arrive gives one of them. *)
   Theorem limit_takes_any (n : nat) (arrived to_come whole : bag) :

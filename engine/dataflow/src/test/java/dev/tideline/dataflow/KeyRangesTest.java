@@ -10,6 +10,7 @@ import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
+import dev.tideline.plan.certificate.Wait;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -30,11 +31,21 @@ class KeyRangesTest {
     /** Half the seeds have splits of ten rows. Half of all have operators and piles that spill, to disks that may fail. */
     @Test
     void faultsNeverChangeAnAnswer() {
-        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> {
+        playAll(List.of("a", "b"), KeyedRows.QUERIES, SEEDS);
+    }
+
+    @Test
+    void norThatOfAStepOverJoins() {
+        playAll(List.of("a", "b", "c"), KeyedRows.OVER_JOINS, SEEDS / 4);
+    }
+
+    private static void playAll(List<String> tables, List<String> queries, long seeds) {
+        List<KeyedRows> all = KeyedRows.all(tables, queries);
+        LongStream.range(FIRST_SEED, FIRST_SEED + seeds).parallel().forEach(seed -> {
             SplittableRandom random = new SplittableRandom(~seed);
             Memory memory = random.nextBoolean() ? Memory.USUAL : Memory.USUAL.spillingPast(64L << random.nextInt(7));
-            Subject keys = KeyedRows.ALL.get(random.nextInt(KeyedRows.ALL.size()));
-            Scenario scenario = new Scenario(seed, memory, KeyedRows.QUERIES, random.nextBoolean() ? 5 : 33, keys);
+            Subject keys = all.get(random.nextInt(all.size()));
+            Scenario scenario = new Scenario(seed, memory, queries, random.nextBoolean() ? 5 : 33, keys);
             scenario.planDiskFaults(random, 60 * MILLISECOND);
             assertThatCode(scenario::play).as("seed %d", seed).doesNotThrowAnyException();
         });
@@ -76,6 +87,32 @@ class KeyRangesTest {
         trial.cluster.runUntil(() -> !client.rows().isEmpty(), 60 * SECOND);
 
         assertThat(client.rows().size()).isBetween(1, ROWS / 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT b.x, count(*) FROM a JOIN b ON a.x = b.x GROUP BY b.x",
+                "SELECT a.x, count(b.x) FROM a LEFT JOIN b ON a.x = b.x GROUP BY a.x",
+                "SELECT x, count(*) OVER (PARTITION BY x) FROM a WHERE x IN (SELECT x FROM b)",
+                "SELECT x, count(*) FROM a WHERE NOT EXISTS (SELECT 1 FROM b WHERE b.x = a.x AND b.x + a.x < 0) GROUP BY x"
+            })
+    void stepsOverJoinsLeaveRangeByRangeAndOutliveANode(String sql) {
+        Trial trial = trial();
+        assertThat(trial.certify(sql).waits()).isEqualTo(Wait.SEALED);
+        Client client = trial.start(sql, QueryOptions.DEFAULT);
+        trial.cluster.runUntil(() -> !client.rows().isEmpty(), 60 * SECOND);
+        assertThat(client.rows().size()).isBetween(1, ROWS / 20);
+        trial.cluster.runUntil(() -> client.rows().size() > ROWS / 3, 60 * SECOND);
+
+        trial.cluster.node(2).crash();
+        trial.cluster.runUntil(client::isOver, 60 * SECOND);
+
+        assertThat(client.isFinal()).isTrue();
+        assertThat(client.rows()).hasSize(ROWS).allMatch(row -> row.getLast().equals(1L));
+        assertThat(new HashSet<>(client.rows())).hasSize(ROWS);
+        assertThat(trial.cluster.nodes().stream().skip(1))
+                .allMatch(node -> node.takeTraffic().peers() <= 1);
     }
 
     @Test

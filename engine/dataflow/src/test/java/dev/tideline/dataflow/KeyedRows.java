@@ -48,13 +48,44 @@ final class KeyedRows implements Subject {
             "SELECT k, n FROM a EXCEPT SELECT k, n FROM b",
             "SELECT count(*) FROM (SELECT k, n, count(*) FROM a GROUP BY k, n LIMIT 20) g");
 
+    private static final String ON_KEY = " ON a.k = b.k AND a.n = b.n";
+
+    /** Steps by the key over joins. Table c is small, and has another number of partitions. */
+    static final List<String> OVER_JOINS = List.of(
+            "SELECT b.k, a.n, sum(a.v * b.v) FROM a JOIN b" + ON_KEY + " GROUP BY 1, 2",
+            "SELECT a.k, a.n, b.v % 2, count(*) FROM a LEFT JOIN b" + ON_KEY + " AND a.v < b.v GROUP BY 1, 2, 3",
+            "SELECT b.k, b.n, count(*) FROM a LEFT JOIN b" + ON_KEY + " AND a.v < b.v GROUP BY 1, 2",
+            "SELECT a.k, a.n, count(*) FROM a FULL JOIN b" + ON_KEY + " AND a.v < b.v GROUP BY 1, 2",
+            "SELECT k, n, count(*) FROM a FULL JOIN b USING (k, n) GROUP BY k, n",
+            "SELECT a.k, a.n, count(*) FROM a JOIN b ON a.k IS NOT DISTINCT FROM b.k AND a.n = b.n AND a.v = b.v GROUP BY 1, 2",
+            "SELECT k, n, sum(v) FROM a WHERE (k, n) IN (SELECT k, n FROM b WHERE v < 20) GROUP BY k, n HAVING count(*) < 5",
+            "SELECT k, v, rank() OVER (PARTITION BY k, n ORDER BY v) FROM a WHERE NOT EXISTS (SELECT 1 FROM b WHERE a.k = b.k AND a.n = b.n AND a.v < b.v)",
+            "SELECT a.k, a.n, percentile_disc(0.5) WITHIN GROUP (ORDER BY b.v) FROM a JOIN b" + ON_KEY
+                    + " GROUP BY 1, 2",
+            "SELECT DISTINCT a.k, a.n, b.v / 10 FROM a JOIN b" + ON_KEY + " AND a.v < b.v",
+            "SELECT a.k, a.n FROM a JOIN b" + ON_KEY + " AND a.v < b.v GROUP BY 1, 2 HAVING count(*) > 2",
+            "SELECT a.k, a.n, sum(c.v) FROM a JOIN c ON a.k = c.k AND a.n = c.n GROUP BY 1, 2",
+            "SELECT a.k, a.n, max(c.n) FROM a JOIN c ON c.v = a.v JOIN b" + ON_KEY + " AND b.v > c.n GROUP BY 1, 2",
+            "SELECT * FROM (SELECT a.k, c.v, rank() OVER (PARTITION BY a.k, a.n ORDER BY c.v) AS r FROM a JOIN c ON c.v = a.v) w WHERE r = 1",
+            "SELECT a.k, a.n, sum(b.v) FROM a JOIN b" + ON_KEY + " WHERE a.v < 4 GROUP BY 1, 2",
+            "SELECT a.v, b.v FROM a JOIN b" + ON_KEY + " WHERE b.v < 4",
+            "SELECT k, n, sum(v) FROM (SELECT * FROM a WHERE v > 9 UNION ALL SELECT k, n, -v FROM b) u GROUP BY k, n",
+            "SELECT k, v, rank() OVER (PARTITION BY k, n ORDER BY v) FROM (SELECT * FROM b UNION ALL SELECT * FROM a UNION ALL SELECT * FROM b) u",
+            "SELECT k, n, count(*) FROM (SELECT * FROM a UNION ALL SELECT * FROM c) u GROUP BY k, n",
+            "SELECT k, n, count(*) FROM (SELECT k, n FROM a UNION ALL SELECT k, v % 3 FROM b) u GROUP BY k, n");
+
     /** Even keys; a few busy ones; and one, NULL, with half of the rows. */
-    static final List<KeyedRows> ALL = List.of(new KeyedRows(3, 0), new KeyedRows(8, 0.05), new KeyedRows(4, 0.5));
+    static List<KeyedRows> all(List<String> tables, List<String> queries) {
+        return List.of(
+                new KeyedRows(3, 0, tables, queries),
+                new KeyedRows(8, 0.05, tables, queries),
+                new KeyedRows(4, 0.5, tables, queries));
+    }
 
     private final Dataset dataset = new Dataset();
     private final Map<String, List<List<Object>>> answers = new HashMap<>();
 
-    private KeyedRows(int partitions, double nullShare) {
+    private KeyedRows(int partitions, double nullShare, List<String> tables, List<String> queries) {
         SplittableRandom random = new SplittableRandom(partitions);
         List<Column> columns = List.of(
                 new Column("k", Type.TEXT, true),
@@ -63,19 +94,20 @@ final class KeyedRows implements Subject {
         try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:");
                 java.sql.Statement statement = duckdb.createStatement()) {
             statement.execute("SET integer_division = true");
-            for (String name : List.of("a", "b")) {
-                Table table = new Table(name.hashCode(), name, columns, List.of(0, 1), partitions);
+            for (String name : tables) {
+                Table table =
+                        new Table(name.hashCode(), name, columns, List.of(0, 1), name.equals("c") ? 2 : partitions);
                 statement.execute("CREATE TABLE " + name + " (k TEXT, n BIGINT, v BIGINT)");
                 for (int load = 0; load < (name.equals("a") ? 3 : 1); load++) {
                     List<List<Object>> rows = Stream.generate(() -> row(random, nullShare))
-                            .limit(150)
+                            .limit(name.equals("c") ? 20 : 150)
                             .toList();
                     dataset.load(table, rows);
                     statement.execute("INSERT INTO " + name + " VALUES "
                             + rows.stream().map(KeyedRows::literal).collect(Collectors.joining(", ")));
                 }
             }
-            for (String sql : QUERIES) {
+            for (String sql : queries) {
                 answers.put(sql, Workload.read(statement.executeQuery(sql)));
             }
         } catch (SQLException failure) {

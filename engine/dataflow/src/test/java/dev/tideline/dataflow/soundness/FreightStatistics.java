@@ -81,7 +81,7 @@ final class FreightStatistics {
     Wait waits(String sql) {
         Certificate certificate = certify(sql);
         return PhysicalPlanner.plan(certificate, snapshot, Sizes.USUAL.capacity(16, 1), false, LargeSteps.NONE)
-                .waits(certificate.waits());
+                .waits(certificate);
     }
 
     /** As a query runs that has started over, since its recursions outgrew the gateway. */

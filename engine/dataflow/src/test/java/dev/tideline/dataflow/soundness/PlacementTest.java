@@ -28,10 +28,22 @@ class PlacementTest {
         assertThat(new FreightStatistics(100).waits(sql)).isEqualTo(Wait.SEALED);
     }
 
+    @Test
+    void aSealThroughAJoinIsReportedOnlyIfTheJoinStaysInPlace() throws IOException {
+        String sql =
+                "SELECT a.shipment_id, SUM(a.pieces * b.pieces) FROM shipment_events a JOIN shipment_events b USING (shipment_id) %s GROUP BY 1";
+        String broadcast = sql.formatted("WHERE b.depot_id = 7 AND b.customer_id = 7");
+        FreightStatistics freight = new FreightStatistics(100);
+
+        assertThat(freight.waits(sql.formatted(""))).isEqualTo(Wait.SEALED);
+        assertThat(freight.certify(broadcast).waits()).isEqualTo(Wait.SEALED);
+        assertThat(freight.waits(broadcast)).isEqualTo(Wait.BARRIER);
+    }
+
     @ParameterizedTest
-    @ValueSource(strings = {"groupings", "joins", "join-order", "windows", "sorts", "rounds", "key-ranges"})
+    @ValueSource(strings = {"groupings", "joins", "join-order", "windows", "sorts", "rounds", "key-ranges", "by-key"})
     void thePlannerChoosesAsRecorded(String name) throws IOException {
-        FreightStatistics freight = new FreightStatistics(name.equals("key-ranges") ? 100 : 1);
+        FreightStatistics freight = new FreightStatistics(name.contains("key") ? 100 : 1);
         Path file = Path.of("src/test/resources/stages", name + ".stages");
         List<String> paragraphs = new ArrayList<>();
         for (String paragraph : Files.readString(file).strip().split("\n\n")) {

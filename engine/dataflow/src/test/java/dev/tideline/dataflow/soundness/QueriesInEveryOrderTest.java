@@ -118,9 +118,44 @@ class QueriesInEveryOrderTest {
                 ON p IS NOT DISTINCT FROM a.%2$s AND q IS NOT DISTINCT FROM a.%3$s WHERE a.day > 0""".formatted(table, first, second));
     }
 
+    /** In the last layout some of these tiny partitions count as hot, and then the join is shuffled. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT b.key, count(*), min(a.amount) FROM t0 a JOIN t1 b ON a.key = b.key GROUP BY b.key",
+                "SELECT a.key, b.day, count(*) FROM t0 a JOIN t1 b ON a.key IS NOT DISTINCT FROM b.key GROUP BY 1, 2",
+                "SELECT a.key, count(b.day) FROM t0 a LEFT JOIN t1 b ON a.key = b.key AND a.day < b.day GROUP BY a.key",
+                "SELECT key, count(*) FROM t0 WHERE key IN (SELECT key FROM t1) GROUP BY key",
+                "SELECT key, count(*) FROM t0 a WHERE NOT EXISTS (SELECT 1 FROM t1 b WHERE b.key = a.key AND b.day > a.day) GROUP BY key",
+                "SELECT a.key, a.count, max(b.day) FROM t2 a JOIN t2 b ON a.key = b.key AND a.count = b.count GROUP BY 1, 2"
+            })
+    void groupsOverJoinsByThePartitionKey(String sql) {
+        check(sql, sql, Arrival.LAYOUTS.subList(0, 2));
+        IntStream.range(0, SEEDS).parallel().forEach(seed -> leavesEarly(sql, sql, Arrival.LAYOUTS.getLast(), seed));
+    }
+
+    /** Each of their groups, or some of them, may need every partition. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT b.key, count(*) FROM t0 a LEFT JOIN t1 b ON a.key = b.key GROUP BY b.key",
+                "SELECT a.key, count(*) FROM t0 a FULL JOIN t1 b ON a.key = b.key GROUP BY a.key",
+                "SELECT a.key, count(*) FROM t0 a JOIN t1 b ON a.key = b.count GROUP BY a.key",
+                "SELECT a.key, count(*) FROM t0 a JOIN t2 b ON a.key = b.key GROUP BY a.key",
+                "SELECT key, count(*) FROM t0 WHERE key NOT IN (SELECT key FROM t1 WHERE count > 2) GROUP BY key"
+            })
+    void andTheirNeighboursThatNoPartitionSettles(String sql) {
+        Arrival.LAYOUTS.forEach(
+                sizes -> IntStream.range(0, SEEDS / 4).parallel().forEach(seed -> leavesEarly(sql, sql, sizes, seed)));
+    }
+
     /** @param plainly the same query, in a form for the interpreter to answer without any rewrite */
     private static void check(String sql, String plainly) {
-        for (Sizes sizes : Arrival.LAYOUTS) {
+        check(sql, plainly, Arrival.LAYOUTS);
+    }
+
+    private static void check(String sql, String plainly, List<Sizes> layouts) {
+        for (Sizes sizes : layouts) {
             long early = IntStream.range(0, SEEDS)
                     .parallel()
                     .filter(seed -> leavesEarly(sql, plainly, sizes, seed))

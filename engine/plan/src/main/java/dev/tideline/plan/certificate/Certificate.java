@@ -20,6 +20,12 @@ public record Certificate(
         return longest;
     }
 
+    /** Whether that very step is this one or beneath it, and is sealed by partition. */
+    public boolean sealsByPartition(Plan step) {
+        return step == plan && release instanceof Release.ByPartition
+                || inputs.stream().anyMatch(input -> input.sealsByPartition(step));
+    }
+
     /** How many steps, from here down, wait for all partitions of some input. */
     public int barriers() {
         int barriers = delay == Wait.BARRIER ? 1 : 0;

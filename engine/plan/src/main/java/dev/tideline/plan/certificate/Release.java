@@ -28,10 +28,11 @@ public sealed interface Release {
 
     /**
      * A grouping whose keys hold the partition key: a group leaves once its partition is merged.
-     * Between it and the scan are only filters, projections and steps of this same kind. So too for a
-     * window, whose keys are its PARTITION BY.
+     * Between it and the scan are only filters, projections, the left inputs of joins and steps of this same kind. So
+     * too for a window, whose keys are its PARTITION BY. A join beneath it may have this seal as well: a left row is joined
+     * once its own partition of the right is in. The group also waits for the whole right input of any other join.
      *
-     * @param keys for each column of the partition key, its position among the grouping's keys
+     * @param keys for each column of the partition key, its position among the grouping's keys, or a join's left columns
      */
     record ByPartition(List<Integer> keys) implements Release {}
 

@@ -55,6 +55,14 @@ public final class Certifier {
         }
         EdgeType type = EdgeTypes.of(plan, snapshot);
         Verdict verdict = Rules.judge(plan, inputs, type, snapshot);
+        if (verdict.release() instanceof Release.ByPartition) {
+            // A seal needs the joins beneath it to give a partition's rows without waiting for the others.
+            inputs.set(
+                    0,
+                    JoinedPartitions.of(inputs.getFirst())
+                            .map(JoinedPartitions::certificate)
+                            .orElse(inputs.getFirst()));
+        }
         List<Certificate> awaited = awaitsOnlyRight(plan, verdict.release()) ? inputs.subList(1, 2) : inputs;
         if (verdict.delay() == Wait.BARRIER && awaited.stream().noneMatch(Certifier::readsTable)) {
             verdict = new Verdict(verdict.release(), Wait.STREAMS, "only for constants, and for no partition");
@@ -64,7 +72,7 @@ public final class Certifier {
         return new Certificate(plan, inputs, verdict.release(), verdict.delay(), type, verdict.because());
     }
 
-    private static boolean readsTable(Certificate step) {
+    static boolean readsTable(Certificate step) {
         return step.plan() instanceof Plan.Scan || step.inputs().stream().anyMatch(Certifier::readsTable);
     }
 

@@ -33,6 +33,7 @@ final class Rules {
             case Plan.Window window ->
                 Seals.byPartition(window)
                         .or(() -> Seals.byRange(window, window.partition(), snapshot))
+                        .or(() -> JoinedPartitions.seal(window, inputs.getFirst()))
                         .orElse(atEnd("any partition may hold a row of any window"));
             case Plan.Join join -> join(join);
             case Plan.SetOperation tally ->
@@ -40,7 +41,7 @@ final class Rules {
                     case INTERSECT -> streams("the lesser of two counts only rises");
                     case EXCEPT -> afterRight("any right row may cancel a left one");
                 };
-            case Plan.Grouped grouped -> grouping(grouped, type, snapshot);
+            case Plan.Grouped grouped -> grouping(grouped, inputs.getFirst(), type, snapshot);
         };
     }
 
@@ -58,13 +59,15 @@ final class Rules {
         };
     }
 
-    private static Verdict grouping(Plan.Grouped grouped, EdgeType type, Snapshot snapshot) {
+    private static Verdict grouping(Plan.Grouped grouped, Certificate input, EdgeType type, Snapshot snapshot) {
         if (grouped.unmergeable().orElse(null) instanceof AggregateCall call) {
             return atEnd("the laws of " + call.function()
                     + " are not proved, so its rows are merged in order, in one place");
         }
         if (PercentileStep.of(grouped).isPresent()) {
-            return Seals.byPartition(grouped).orElse(atEnd("any partition may hold a value that moves a percentile"));
+            return Seals.byPartition(grouped)
+                    .or(() -> JoinedPartitions.seal(grouped, input))
+                    .orElse(atEnd("any partition may hold a value that moves a percentile"));
         }
         if (grouped instanceof Plan.Having having && Thresholds.staysTrue(having.condition(), type.motions())) {
             return streams(Thresholds.describe(having, type.motions()) + ", so once true it stays true");
@@ -78,6 +81,7 @@ final class Rules {
         return Seals.byPartition(grouped)
                 .or(() -> Seals.byRange(grouped, grouped.keys(), snapshot))
                 .or(() -> Frontiers.ofExtremes(grouped, snapshot))
+                .or(() -> JoinedPartitions.seal(grouped, input))
                 .or(() -> Seals.byRanges(grouped, snapshot))
                 .or(() -> Margins.of(grouped, type.motions(), snapshot))
                 .orElse(atEnd(whyItWaits(grouped)));

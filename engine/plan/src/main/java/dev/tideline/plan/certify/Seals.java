@@ -146,7 +146,7 @@ final class Seals {
         };
     }
 
-    private static boolean recurses(Plan plan) {
+    static boolean recurses(Plan plan) {
         return plan instanceof Plan.Recursion
                 || plan instanceof Plan.WorkTable
                 || plan.inputs().stream().anyMatch(Seals::recurses);

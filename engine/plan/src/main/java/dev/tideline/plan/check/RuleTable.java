@@ -71,9 +71,10 @@ public final class RuleTable {
                 };
             case MATCHES_FIRST -> step == Step.LEFT_JOIN || step == Step.FULL_JOIN ? Premise.ALWAYS : Premise.NEVER;
             case BY_SEAL ->
-                step == Step.AGGREGATE || step == Step.HAVING || step == Step.WINDOW
-                        ? Premise.IF_CONFINED
-                        : Premise.NEVER;
+                switch (step) {
+                    case AGGREGATE, HAVING, WINDOW, INNER_JOIN, SEMI_JOIN, ANTI_JOIN, LEFT_JOIN -> Premise.IF_CONFINED;
+                    default -> Premise.NEVER;
+                };
             case BY_BOUNDS ->
                 step == Step.AGGREGATE || step == Step.HAVING || step == Step.SORT ? Premise.IF_BOUNDED : Premise.NEVER;
             case AT_END -> Premise.ALWAYS;

@@ -19,6 +19,10 @@ import java.util.function.UnaryOperator;
 record SealCheck(Snapshot snapshot) {
     boolean holds(Certificate certificate) {
         Plan plan = certificate.plan();
+        if (plan instanceof Plan.Join) {
+            return certificate.release() instanceof Release.ByPartition(var columns)
+                    && PartitionCheck.holds(certificate, columns);
+        }
         List<Integer> keyColumns =
                 plan instanceof Plan.Window window ? window.partition() : ((Plan.Grouped) plan).keys();
         List<Integer> positions = switch (certificate.release()) {
@@ -30,6 +34,10 @@ record SealCheck(Snapshot snapshot) {
         };
         if (positions.isEmpty() || positions.stream().anyMatch(key -> key < 0 || key >= keyColumns.size())) {
             return false;
+        }
+        if (certificate.release() instanceof Release.ByPartition) {
+            return PartitionCheck.holds(
+                    certificate, positions.stream().map(keyColumns::get).toList());
         }
         Certificate input = certificate.inputs().getFirst();
         List<Expression> keys = positions.stream()
@@ -44,7 +52,7 @@ record SealCheck(Snapshot snapshot) {
                     && confinedToScans(input, keys, claims)
                     && !claims.hasNext();
         }
-        return confined(input, keys, certificate.release());
+        return confined(input, keys, (Release.ByRange) certificate.release());
     }
 
     /** Carries one key down both sides of unions and the left of joins. Each scan uses up the next claim. */
@@ -61,19 +69,20 @@ record SealCheck(Snapshot snapshot) {
                         && step.inputs().stream().allMatch(input -> confinedToScans(input, key, claims));
             case Plan.Join join ->
                 join.kind() != JoinKind.FULL
+                        && !step.release().isSealed()
                         && endsWithItsPieces(join.right())
                         && confinedToScans(step.inputs().getFirst(), below(join, key), claims);
             default -> false;
         };
     }
 
-    private static boolean endsWithItsPieces(Plan plan) {
+    static boolean endsWithItsPieces(Plan plan) {
         return !(plan instanceof Plan.Recursion || plan instanceof Plan.WorkTable)
                 && plan.inputs().stream().allMatch(SealCheck::endsWithItsPieces);
     }
 
     /** Carries the keys down to the scan, where they must be what the seal says they are. */
-    private boolean confined(Certificate step, List<Expression> keys, Release seal) {
+    private boolean confined(Certificate step, List<Expression> keys, Release.ByRange seal) {
         if (keys.contains(null) || step.release() instanceof Release.AtEnd) {
             return false;
         }
@@ -82,25 +91,17 @@ record SealCheck(Snapshot snapshot) {
             case Plan.Filter _, Plan.Project _ -> confined(step.inputs().getFirst(), below(step.plan(), keys), seal);
             // An inner step must itself have let go of a key's rows by the time that key's segments are in.
             case Plan.Grouped _, Plan.Window _ ->
-                (step.release() instanceof Release.AtOnce
-                                || seal instanceof Release.ByPartition && step.release() instanceof Release.ByPartition)
+                step.release() instanceof Release.AtOnce
                         && confined(step.inputs().getFirst(), below(step.plan(), keys), seal);
             default -> false;
         };
     }
 
-    private boolean matches(Plan.Scan scan, List<Expression> keys, Release seal) {
-        List<Expression> overTable = below(scan, keys);
-        if (seal instanceof Release.ByRange(int _, int ordinal, Expression mapping)) {
-            Reference column =
-                    new Reference(ordinal, scan.table().columns().get(ordinal).type());
-            return OrderCheck.neverDecreases(mapping, statistics(scan, ordinal))
-                    && overTable.getFirst().equals(expand(mapping, _ -> column));
-        }
-        return overTable.stream()
-                .map(key -> key instanceof Reference column ? column.column() : -1)
-                .toList()
-                .equals(scan.table().partitionKey());
+    private boolean matches(Plan.Scan scan, List<Expression> keys, Release.ByRange seal) {
+        Reference column = new Reference(
+                seal.ordinal(), scan.table().columns().get(seal.ordinal()).type());
+        return OrderCheck.neverDecreases(seal.mapping(), statistics(scan, seal.ordinal()))
+                && below(scan, keys).getFirst().equals(expand(seal.mapping(), _ -> column));
     }
 
     /** Null unless the snapshot has that very table. */

@@ -77,6 +77,7 @@ public record Partitioning(int partitions, List<BitSet> key) {
     private static BitSet copies(Plan step, BitSet below) {
         return switch (step) {
             case Plan.Filter _ -> below;
+            case Plan.Window _ -> below;
             case Plan.Project project ->
                 where(project.expressions(), value -> value instanceof Reference copy && below.get(copy.column()));
             case Plan.Grouped grouped -> where(grouped.keys(), below::get);

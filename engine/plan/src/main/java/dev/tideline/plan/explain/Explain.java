@@ -84,13 +84,18 @@ public final class Explain {
             text.add("If the recursion outgrows the gateway, it starts over in rounds, and sends no row twice:");
             stages(plan).forEach(line -> text.add("  " + line));
         });
-        text.add("Waits: " + waits().label() + ". Barriers: " + certificate.barriers() + ".");
+        text.add("Waits: " + waits().label() + ". Barriers: " + barriers() + ".");
         hints.forEach(hint -> text.add("Hint: " + hint));
         return text;
     }
 
     private Wait waits() {
-        return physical.map(plan -> plan.waits(certificate.waits())).orElse(certificate.waits());
+        return physical.map(plan -> plan.waits(certificate)).orElse(certificate.waits());
+    }
+
+    /** The placement adds one where it cannot honour a seal. */
+    private int barriers() {
+        return Math.max(certificate.barriers(), waits() == Wait.BARRIER ? 1 : 0);
     }
 
     private void addLines(Certificate step, String indent, List<Line> lines) {
@@ -110,7 +115,7 @@ public final class Explain {
     /** @param actual a JSON object about the whole run */
     public String json(Optional<String> actual) {
         return "{\"waits\": " + quote(waits().label())
-                + ", \"barriers\": " + certificate.barriers()
+                + ", \"barriers\": " + barriers()
                 + ", \"hints\": " + hints.stream().map(Explain::quote).toList()
                 + actual.map(run -> ", \"actual\": " + run).orElse("")
                 + physical.map(plan -> ", \"stages\": " + stagesAsJson(plan)).orElse("")

@@ -1,5 +1,6 @@
 package dev.tideline.plan.physical;
 
+import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.source.ScanInput;
 import java.util.Map;
@@ -11,13 +12,30 @@ import java.util.Map;
  */
 public record PhysicalPlan(PhysicalNode root, Map<Integer, ScanInput> scans) {
     /**
-     * The longest wait that result rows face, given the longest that the certificate demands. A key range gives nothing
+     * The longest wait that result rows face, which may be longer than the certificate demands. A key range gives nothing
      * until its partition has been read, however soon its rows could be proved.
      */
-    public Wait waits(Wait certified) {
+    public Wait waits(Certificate certificate) {
+        if (root.subtree().stream().anyMatch(node -> missesSeal(node, certificate))) {
+            return Wait.BARRIER;
+        }
+        Wait certified = certificate.waits();
         boolean readsPartitionsFirst = root.subtree().stream()
                 .anyMatch(node -> node.operation() instanceof Operation.Scan read
                         && read.cut() instanceof Operation.Scan.KeyRanges);
         return readsPartitionsFirst ? certified.orLonger(Wait.SEALED) : certified;
+    }
+
+    /** A seal through joins holds only in place. A table that is broadcast or shuffled beneath it is waited for whole. */
+    private static boolean missesSeal(PhysicalNode node, Certificate certificate) {
+        return node.operation() instanceof Operation.Sealable
+                && node.origin().step().filter(certificate::sealsByPartition).isPresent()
+                && node.subtree().stream().anyMatch(below -> below.operation() instanceof Operation.Join)
+                && node.subtree().stream().anyMatch(PhysicalPlan::bringsStoredRows);
+    }
+
+    private static boolean bringsStoredRows(PhysicalNode node) {
+        return node.operation() instanceof Operation.Exchange
+                && node.subtree().stream().anyMatch(below -> below.operation() instanceof Operation.Scan);
     }
 }

@@ -28,11 +28,26 @@ record CoLocation(PhysicalPlanner planner, boolean mayDivide) {
     /** A join that gives no more than this many rows for each that it reads is as even as its inputs. */
     private static final int MOST_FAN_OUT = 2;
 
-    /** The input cut by key, if each split then holds all the rows of its keys. */
-    Optional<PhysicalNode> together(PhysicalNode input, List<Integer> keys) {
-        return byKey(input)
-                .filter(rows -> rows.gives().satisfies(Distribution.together(keys)))
-                .flatMap(rows -> cut(rows, sizes(rows), List.of(rows)));
+    /**
+     * The input of a grouping or a window, if its splits hold all the rows of their keys, or can be cut so that they do.
+     * The step's rows then leave as their splits end. A client that is waiting for them sees that, so it must be certified.
+     */
+    Optional<PhysicalNode> together(Step step, PhysicalNode input, List<Integer> keys) {
+        if (input.isOnGateway() || step.early() && !step.mayLeaveByPartition(input)) {
+            return Optional.empty();
+        }
+        Distribution need = Distribution.together(keys);
+        return Optional.of(input)
+                .filter(rows -> rows.gives().satisfies(need))
+                .or(() -> byKey(input)
+                        .filter(rows -> rows.gives().satisfies(need))
+                        .flatMap(rows -> cut(rows, sizes(rows), List.of(rows))))
+                .filter(rows -> !step.early() || byKey(rows).isPresent() && resultFits(step.plan(), rows));
+    }
+
+    /** Whether a node's stage reads key ranges, so that no split of it is large. */
+    static boolean isInKeyRanges(PhysicalNode node) {
+        return scansOfStage(node).anyMatch(scan -> scanOf(scan).cut() instanceof Operation.Scan.KeyRanges);
     }
 
     /** @param early rows may have left before a partition proves too large */
@@ -56,8 +71,8 @@ record CoLocation(PhysicalPlanner planner, boolean mayDivide) {
         PartitionSizes sizes = sizes(joined);
         boolean provedLarge = join.inputs().stream().allMatch(planner.large::contains);
         return cut(joined, sizes, leftFirst ? joined.inputs() : List.of(build))
-                .filter(placed -> !provedLarge || scanOf(placed).cut() instanceof Operation.Scan.KeyRanges)
-                .filter(placed -> !early || resultFits(placed, sizes));
+                .filter(placed -> !provedLarge || isInKeyRanges(placed))
+                .filter(placed -> !early || resultFits(join, placed));
     }
 
     Optional<PhysicalNode> setOperation(Plan.SetOperation step, PhysicalNode left, PhysicalNode right) {
@@ -100,13 +115,13 @@ record CoLocation(PhysicalPlanner planner, boolean mayDivide) {
                         : new RangeCutting(planner, sizes).cut(top, false));
     }
 
-    /** Whether the largest split's share of the joined rows can be one piece, by the estimates. */
-    private boolean resultFits(PhysicalNode join, PartitionSizes sizes) {
-        double rows = join.origin().rows() * sizes.largestShare();
-        return scanOf(join).cut() instanceof Operation.Scan.KeyRanges(int count, var _)
-                ? rows <= MOST_FAN_OUT * sizes.mostRows()
-                        || fits(rows / count * Long.BYTES * join.columns().size())
-                : fits(rows * Long.BYTES * join.columns().size());
+    /** Whether the largest split's share of a step's rows can be one piece, by the estimates. */
+    private boolean resultFits(Plan step, PhysicalNode stage) {
+        PartitionSizes sizes = sizes(stage);
+        double rows = planner.estimates.rows(step) * sizes.largestShare();
+        return scanOf(stage).cut() instanceof Operation.Scan.KeyRanges(int count, var _)
+                ? rows <= MOST_FAN_OUT * sizes.mostRows() || fits(rows / count * Long.BYTES * Plans.width(step))
+                : fits(rows * Long.BYTES * Plans.width(step));
     }
 
     private boolean fits(double bytes) {

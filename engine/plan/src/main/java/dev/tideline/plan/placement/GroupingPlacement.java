@@ -10,7 +10,6 @@ import dev.tideline.plan.certify.OverGroups;
 import dev.tideline.plan.certify.PartitionKeys;
 import dev.tideline.plan.certify.StoredColumns;
 import dev.tideline.plan.estimate.Bounds;
-import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.Operation.Aggregate.OnSight;
 import dev.tideline.plan.physical.OutputForm;
@@ -60,7 +59,9 @@ final class GroupingPlacement {
         if (step.release() instanceof Release.AtOnce) {
             return atOnce();
         }
-        return step.release().isSealed() ? sealed() : atEnd(planner.place(step.input()));
+        // A seal by partition comes here only over joins. It is honoured in place or not at all.
+        boolean tracked = step.release().isSealed() && !(step.release() instanceof Release.ByPartition);
+        return tracked ? sealed() : atEnd(planner.place(step.input()));
     }
 
     boolean hasFewGroups() {
@@ -78,8 +79,7 @@ final class GroupingPlacement {
         PhysicalNode rows = onGateway
                 ? planner.nodes.gather(input, OutputForm.Rows.ALL, false)
                 : new CoLocation(planner, true)
-                        .together(input, grouped.keys())
-                        .filter(_ -> !step.early())
+                        .together(step, input, grouped.keys())
                         .orElseGet(() -> planner.nodes.shuffle(input, OutputForm.Rows.ALL, grouped.keys(), false));
         return aggregate(rows, false, OnSight.NONE, Optional.empty());
     }
@@ -88,24 +88,28 @@ final class GroupingPlacement {
         if (grouped.keys().isEmpty() || input.isOnGateway() && !isLarge() || planner.mustStay(input)) {
             return onGateway(input, OnSight.NONE, Optional.empty());
         }
-        // In place, groups leave as their splits end, which only a client that is not waiting for them cannot see.
-        Optional<PhysicalNode> together = step.early() || isLarge() || input.isOnGateway()
-                ? Optional.empty()
-                : Optional.of(input)
-                        .filter(rows -> rows.gives().satisfies(Distribution.together(grouped.keys())))
-                        .or(() -> new CoLocation(planner, !hasFewGroups()).together(input, grouped.keys()));
-        if (together.isPresent()) {
-            return aggregate(together.get(), false, OnSight.NONE, Optional.empty())
-                    .thinkingSmall(List.of(grouped));
-        }
-        return hasFewGroups()
-                ? onGateway(input, OnSight.NONE, Optional.empty())
-                : onReducers(input, OnSight.NONE, Optional.empty());
+        return inPlace(input)
+                .orElseGet(() -> hasFewGroups()
+                        ? onGateway(input, OnSight.NONE, Optional.empty())
+                        : onReducers(input, OnSight.NONE, Optional.empty()));
+    }
+
+    /** Once it has proved large, whole partitions will not do. */
+    private Optional<PhysicalNode> inPlace(PhysicalNode input) {
+        return new CoLocation(planner, !hasFewGroups())
+                .together(step, input, grouped.keys())
+                .filter(rows -> !isLarge() || CoLocation.isInKeyRanges(rows))
+                .map(rows ->
+                        aggregate(rows, false, OnSight.NONE, Optional.empty()).thinkingSmall(List.of(grouped)));
+    }
+
+    private PhysicalNode atOnce() {
+        PhysicalNode input = planner.place(step.input());
+        return (hasFewGroups() ? Optional.<PhysicalNode>empty() : inPlace(input)).orElseGet(() -> onSight(input));
     }
 
     /** However many groups there may be, they start on the gateway, where the first of them are found soonest. */
-    private PhysicalNode atOnce() {
-        PhysicalNode input = planner.place(step.input());
+    private PhysicalNode onSight(PhysicalNode input) {
         if (!isLarge() || grouped.keys().isEmpty() || planner.mustStay(input)) {
             return onGateway(input, OnSight.PROVED, Optional.empty());
         }

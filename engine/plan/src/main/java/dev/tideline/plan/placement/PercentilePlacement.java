@@ -3,7 +3,6 @@ package dev.tideline.plan.placement;
 import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
-import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.Operation.Aggregate.OnSight;
 import dev.tideline.plan.physical.OutputForm;
@@ -61,11 +60,9 @@ final class PercentilePlacement {
         if (input.isOnGateway() && (!keyed || !large || planner.mustStay(input))) {
             return node(input, false).thinkingSmall(keyed ? List.of(grouped) : List.of());
         }
-        // In place, groups leave as their splits end, which only a client that is not waiting for them cannot see.
-        if (keyed && !input.isOnGateway() && !step.early()) {
-            Optional<PhysicalNode> together = input.gives().satisfies(Distribution.together(grouped.keys()))
-                    ? Optional.of(input)
-                    : new CoLocation(planner, !planner.isSmall(grouped.input())).together(input, grouped.keys());
+        if (keyed) {
+            Optional<PhysicalNode> together =
+                    new CoLocation(planner, !planner.isSmall(grouped.input())).together(step, input, grouped.keys());
             if (together.isPresent()) {
                 return node(together.get(), false);
             }

@@ -3,6 +3,8 @@ package dev.tideline.plan.placement;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.PhysicalNode;
 
 /**
  * A certified step, on its way to being placed.
@@ -38,6 +40,21 @@ record Step(Certificate certificate, boolean early) {
     /** Whether it is a grouping of BOOL_OR and BOOL_AND alone, whose groups can leave as soon as they are decided. */
     boolean decidesTruths() {
         return release() instanceof Release.ByBounds bounds && bounds.areTruths();
+    }
+
+    /**
+     * Whether a grouping or a window over these rows may give each partition's result when that partition ends. A seal
+     * waits for the whole right input of a join that is not sealed itself, which a join within partitions would not do.
+     */
+    boolean mayLeaveByPartition(PhysicalNode input) {
+        if (!(release() instanceof Release.ByPartition)) {
+            return release() instanceof Release.AtOnce;
+        }
+        return input.subtree().stream()
+                .filter(node -> node.operation() instanceof Operation.Join join
+                        && join.method().isCoLocated())
+                .allMatch(join ->
+                        certificate.sealsByPartition(join.origin().step().orElseThrow()));
     }
 
     Step wanted(boolean wantedEarly) {

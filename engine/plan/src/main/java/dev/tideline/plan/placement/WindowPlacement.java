@@ -10,6 +10,7 @@ import dev.tideline.plan.RankLimit;
 import dev.tideline.plan.SortKey;
 import dev.tideline.plan.WindowCall;
 import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certify.PartitionKeys;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
@@ -86,7 +87,8 @@ final class WindowPlacement {
     }
 
     PhysicalNode place() {
-        if (step.certificate().release() instanceof Release.ByPartition) {
+        if (step.certificate().release() instanceof Release.ByPartition
+                && PartitionKeys.of(window).isPresent()) {
             PartitionChain chain = new PartitionChain(planner, step);
             return step.early() || !chain.hasHotPartition() ? chain.place() : chain.placeAround(this::asUsual);
         }
@@ -103,26 +105,26 @@ final class WindowPlacement {
         if (!keyed && (input.isOnGateway() || input.isSorted() && window.order().isEmpty() && !window.isRepeatable())) {
             return node(Plans.detached(window), gather(input, false), Optional.empty());
         }
-        if (keyed
-                && !input.isOnGateway()
-                && input.gives().satisfies(Distribution.together(window.partition()))
-                && !step.early()) {
-            return node(repeatable(window), input, Optional.empty());
-        }
-        if (planner.large.isSkewed(window) && !input.isOnGateway()) {
-            return inRanges(input);
-        }
-        // In place, rows leave as their splits end, which only a client that is not waiting for them cannot see.
-        if (keyed && !step.early() && !planner.isSmall(window.input()) && !planner.rankLimits.containsKey(window)) {
-            Optional<PhysicalNode> together = new CoLocation(planner, true).together(input, window.partition());
+        if (keyed && (input.gives().satisfies(Distribution.together(window.partition())) || isWorthCuttingByKey())) {
+            Optional<PhysicalNode> together = new CoLocation(planner, true).together(step, input, window.partition());
             if (together.isPresent()) {
                 return node(repeatable(window), together.get(), Optional.empty());
             }
+        }
+        if (planner.large.isSkewed(window) && !input.isOnGateway()) {
+            return inRanges(input);
         }
         return Optional.ofNullable(planner.rankLimits.get(window))
                 .filter(_ -> !input.isOnGateway() && (keyed || !isLarge()))
                 .map(limit -> ofFirstRows(input, limit))
                 .orElseGet(() -> ofAllRows(input));
+    }
+
+    /** If only the first rows of a few keys are wanted, workers can drop nearly all the others wherever they read them. */
+    private boolean isWorthCuttingByKey() {
+        return !planner.large.isSkewed(window)
+                && !planner.isSmall(window.input())
+                && (!planner.rankLimits.containsKey(window) || partitions() > planner.capacity.mostGatewayRows());
     }
 
     private PhysicalNode ofAllRows(PhysicalNode input) {

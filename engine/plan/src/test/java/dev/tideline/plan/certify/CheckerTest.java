@@ -215,7 +215,7 @@ class CheckerTest {
         assertAccepted(totals(SCAN, KEY), seal);
         assertRejected(totals(SCAN, DAY), seal);
         assertRejected(totals(withFirstColumn(call(Function.DIVIDE, column(KEY), number(2))), 0), seal);
-        assertRejected(totals(join(JoinKind.INNER), KEY), seal);
+        assertRejected(totals(join(JoinKind.FULL), KEY), seal);
         assertRejected(totals(new Plan.Limit(SCAN, 0, 5), KEY), seal);
     }
 
@@ -225,7 +225,7 @@ class CheckerTest {
         assertAccepted(window(SCAN, KEY, DAY), seal);
         assertRejected(window(SCAN, DAY, KEY), seal);
         assertRejected(window(SCAN), seal);
-        assertRejected(window(join(JoinKind.INNER), KEY), seal);
+        assertRejected(window(join(JoinKind.FULL), KEY), seal);
         assertRejected(window(withFirstColumn(call(Function.DIVIDE, column(KEY), number(2))), 0), seal);
         assertRejected(window(SCAN, KEY), AT_ONCE);
         assertRejected(totals(window(SCAN, DAY), KEY), seal);
@@ -234,6 +234,37 @@ class CheckerTest {
         assertRejected(window(totals(SCAN, KEY), 1), seal);
         assertAccepted(window(SCAN, DAY), new Release.ByRange(0, DAY, column(0)));
         assertRejected(window(SCAN, AMOUNT), new Release.ByRange(0, DAY, column(0)));
+    }
+
+    @Test
+    void aPartitionSealPassesThroughAJoinByAKeyThatIsNeverPadded() {
+        Release seal = new Release.ByPartition(List.of(0));
+        int rightKey = SCAN.columns().size() + KEY;
+        for (JoinKind kind : List.of(JoinKind.INNER, JoinKind.LEFT, JoinKind.SEMI, JoinKind.ANTI)) {
+            assertAccepted(totals(join(kind), KEY), seal);
+            assertRejected(totals(join(kind), DAY), seal);
+        }
+        assertAccepted(totals(join(JoinKind.INNER), rightKey), seal);
+        assertRejected(totals(join(JoinKind.LEFT), rightKey), seal);
+        assertRejected(totals(join(JoinKind.INNER, SCAN, DAY, KEY), rightKey), seal);
+    }
+
+    @Test
+    void aJoinIsSealedOnlyIfItsMatchesLieInOnePartition() {
+        Release seal = new Release.ByPartition(List.of(KEY));
+        Plan finer = new Plan.Scan(new Table(2, "finer", TABLE.columns(), List.of(KEY), 3), List.of(0, 1, 2));
+        Plan byTwo = new Plan.Scan(new Table(3, "two", TABLE.columns(), List.of(KEY, DAY), 2), List.of(0, 1, 2));
+        for (JoinKind kind : List.of(JoinKind.INNER, JoinKind.LEFT, JoinKind.SEMI, JoinKind.ANTI)) {
+            assertAccepted(join(kind), seal);
+            assertRejected(join(kind, SCAN, KEY, DAY), seal);
+            assertRejected(join(kind, SCAN, DAY, KEY), seal);
+            assertRejected(join(kind, finer, KEY, KEY), seal);
+            assertRejected(join(kind, byTwo, KEY, KEY), seal);
+            assertRejected(join(kind, new Plan.Limit(SCAN, 0, 5), KEY, KEY), seal);
+        }
+        assertRejected(join(JoinKind.NOT_IN), seal);
+        assertRejected(join(JoinKind.FULL), seal);
+        assertRejected(join(JoinKind.ANTI), new Release.ByRange(0, DAY, column(0)));
     }
 
     private static Plan window(Plan input, Integer... partition) {
@@ -383,7 +414,11 @@ class CheckerTest {
     }
 
     private static Plan join(JoinKind kind) {
-        return new Plan.Join(kind, SCAN, SCAN, List.of(new Plan.Join.Key(0, 0, false)), Expression.TRUE);
+        return join(kind, SCAN, KEY, KEY);
+    }
+
+    private static Plan join(JoinKind kind, Plan right, int leftKey, int rightKey) {
+        return new Plan.Join(kind, SCAN, right, List.of(new Plan.Join.Key(leftKey, rightKey, false)), Expression.TRUE);
     }
 
     private static Plan totals(Plan input, int key) {
