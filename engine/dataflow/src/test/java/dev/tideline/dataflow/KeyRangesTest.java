@@ -63,6 +63,7 @@ class KeyRangesTest {
                 "SELECT count(b.x) FROM a LEFT JOIN b ON a.x = b.x",
                 "SELECT count(a.x + b.x) FROM a FULL JOIN b ON a.x = b.x",
                 "SELECT sum(n) FROM (SELECT count(*) OVER (PARTITION BY a.x) AS n FROM a JOIN b ON a.x = b.x) w",
+                "SELECT count(n) FROM (SELECT count(*) AS n FROM (SELECT x FROM a UNION ALL SELECT x FROM b) u GROUP BY x HAVING count(*) = 2) g",
                 "SELECT count(*) FROM (SELECT x FROM a INTERSECT ALL SELECT x FROM b) i",
                 "SELECT count(*) FROM (SELECT x FROM a INTERSECT SELECT x FROM b) i",
                 "SELECT count(*) FROM (SELECT x FROM a EXCEPT ALL SELECT x FROM b WHERE x * x < 0) e"

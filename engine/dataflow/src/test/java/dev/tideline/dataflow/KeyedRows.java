@@ -71,6 +71,8 @@ final class KeyedRows implements Subject {
             "SELECT a.v, b.v FROM a JOIN b" + ON_KEY + " WHERE b.v < 4",
             "SELECT k, n, sum(v) FROM (SELECT * FROM a WHERE v > 9 UNION ALL SELECT k, n, -v FROM b) u GROUP BY k, n",
             "SELECT k, v, rank() OVER (PARTITION BY k, n ORDER BY v) FROM (SELECT * FROM b UNION ALL SELECT * FROM a UNION ALL SELECT * FROM b) u",
+            "SELECT a.v, u.v FROM a JOIN (SELECT * FROM b UNION SELECT * FROM a) u ON a.k = u.k AND a.n = u.n AND a.v < u.v - 30",
+            "SELECT a.v, u.v FROM (SELECT * FROM b UNION ALL SELECT * FROM a) u LEFT JOIN a ON a.k = u.k AND a.n = u.n AND a.v < u.v - 30",
             "SELECT k, n, count(*) FROM (SELECT * FROM a UNION ALL SELECT * FROM c) u GROUP BY k, n",
             "SELECT k, n, count(*) FROM (SELECT k, n FROM a UNION ALL SELECT k, v % 3 FROM b) u GROUP BY k, n");
 

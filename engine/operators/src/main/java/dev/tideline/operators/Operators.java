@@ -19,6 +19,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.Operation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -45,6 +46,7 @@ public final class Operators {
                 HashJoin join = new HashJoin(step, budget, out);
                 yield taking(join.left(), join.right());
             }
+            case Operation.CoLocatedUnion _ -> union(out);
             case Operation.NewRows(var step) -> {
                 NoveltyFilter filter = new NoveltyFilter(step, budget, out);
                 yield taking(filter.found(), filter.derived());
@@ -54,6 +56,16 @@ public final class Operators {
                 yield new Holding(List.of(operator.left(), operator.right()), _ -> {}, operator::flush);
             }
         };
+    }
+
+    private static Operator union(Sink out) {
+        AtomicInteger unfinished = new AtomicInteger(2);
+        Sink each = Sink.of(out::accept, () -> {
+            if (unfinished.decrementAndGet() == 0) {
+                out.finish();
+            }
+        });
+        return taking(each, each);
     }
 
     private static Operator grouping(Operation.Aggregate aggregate, MemoryBudget budget, Sink out) {

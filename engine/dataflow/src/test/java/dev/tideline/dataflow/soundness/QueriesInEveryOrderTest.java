@@ -125,6 +125,7 @@ class QueriesInEveryOrderTest {
                 "SELECT b.key, count(*), min(a.amount) FROM t0 a JOIN t1 b ON a.key = b.key GROUP BY b.key",
                 "SELECT a.key, b.day, count(*) FROM t0 a JOIN t1 b ON a.key IS NOT DISTINCT FROM b.key GROUP BY 1, 2",
                 "SELECT a.key, count(b.day) FROM t0 a LEFT JOIN t1 b ON a.key = b.key AND a.day < b.day GROUP BY a.key",
+                "SELECT key, count(*) FROM (SELECT key FROM t0 UNION ALL SELECT key FROM t1) u GROUP BY key",
                 "SELECT key, count(*) FROM t0 WHERE key IN (SELECT key FROM t1) GROUP BY key",
                 "SELECT key, count(*) FROM t0 a WHERE NOT EXISTS (SELECT 1 FROM t1 b WHERE b.key = a.key AND b.day > a.day) GROUP BY key",
                 "SELECT a.key, a.count, max(b.day) FROM t2 a JOIN t2 b ON a.key = b.key AND a.count = b.count GROUP BY 1, 2"
@@ -142,6 +143,7 @@ class QueriesInEveryOrderTest {
                 "SELECT a.key, count(*) FROM t0 a FULL JOIN t1 b ON a.key = b.key GROUP BY a.key",
                 "SELECT a.key, count(*) FROM t0 a JOIN t1 b ON a.key = b.count GROUP BY a.key",
                 "SELECT a.key, count(*) FROM t0 a JOIN t2 b ON a.key = b.key GROUP BY a.key",
+                "SELECT key, count(*) FROM (SELECT key FROM t0 UNION ALL SELECT count FROM t1) u GROUP BY key",
                 "SELECT key, count(*) FROM t0 WHERE key NOT IN (SELECT key FROM t1 WHERE count > 2) GROUP BY key"
             })
     void andTheirNeighboursThatNoPartitionSettles(String sql) {

@@ -28,7 +28,7 @@ public sealed interface Release {
 
     /**
      * A grouping whose keys hold the partition key: a group leaves once its partition is merged.
-     * Between it and the scan are only filters, projections, the left inputs of joins and steps of this same kind. So
+     * Between it and the scan are only filters, projections, unions, the left inputs of joins and steps of this same kind. So
      * too for a window, whose keys are its PARTITION BY. A join beneath it may have this seal as well: a left row is joined
      * once its own partition of the right is in. The group also waits for the whole right input of any other join.
      *

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Follows the partition key up through joins. A joined row belongs to the partition of its left row. If the join is on
+ * Follows the partition key up through joins, and unions of tables that are partitioned alike. A joined row belongs to the partition of its left row. If the join is on
  * the partition key of tables that are partitioned alike, it needs only that partition of the right. Otherwise it needs
  * the whole right input.
  *
@@ -19,7 +19,7 @@ import java.util.Optional;
  * @param awaitsWholeTable whether some join is of the second kind
  */
 record JoinedPartitions(Certificate certificate, Partitioning partitioning, boolean awaitsWholeTable) {
-    /** For a grouping or a window over joins, if one partition owns each of its keys. */
+    /** For a grouping or a window over joins or unions, if one partition owns each of its keys. */
     static Optional<Verdict> seal(Plan step, Certificate input) {
         List<Integer> keys = keysOf(step);
         String noun = step instanceof Plan.Window ? "window" : "group";
@@ -46,6 +46,7 @@ record JoinedPartitions(Certificate certificate, Partitioning partitioning, bool
                 of(step.inputs().getFirst())
                         .filter(rows -> rows.partitioning.keepsTogether(keysOf(plan)))
                         .flatMap(rows -> rows.through(step));
+            case Plan.Union _ -> ofUnion(step);
             // A full join pads left columns too, and those NULLs come from every partition.
             case Plan.Join join
             when join.kind() != JoinKind.FULL && !Seals.recurses(join.right()) ->
@@ -54,9 +55,28 @@ record JoinedPartitions(Certificate certificate, Partitioning partitioning, bool
         };
     }
 
+    private static Optional<JoinedPartitions> ofUnion(Certificate union) {
+        List<JoinedPartitions> inputs =
+                union.inputs().stream().flatMap(input -> of(input).stream()).toList();
+        if (inputs.size() < union.inputs().size()) {
+            return Optional.empty();
+        }
+        Optional<Partitioning> shared = Optional.of(inputs.getFirst().partitioning);
+        for (JoinedPartitions input : inputs) {
+            shared = shared.flatMap(input.partitioning::sharedWith);
+        }
+        Certificate same = withInputs(
+                union, inputs.stream().map(JoinedPartitions::certificate).toList());
+        boolean whole = inputs.stream().anyMatch(JoinedPartitions::awaitsWholeTable);
+        return shared.map(partitioning -> new JoinedPartitions(same, partitioning, whole));
+    }
+
+    private static Certificate withInputs(Certificate step, List<Certificate> inputs) {
+        return new Certificate(step.plan(), inputs, step.release(), step.delay(), step.type(), step.reason());
+    }
+
     private Optional<JoinedPartitions> through(Certificate step) {
-        Certificate same = new Certificate(
-                step.plan(), List.of(certificate), step.release(), step.delay(), step.type(), step.reason());
+        Certificate same = withInputs(step, List.of(certificate));
         return partitioning.through(step.plan()).map(after -> new JoinedPartitions(same, after, awaitsWholeTable));
     }
 
@@ -71,8 +91,7 @@ record JoinedPartitions(Certificate certificate, Partitioning partitioning, bool
                         Wait.SEALED,
                         step.type(),
                         "a row can match only in its own partition"))
-                .orElseGet(() -> new Certificate(
-                        join, List.of(certificate, right), step.release(), step.delay(), step.type(), step.reason()));
+                .orElseGet(() -> withInputs(step, List.of(certificate, right)));
         boolean whole = alike.map(JoinedPartitions::awaitsWholeTable).orElseGet(() -> Certifier.readsTable(right));
         return partitioning.through(join).map(after -> new JoinedPartitions(joined, after, awaitsWholeTable || whole));
     }

@@ -30,13 +30,17 @@ final class PartitionCheck {
         return join.kind() != JoinKind.NOT_IN
                 && sourceOf(left) instanceof Plan.Scan first
                 && sourceOf(right) instanceof Plan.Scan second
-                && first.table().partitions() == second.table().partitions()
-                && first.table().partitionKey().size()
-                        == second.table().partitionKey().size()
+                && areAlike(first, second)
                 && IntStream.range(0, first.table().partitionKey().size())
                         .allMatch(part -> join.keys().stream()
                                 .anyMatch(key ->
                                         holdsPart(left, key.left(), part) && holdsPart(right, key.right(), part)));
+    }
+
+    private static boolean areAlike(Plan.Scan first, Plan.Scan second) {
+        return first.table().partitions() == second.table().partitions()
+                && first.table().partitionKey().size()
+                        == second.table().partitionKey().size();
     }
 
     /** The leftmost scan, if no step on the way holds a partition's rows back once that has been read. Else null. */
@@ -46,6 +50,13 @@ final class PartitionCheck {
             case Plan.Scan scan when prompt -> scan;
             case Plan.Filter _, Plan.Project _, Plan.Grouped _, Plan.Window _
             when prompt -> sourceOf(step.inputs().getFirst());
+            case Plan.Union _
+            when prompt
+                    && sourceOf(step.inputs().getFirst()) instanceof Plan.Scan first
+                    && step.inputs().stream()
+                            .skip(1)
+                            .allMatch(input -> sourceOf(input) instanceof Plan.Scan other && areAlike(first, other)) ->
+                first;
             // Unless it is sealed itself, the seal above it also waits for the whole of its right input.
             case Plan.Join join
             when join.kind() != JoinKind.FULL
@@ -56,7 +67,7 @@ final class PartitionCheck {
         };
     }
 
-    /** Whether a column of the step equals this part of the partition key of the leftmost scan's row. */
+    /** Whether a column of the step equals this part of the partition key of the stored row that it comes from. */
     private static boolean holdsPart(Certificate step, int column, int part) {
         if (step.plan() instanceof Plan.Scan scan) {
             return column >= 0
@@ -69,6 +80,7 @@ final class PartitionCheck {
         int width = input.plan().columns().size();
         return switch (step.plan()) {
             case Plan.Filter _ -> holdsPart(input, column, part);
+            case Plan.Union _ -> step.inputs().stream().allMatch(each -> holdsPart(each, column, part));
             case Plan.Project project ->
                 column >= 0
                         && column < project.expressions().size()

@@ -66,6 +66,18 @@ public record Partitioning(int partitions, List<BitSet> key) {
                                         && right.key.get(part).get(pair.right())));
     }
 
+    /** How the union of these rows and the others lies. Empty unless both have each part of the key in the same column. */
+    public Optional<Partitioning> sharedWith(Partitioning other) {
+        if (partitions != other.partitions || key.size() != other.key.size()) {
+            return Optional.empty();
+        }
+        return whole(partitions, IntStream.range(0, key.size()).mapToObj(part -> {
+            BitSet both = (BitSet) key.get(part).clone();
+            both.and(other.key.get(part));
+            return both;
+        }));
+    }
+
     private static Optional<Partitioning> whole(int partitions, Stream<BitSet> parts) {
         List<BitSet> key = parts.toList();
         return key.stream().anyMatch(BitSet::isEmpty)

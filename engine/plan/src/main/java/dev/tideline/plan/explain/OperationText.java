@@ -51,6 +51,7 @@ final class OperationText {
                 "Keep the values near a percentile and count the rest, after a sample and a count in %d ranges"
                         .formatted(narrow.ranges());
             case Operation.Union _ -> "Union all";
+            case Operation.CoLocatedUnion _ -> "Union all, within the partition";
             case Operation.Barrier _ -> "Hold all rows until the last";
             case Operation.Lookup _ -> "Send the found rows to the edges";
             case Operation.Partners(var columns) -> "Found rows sent here (" + StepText.names(columns) + ")";

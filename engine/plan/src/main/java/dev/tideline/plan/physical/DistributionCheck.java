@@ -51,6 +51,7 @@ public final class DistributionCheck {
                 left.partitioning().linesUp(right.partitioning(), join.step().hashableKeys());
             case Operation.SetOperation _, Operation.NewRows _ ->
                 left.partitioning().equals(right.partitioning());
+            case Operation.CoLocatedUnion _ -> node.gives() instanceof Hashed both && !both.inPasses();
             default -> true;
         };
     }

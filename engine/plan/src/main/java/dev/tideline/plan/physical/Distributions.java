@@ -22,6 +22,7 @@ final class Distributions {
             case Operation.Filter _, Operation.Project _, Operation.Tile _, Operation.Write _ -> List.of(ARBITRARY);
             case Operation.Union _ ->
                 Collections.nCopies(inputs.size(), inputs.getFirst().isOnGateway() ? SINGLE : ARBITRARY);
+            case Operation.CoLocatedUnion _ -> List.of(ARBITRARY, ARBITRARY);
             case Operation.Aggregate grouping ->
                 List.of(keyed(
                         grouping.inputKeys(),
@@ -89,6 +90,14 @@ final class Distributions {
             case Operation.Window _ -> inOnePass(inputs.getFirst().gives());
             case Operation.Union _, Operation.SetOperation _, Operation.KeysSoFar _ ->
                 inputs.getFirst().isOnGateway() ? SINGLE : ARBITRARY;
+            case Operation.CoLocatedUnion _ ->
+                inputs.getFirst().gives() instanceof Hashed left
+                                && inputs.getLast().gives() instanceof Hashed right
+                        ? left.partitioning()
+                                .sharedWith(right.partitioning())
+                                .<Distribution>map(both -> new Hashed(both, left.inPasses() || right.inPasses()))
+                                .orElse(ARBITRARY)
+                        : ARBITRARY;
             case Operation.Join join -> ofJoin(join, inputs.getFirst(), inputs.getLast());
         };
     }

@@ -271,4 +271,7 @@ public sealed interface Operation {
      * @param columns those of its input, even if only their partial states travel
      */
     record Exchange(Distribution to, OutputForm form, boolean eager, List<Column> columns) implements Operation {}
+
+    /** UNION ALL of two inputs that are partitioned alike. Unlike in a {@link Union}, each split reads its part of both. */
+    record CoLocatedUnion(List<Column> columns) implements Local {}
 }

@@ -26,11 +26,11 @@ public record PhysicalPlan(PhysicalNode root, Map<Integer, ScanInput> scans) {
         return readsPartitionsFirst ? certified.orLonger(Wait.SEALED) : certified;
     }
 
-    /** A seal through joins holds only in place. A table that is broadcast or shuffled beneath it is waited for whole. */
+    /** A seal through joins or unions holds only in place. A table that is broadcast or shuffled beneath it is waited for whole. */
     private static boolean missesSeal(PhysicalNode node, Certificate certificate) {
         return node.operation() instanceof Operation.Sealable
                 && node.origin().step().filter(certificate::sealsByPartition).isPresent()
-                && node.subtree().stream().anyMatch(below -> below.operation() instanceof Operation.Join)
+                && node.subtree().stream().anyMatch(below -> below.inputs().size() > 1)
                 && node.subtree().stream().anyMatch(PhysicalPlan::bringsStoredRows);
     }
 

@@ -55,6 +55,7 @@ record CoLocation(PhysicalPlanner planner, boolean mayDivide) {
         // A full join pads both sides, so it needs each of them whole, and neither may filter the other.
         boolean full = join.kind() == JoinKind.FULL;
         if (join.kind() == JoinKind.NOT_IN
+                || !mayDivide && (readsUnion(left) || readsUnion(right))
                 || !(byKey(left).orElse(null) instanceof PhysicalNode probe
                         && byKey(right).orElse(null) instanceof PhysicalNode build
                         && probe.gives() instanceof Hashed lefts
@@ -87,19 +88,39 @@ record CoLocation(PhysicalPlanner planner, boolean mayDivide) {
         return cut(both, sizes(both), both.inputs());
     }
 
-    /** Empty unless the node's rows come from one scan, with no exchange or union on the way. */
+    /** Empty unless the node's rows come from scans, with no exchange on the way. */
     private Optional<PhysicalNode> byKey(PhysicalNode node) {
-        PhysicalNode source = node;
-        while (source.operation() instanceof Operation.Local && !source.isOnGateway()) {
-            source = source.input();
-        }
-        if (!(source.operation() instanceof Operation.Scan read && read.scan().isStored())) {
-            return Optional.empty();
-        }
-        return Optional.of(
-                read.cut() instanceof Operation.Scan.ByKey
-                        ? node
-                        : ScanPlacement.recut(node, new Operation.Scan.WholePartitions()));
+        return switch (node.operation()) {
+            case Operation.Scan read
+            when read.scan().isStored() ->
+                Optional.of(
+                        read.cut() instanceof Operation.Scan.ByKey
+                                ? node
+                                : ScanPlacement.recut(node, new Operation.Scan.WholePartitions()));
+            case Operation.Local _
+            when !node.isOnGateway() ->
+                byKey(node.input())
+                        .map(first -> node.withInputs(Stream.concat(
+                                        Stream.of(first), node.inputs().stream().skip(1))
+                                .toList()));
+            case Operation.Union(var columns) ->
+                node.inputs().stream()
+                        .map(this::byKey)
+                        .reduce((left, right) -> left.flatMap(first -> right.map(second -> planner.nodes.helper(
+                                new Operation.CoLocatedUnion(columns),
+                                first.origin().rows() + second.origin().rows(),
+                                List.of(first, second)))))
+                        .orElseThrow()
+                        .filter(rows -> rows.gives() instanceof Hashed hashed && !hashed.inPasses())
+                        .map(rows -> PhysicalNode.of(rows.id(), rows.operation(), rows.inputs(), node.origin()));
+            default -> Optional.empty();
+        };
+    }
+
+    /** A seal can follow a union's inputs while they run apart, so a join brings them together only to save a shuffle. */
+    private static boolean readsUnion(PhysicalNode node) {
+        return node.operation() instanceof Operation.Union
+                || node.operation() instanceof Operation.Local && readsUnion(node.input());
     }
 
     /** @param kept the nodes whose rows a split must keep */

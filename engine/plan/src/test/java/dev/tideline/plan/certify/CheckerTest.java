@@ -267,6 +267,16 @@ class CheckerTest {
         assertRejected(join(JoinKind.ANTI), new Release.ByRange(0, DAY, column(0)));
     }
 
+    @Test
+    void aPartitionSealPassesThroughAUnionOfInputsThatArePartitionedAlike() {
+        Release seal = new Release.ByPartition(List.of(0));
+        Plan finer = new Plan.Scan(new Table(2, "finer", TABLE.columns(), List.of(KEY), 3), List.of(0, 1, 2));
+        assertAccepted(totals(new Plan.Union(List.of(SCAN, SCAN), SCAN.columns()), KEY), seal);
+        for (Plan other : List.of(finer, withFirstColumn(column(DAY)))) {
+            assertRejected(totals(new Plan.Union(List.of(SCAN, SCAN, other), SCAN.columns()), KEY), seal);
+        }
+    }
+
     private static Plan window(Plan input, Integer... partition) {
         return new Plan.Window(input, List.of(partition), List.of(), List.of(), List.of());
     }
