@@ -10,12 +10,16 @@ import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Wait;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -114,6 +118,35 @@ class KeyRangesTest {
         assertThat(new HashSet<>(client.rows())).hasSize(ROWS);
         assertThat(trial.cluster.nodes().stream().skip(1))
                 .allMatch(node -> node.takeTraffic().peers() <= 1);
+    }
+
+    /** Most rows of a pass their own condition, but only one in a hundred has a partner. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(a.x + b.x) FROM a JOIN b ON a.x = b.x WHERE b.x % 100 < 1 AND (a.x % 2 = 0 OR a.x % 5 = 0 OR a.x % 3 < 2)",
+                "SELECT count(a.x + b.x) FROM (SELECT x FROM b WHERE x % 100 < 1) b LEFT JOIN a ON a.x = b.x AND (a.x % 2 = 0 OR a.x % 5 = 0 OR a.x % 3 < 2)"
+            })
+    void aSideThatProvesSmallFiltersThePassOfTheOther(String sql) {
+        Trial trial = trial();
+        Certificate certificate = trial.certify(sql);
+        QueryOptions measured = new QueryOptions(false, true, 0, Duration.ofSeconds(30), true);
+        Client client = new Client(trial.cluster, 0, certificate, measured, MILLISECOND);
+
+        trial.cluster.runUntil(client::isOver, 60 * SECOND);
+
+        assertThat(client.rows()).containsExactly(List.of(ROWS / 100L));
+        assertThat(client.tactics()).contains(Tactic.KEY_RANGES);
+        assertThat(steps(certificate.plan())
+                        .filter(Plan.Filter.class::isInstance)
+                        .map(filter -> client.figures(filter).orElseThrow().rows()))
+                .as("the rows that each side piles")
+                .hasSize(2)
+                .allMatch(rows -> rows < ROWS / 4);
+    }
+
+    private static Stream<Plan> steps(Plan plan) {
+        return Stream.concat(Stream.of(plan), plan.inputs().stream().flatMap(KeyRangesTest::steps));
     }
 
     @Test

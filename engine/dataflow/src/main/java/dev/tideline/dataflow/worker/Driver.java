@@ -104,8 +104,14 @@ final class Driver {
         SplitData.Scan morsels = (SplitData.Scan) step.work();
         PassInput input = fragment.passInputOf(morsels);
         try {
-            new FragmentRun(fragment, morsels, Map.of(), scratch, Gauges.OFF, new Reading(InjectedFailure.NOWHERE))
-                    .run(input.steps(), false, input.into(pass.pilesOf(input), scratch));
+            FragmentRun run = new FragmentRun(
+                    fragment, morsels, Map.of(), scratch, Gauges.OFF, new Reading(InjectedFailure.NOWHERE));
+            pass.filtering().flatMap(how -> how.filterOf(input)).ifPresent(filter -> {
+                scratch.reserve((long) Long.BYTES * filter.words().length);
+                run.filter(input.steps(), List.of(filter));
+            });
+            run.run(input.steps(), false, input.into(pass.pilesOf(input), scratch));
+            pass.filtering().ifPresent(how -> how.piled(input, pass.pilesOf(input), scratch));
             pass.finishStep(host.nanos() - startedAt);
         } catch (SegmentUnavailableException missing) {
             pass.fail(missing, taskQueue.readAhead());

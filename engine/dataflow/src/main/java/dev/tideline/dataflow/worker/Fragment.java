@@ -29,6 +29,7 @@ final class Fragment {
     private final Map<Integer, List<RuntimeFilter>> filters = new HashMap<>();
 
     private final List<PassInput> passInputs;
+    private final Optional<PassFilter> passFilter;
 
     Fragment(Job job, MemoryBudget budget) {
         this(job, true, budget);
@@ -37,6 +38,7 @@ final class Fragment {
     private Fragment(Job job, boolean forManySplits, MemoryBudget budget) {
         this.job = job;
         this.passInputs = job.fragment().readsKeyRanges() ? PassInput.of(job) : List.of();
+        this.passFilter = PassFilter.of(job.fragment(), passInputs);
         this.joins = job.fragment().subtree().stream().anyMatch(node -> node.operation() instanceof Operation.Join);
         this.hashesRows = job.fragment().subtree().stream().anyMatch(node -> switch (node.operation()) {
             case Operation.Join join -> join.method() != Operation.Join.Method.BROADCAST;
@@ -101,6 +103,10 @@ final class Fragment {
     /** One for each scan, if its splits are key ranges. */
     List<PassInput> passInputs() {
         return passInputs;
+    }
+
+    Optional<PassFilter> passFilter() {
+        return passFilter;
     }
 
     /** The one whose morsels a step of a pass has. */

@@ -156,7 +156,7 @@ final class FragmentRun {
         } else if (join.step().kind() == JoinKind.FULL && !join.method().isCoLocated()) {
             shuffled.runFullJoin(node, out);
         } else if (!fragment.passInputs().isEmpty()) {
-            // Both sides have been scanned already, so neither can filter the other.
+            // Both sides have been scanned already, and any filtering was done in that pass.
             run(node.input(), keepsRows, gauges.taking(node, build(node, out).left()));
         } else if (join.method() == Operation.Join.Method.CO_LOCATED_LEFT_FIRST) {
             leftFirst(node, out);
@@ -193,7 +193,8 @@ final class FragmentRun {
         return join;
     }
 
-    private void filter(PlanFragment side, List<RuntimeFilter> more) {
+    /** Has the scan that is the source of a side drop the rows that these reject. */
+    void filter(PlanFragment side, List<RuntimeFilter> more) {
         filters.computeIfAbsent(side.source().id(), _ -> new ArrayList<>()).addAll(more);
     }
 

@@ -56,6 +56,8 @@ final class PartitionPass {
     private final ArrayDeque<Task> steps = new ArrayDeque<>();
     private int unfinishedSteps;
     private long nanos;
+    private boolean hasBegun;
+    private Optional<PassFiltering> filtering = Optional.empty();
 
     /** @param split any of those that it is for */
     PartitionPass(SplitData.Scan split, Host host, MemoryBudget budget, Executor background) {
@@ -89,8 +91,17 @@ final class PartitionPass {
     }
 
     /** Some morsels of one scan, which the caller must deal into its piles. Null if all have been taken. */
-    synchronized Task takeStep() {
+    synchronized Task takeStep(Fragment fragment) {
+        if (!hasBegun) {
+            hasBegun = true;
+            filtering = fragment.passFilter().map(sides -> new PassFiltering(sides, fragment, range, steps));
+        }
         return steps.poll();
+    }
+
+    /** Empty unless one side of a join may filter the other, and the pass is under way. */
+    synchronized Optional<PassFiltering> filtering() {
+        return filtering;
     }
 
     KeyPiles pilesOf(PassInput input) {
@@ -102,6 +113,7 @@ final class PartitionPass {
         synchronized (this) {
             nanos += stepNanos;
             last = --unfinishedSteps == 0;
+            filtering = filtering.filter(_ -> unfinishedSteps > 0);
         }
         if (last) {
             ended.complete(null);

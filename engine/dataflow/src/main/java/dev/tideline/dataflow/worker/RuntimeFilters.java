@@ -64,7 +64,7 @@ final class RuntimeFilters {
     }
 
     /** The column of the source's scan that a node passes on as this one, if a filter can test it. */
-    private static OptionalInt scannedColumn(PlanFragment node, int column) {
+    static OptionalInt scannedColumn(PlanFragment node, int column) {
         return switch (node.operation()) {
             case Operation.Scan scan
             when scan.columns().get(column).type().layout() == Type.Layout.LONG ->

@@ -372,7 +372,7 @@ final class TaskQueue {
     }
 
     private void advance(PartitionPass pass, Driver driver, MemoryBudget grant) {
-        if (pass.takeStep() instanceof Task step) {
+        if (pass.takeStep(fragment()) instanceof Task step) {
             try (MemoryBudget scratch = grant.child()) {
                 driver.pile(step, pass, scratch);
             }
