@@ -65,6 +65,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Joins and sorts](joins-and-sorts.md): a symmetric join that emits whatever is certain, and a sort without comparisons.
 - [Joins within partitions](joins-within-partitions.md): TPC-H from 3.8 times DuckDB's time to about level, by changing plans.
 - [Ranges of keys](ranges-of-keys.md): steps by the partition key stay in place at any size; piles, scanning again, and tiles.
+- [Seals through joins](seals-through-joins.md): groupings and windows by the partition key stay in place over joins and unions, and leave range by range.
 - [Shuffling text](shuffling-text.md): where a string's time goes between two nodes, and the query that is still slow.
 - [Arrays that stay in the cache](arrays-that-stay-in-the-cache.md): scratch arrays, dividing as doubles, and a ranked bitmap for joins with a small side.
 - [Pages and slices](pages-and-slices.md): a shuffle that holds encoded pages, reducers that cut their input to fit the cache, and merging that gives up.
