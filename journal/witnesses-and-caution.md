@@ -50,6 +50,18 @@ Before any of today's new rules, 136 of 286 realistic queries sent all their cer
 sent could be made false. Plain filters, joins and thresholds are nearly perfect. Nearly all the loss is in seals, which do not survive the step above them, and of
 which a step uses one: where two reasons apply, 1 query of 16 sent everything.
 
+The same day's new rules were then measured with it:
+
+| rules | both holds, of 286 | a whole partition, of 245 | barriers without a witness |
+|---|---|---|---|
+| before | 136 | 135 | 57 of 222 |
+| thresholds and ranges through functions that keep order | 158 | 153 | 43 of 205 |
+| and the partition key through co-located joins | 158 | 164 | 29 of 191 |
+
+The last gains nothing under both holds, because the second puts a segment on a node of its own, and a join is co-located only if all of a partition has the same
+replicas. Giving the late node the rest of its partition as well changed no figure, for the same reason. A fairer second hold would stall the reading of one segment
+on all its replicas, which was not built.
+
 ## Wrong guesses
 - The first run said that `SELECT count(*)` had no witness and a certain result. Tables were collected from the columns read, and it reads none. Reading the list of
   misses found that; the share alone would have hidden it.
