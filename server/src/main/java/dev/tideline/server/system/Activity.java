@@ -5,17 +5,16 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.wire.Codec;
+import dev.tideline.dataflow.host.ComputeThreads;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -79,16 +78,11 @@ public final class Activity {
     }
 
     private Usage local() {
-        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-        long computeNanos = Arrays.stream(threads.getThreadInfo(threads.getAllThreadIds()))
-                .filter(thread -> thread != null && thread.getThreadName().equals("compute"))
-                .mapToLong(thread -> Math.max(0, threads.getThreadCpuTime(thread.getThreadId())))
-                .sum();
         return new Usage(
                 catalog.self(),
                 messages.sum(),
                 messageBytes.sum(),
-                computeNanos / 1_000_000,
+                ComputeThreads.cpuNanos() / 1_000_000,
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime() / 1_000_000,
                 ManagementFactory.getGarbageCollectorMXBeans().stream()
                         .mapToLong(GarbageCollectorMXBean::getCollectionTime)

@@ -36,7 +36,7 @@ final class ComputePool {
     }
 
     private final class Runner implements Runnable {
-        final Thread thread = Thread.ofPlatform().daemon().name("compute").unstarted(this);
+        final Thread thread = ComputeThreads.unstarted(this);
 
         /** Odd during a task. */
         volatile long turns;
@@ -124,7 +124,7 @@ final class ComputePool {
                 .anyMatch(task -> ((Urgent) task).looksBefore < looks);
         if (isOverdue && hasThreadsToSpare()) {
             surplusThreads.incrementAndGet();
-            Thread.ofPlatform().daemon().name("compute").start(this::runUrgent);
+            ComputeThreads.unstarted(this::runUrgent).start();
         }
         if (++looks % LOOKS_BEFORE_RELIEF == 0) {
             relieve();

@@ -2,6 +2,7 @@ package dev.tideline.dataflow.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -22,6 +23,20 @@ class ComputePoolTest {
         release.complete(null);
         host.close();
         loop.shutdownNow();
+    }
+
+    @Test
+    void aThreadsProcessorTimeOutlivesIt() throws InterruptedException {
+        long before = ComputeThreads.cpuNanos();
+        long burnt = 20_000_000;
+        Thread thread = ComputeThreads.unstarted(() -> {
+            while (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() < burnt) {
+                Thread.onSpinWait();
+            }
+        });
+        thread.start();
+        thread.join();
+        assertThat(ComputeThreads.cpuNanos() - before).isGreaterThan(burnt / 2);
     }
 
     @Test
