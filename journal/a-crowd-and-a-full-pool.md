@@ -68,3 +68,12 @@ that cannot be made again. A broadcast would still need the fallback to the gate
 The benchmark's `state` row then failed with 53200 on `rank()` by a text, with one key holding half of 120 million rows, on five nodes of 512 MB. The gateway's queries held 29 MB, and its heap 182.
 A recording of old objects showed 65 MB of dictionaries behind a few hundred batches of six rows: the outlines of ranges, which are charged for their share of a dictionary and had kept all of it.
 Only the gateway's own tasks did that, since other nodes' output is trimmed by being encoded. Now every output is trimmed as it reaches the gateway's operators (`Batches.trimmed`), and the query answers.
+
+## At full size the crowd misses, and we do not yet know why
+Everything above was at a tenth of the size. At the full size, on an idle machine (fb577991), sixteen queries took 2.16 times their sum, and even four took 50 s against 22. So a small run does not predict this row.
+
+Four of them at half the size, on a busy machine, show two costs but not the whole of it. Alone they took 9.5 s in all, and together 10 to 13 s. Collections doubled, from 8 s over all nodes to 14 to 19 s: with the pool full, a node
+made a full collection every 0.6 s, of about 100 ms. And healthy nodes were taken for slow ones, with 12 to 669 second attempts in each query. Turning hedging off was faster in one pair of runs and slower in two, so
+hedges are not shown to be the cause. Spilling, which begins in earnest only at the full size, is untested.
+
+Not tried: a query that has given up several different holders could conclude that the cluster is busy, and wait longer each time. It would bound the waste, but might delay the cure for a node that really is slow.

@@ -94,3 +94,7 @@ On a noisy machine, compare within one run: give the variants alternate queries,
 
 ## Not tried
 Asking for the seat while the query is laid out, generated code in place of the codec's reflection, bisecting on an idle machine, and starting nodes from a cache of compiled profiles.
+
+## Pruning 800 pages
+For `max_by_sensor`, about a quarter of the gateway's compute samples were in pruning, which followed several pointers into each of 800 pages. A table now keeps its pages' bounds side by side, two bytes each, as a page does for
+its segments, and visits only the pages that those leave in (fcec8fd7). The gain was not timed by itself.
