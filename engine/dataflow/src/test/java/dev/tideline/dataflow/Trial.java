@@ -20,6 +20,7 @@ import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.physical.PhysicalPlan;
 import dev.tideline.plan.rewrite.Rewriter;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
@@ -96,6 +97,10 @@ final class Trial {
                         (Statement.Query) Statements.parse(sql),
                         new Planner.Context(dataset::table, List.of(), Instant.EPOCH));
         return Certifier.certify(Rewriter.rewrite(plan, snapshot), snapshot, false);
+    }
+
+    PhysicalPlan plan(Certificate certificate) {
+        return cluster.node(0).engine().plan(certificate, snapshot, QueryOptions.DEFAULT);
     }
 
     Client run(String sql) {

@@ -85,12 +85,17 @@ public final class Explain {
             stages(plan).forEach(line -> text.add("  " + line));
         });
         text.add("Waits: " + waits().label() + ". Barriers: " + barriers() + ".");
+        overruling().ifPresent(reason -> text.add("The checker overruled the planner: " + reason + "."));
         hints.forEach(hint -> text.add("Hint: " + hint));
         return text;
     }
 
     private Wait waits() {
         return physical.map(plan -> plan.waits(certificate)).orElse(certificate.waits());
+    }
+
+    private Optional<String> overruling() {
+        return physical.flatMap(PhysicalPlan::overruling).map(PhysicalPlan.Overruling::reason);
     }
 
     /** The placement adds one where it cannot honour a seal. */
@@ -116,6 +121,9 @@ public final class Explain {
     public String json(Optional<String> actual) {
         return "{\"waits\": " + quote(waits().label())
                 + ", \"barriers\": " + barriers()
+                + overruling()
+                        .map(reason -> ", \"overruled\": " + quote(reason))
+                        .orElse("")
                 + ", \"hints\": " + hints.stream().map(Explain::quote).toList()
                 + actual.map(run -> ", \"actual\": " + run).orElse("")
                 + physical.map(plan -> ", \"stages\": " + stagesAsJson(plan)).orElse("")

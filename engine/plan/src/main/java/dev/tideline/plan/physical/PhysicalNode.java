@@ -26,11 +26,6 @@ public record PhysicalNode(int id, Operation operation, List<PhysicalNode> input
         return new PhysicalNode(id, operation, inputs, Distributions.given(operation, inputs), origin);
     }
 
-    /** The distribution that each input must have. */
-    public List<Distribution> requires() {
-        return Distributions.required(operation, inputs);
-    }
-
     public PhysicalNode input() {
         return inputs.getFirst();
     }

@@ -4,18 +4,25 @@ import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.source.ScanInput;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * How a query runs: which operations, where, and how rows move between them. Its exchanges cut it into stages.
  *
  * @param scans what each scan reads, by its node's id. Statistics prove that the rest holds no wanted row.
  */
-public record PhysicalPlan(PhysicalNode root, Map<Integer, ScanInput> scans) {
+public record PhysicalPlan(PhysicalNode root, Map<Integer, ScanInput> scans, Optional<Overruling> overruling) {
+    /** Why the checker has put this plan, or this label, in place of the planner's. */
+    public record Overruling(Wait waits, String reason) {}
+
     /**
      * The longest wait that result rows face, which may be longer than the certificate demands. A key range gives nothing
      * until its partition has been read, however soon its rows could be proved.
      */
     public Wait waits(Certificate certificate) {
+        if (overruling.isPresent()) {
+            return overruling.get().waits();
+        }
         if (root.subtree().stream().anyMatch(node -> missesSeal(node, certificate))) {
             return Wait.BARRIER;
         }

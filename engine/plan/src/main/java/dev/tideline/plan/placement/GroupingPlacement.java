@@ -42,7 +42,7 @@ final class GroupingPlacement {
             return ofRawRows();
         }
         boolean waitsThoughWanted = step.early() && step.release() instanceof Release.AtEnd;
-        if (PartitionKeys.of(grouped).isPresent() && !waitsThoughWanted) {
+        if (PartitionKeys.of(grouped).isPresent() && !waitsThoughWanted && !planner.cautious) {
             PartitionChain chain = new PartitionChain(planner, step);
             return step.early() ? chain.place() : chain.placeAround(this::asUsual);
         }

@@ -8,7 +8,6 @@ import dev.tideline.plan.RankLimit;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.estimate.Estimates;
-import dev.tideline.plan.physical.DistributionCheck;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PhysicalNode;
@@ -17,6 +16,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -31,12 +31,16 @@ public final class PhysicalPlanner {
     final NodeFactory nodes;
     final ScanPlacement scans;
 
+    /** The checker has rejected the usual plan, so this one relies on no partition key, and gives no row early. */
+    final boolean cautious;
+
     /** What the filters placed so far ask of the windows beneath them. */
     final Map<Plan, RankLimit> rankLimits = new IdentityHashMap<>();
 
     final RecursionPlacement recursions = new RecursionPlacement(this);
 
-    private PhysicalPlanner(Snapshot snapshot, Capacity capacity, boolean allBarriers, LargeSteps large) {
+    PhysicalPlanner(Snapshot snapshot, Capacity capacity, boolean allBarriers, LargeSteps large, boolean cautious) {
+        this.cautious = cautious;
         this.snapshot = snapshot;
         this.capacity = capacity;
         this.large = large;
@@ -48,9 +52,10 @@ public final class PhysicalPlanner {
     /** @param allBarriers as a conventional engine would: every exchange waits for all its input */
     public static PhysicalPlan plan(
             Certificate root, Snapshot snapshot, Capacity capacity, boolean allBarriers, LargeSteps large) {
-        PhysicalPlanner planner = new PhysicalPlanner(snapshot, capacity, allBarriers, large);
-        PhysicalNode result = planner.gather(new Step(root, !allBarriers));
-        return planner.checked(allBarriers ? planner.nodes.barrier(result) : result);
+        return checked(root, !allBarriers, cautious -> {
+            PhysicalPlanner planner = new PhysicalPlanner(snapshot, capacity, allBarriers, large, cautious);
+            return planner.planOf(root, allBarriers);
+        });
     }
 
     /**
@@ -66,16 +71,26 @@ public final class PhysicalPlanner {
             Capacity capacity,
             boolean allBarriers,
             LargeSteps large) {
-        PhysicalPlanner planner = new PhysicalPlanner(snapshot, capacity, allBarriers, large);
-        return planner.checked(new WritePlacement(planner, target).place(new Step(root, false), gatewayHasRows));
+        return checked(root, false, cautious -> {
+            PhysicalPlanner planner = new PhysicalPlanner(snapshot, capacity, allBarriers, large, cautious);
+            return planner.withScans(new WritePlacement(planner, target).place(new Step(root, false), gatewayHasRows));
+        });
     }
 
-    private PhysicalPlan checked(PhysicalNode root) {
-        PhysicalPlan plan = new PhysicalPlan(root, scans.inputs());
-        DistributionCheck.objection(plan).ifPresent(objection -> {
-            throw new IllegalStateException("The planner made a mistake: " + objection);
-        });
+    private static PhysicalPlan checked(Certificate root, boolean streams, Function<Boolean, PhysicalPlan> planning) {
+        PhysicalPlan plan = CheckedPlans.choose(root, planning.apply(false), streams, () -> planning.apply(true));
+        // Tests run with assertions, and must not pass on a plan that only the checker has saved.
+        assert plan.overruling().isEmpty() : plan.overruling().get().reason();
         return plan;
+    }
+
+    PhysicalPlan planOf(Certificate root, boolean allBarriers) {
+        PhysicalNode result = gather(new Step(root, !allBarriers));
+        return withScans(allBarriers ? nodes.barrier(result) : result);
+    }
+
+    private PhysicalPlan withScans(PhysicalNode root) {
+        return new PhysicalPlan(root, scans.inputs(), Optional.empty());
     }
 
     PhysicalNode gather(Step step) {
@@ -131,6 +146,10 @@ public final class PhysicalPlanner {
 
     /** Whether the certificate makes a step wait that would not do so by itself. */
     private boolean needsBarrier(Step step) {
+        if (cautious) {
+            // A last LIMIT stays above the barrier, where a query that starts over resumes it.
+            return step.early() && !(step.plan() instanceof Plan.Project || step.plan() instanceof Plan.Limit);
+        }
         boolean waitsByNature = step.plan() instanceof Plan.Grouped
                 || step.plan() instanceof Plan.Sort
                 || step.plan() instanceof Plan.Window;

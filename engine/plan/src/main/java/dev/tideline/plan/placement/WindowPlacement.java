@@ -87,7 +87,8 @@ final class WindowPlacement {
     }
 
     PhysicalNode place() {
-        if (step.certificate().release() instanceof Release.ByPartition
+        if (!planner.cautious
+                && step.certificate().release() instanceof Release.ByPartition
                 && PartitionKeys.of(window).isPresent()) {
             PartitionChain chain = new PartitionChain(planner, step);
             return step.early() || !chain.hasHotPartition() ? chain.place() : chain.placeAround(this::asUsual);

@@ -66,7 +66,7 @@ final class WritePlacement {
     }
 
     private PhysicalNode byWorkers(PhysicalNode input, double rows) {
-        if (target.partitionKey().isEmpty() || liesByPartition(input)) {
+        if (target.partitionKey().isEmpty() || !planner.cautious && liesByPartition(input)) {
             return write(withScansCut(input, scan -> stretchesOf(scan, rows)), rows, Optional.empty());
         }
         Operation.Tile tiles = tiles(input, rows);

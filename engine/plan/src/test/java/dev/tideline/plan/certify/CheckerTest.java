@@ -390,13 +390,13 @@ class CheckerTest {
     void theCheckerUsesNoneOfThePlannersCode() throws IOException {
         Pattern used = Pattern.compile("dev/tideline/plan/(?!check/)(?:\\w+/)?([A-Z]\\w+)");
         Set<String> names = new TreeSet<>();
+        StringBuilder text = new StringBuilder();
         try (Stream<Path> classes = Files.list(Path.of("target/classes/dev/tideline/plan/check"))) {
             for (Path file : classes.toList()) {
-                used.matcher(Files.readString(file, StandardCharsets.ISO_8859_1))
-                        .results()
-                        .forEach(match -> names.add(match.group(1)));
+                text.append(Files.readString(file, StandardCharsets.ISO_8859_1));
             }
         }
+        used.matcher(text).results().forEach(match -> names.add(match.group(1)));
         assertThat(names)
                 .containsOnly(
                         "Plan",
@@ -407,7 +407,15 @@ class CheckerTest {
                         "AggregateCall",
                         "Certificate",
                         "Release",
-                        "EdgeType");
+                        "EdgeType",
+                        "Wait",
+                        "PhysicalNode",
+                        "Operation",
+                        "Distribution",
+                        "Partitioning");
+        // Of those records it reads only what execution obeys, and not what the planner has inferred.
+        assertThat(text.toString())
+                .doesNotContain("linesUp", "keepsTogether", "sharedWith", "satisfies", "hashableKeys", "\0\5gives");
     }
 
     private static void assertAccepted(Plan plan, Release release) {

@@ -1,0 +1,76 @@
+package dev.tideline.plan.check;
+
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certificate.Wait;
+import dev.tideline.plan.check.Location.ByHash;
+import dev.tideline.plan.check.Location.Dealing;
+import dev.tideline.plan.physical.Distribution;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.PhysicalNode;
+
+/**
+ * The shortest wait that a physical plan can honestly be labelled with, going by its operations alone. A label may be
+ * longer: only statistics show whether some group of a sealed step needs every partition.
+ */
+record LabelCheck(LocationCheck locations) {
+    Wait leastWait(PhysicalNode node) {
+        Wait longest = ownWait(node);
+        for (PhysicalNode input : node.inputs()) {
+            longest = longest.orLonger(leastWait(input));
+        }
+        return longest;
+    }
+
+    private Wait ownWait(PhysicalNode node) {
+        return switch (node.operation()) {
+            // A key range gives nothing until its partition has been read.
+            case Operation.Scan read -> read.cut() instanceof Operation.Scan.KeyRanges ? Wait.SEALED : Wait.STREAMS;
+            case Operation.Exchange exchange
+            when !exchange.eager() && !(exchange.to() instanceof Distribution.Single) -> forAllOf(node);
+            case Operation.Aggregate grouping
+            when grouping.onSight() == Operation.Aggregate.OnSight.PROVED -> Wait.STREAMS;
+            // A threshold or a DISTINCT that runs in place leaves with its split, as a filter does.
+            case Operation.Aggregate grouping when isInPlace(node) && !hasValues(grouping.step()) -> Wait.STREAMS;
+            case Operation.Aggregate grouping
+            when grouping.seal().isPresent() && !hasValues(grouping.step()) -> Wait.STREAMS;
+            // Its last row leaves only when all the others have.
+            case Operation.Sort _, Operation.Barrier _ -> forAllOf(node);
+            case Operation.Sealable step -> step.seal().isPresent() ? Wait.SEALED : holding(node, node);
+            case Operation.Join(var join, var _) when join.kind() == JoinKind.FULL -> holding(node, node);
+            case Operation.Join(var join, var _)
+            when join.kind() != JoinKind.INNER && join.kind() != JoinKind.SEMI ->
+                holding(node, node.inputs().getLast());
+            case Operation.SetOperation(var step)
+            when step.kind() == Plan.SetOperation.Kind.EXCEPT ->
+                holding(node, node.inputs().getLast());
+            default -> Wait.STREAMS;
+        };
+    }
+
+    private static boolean hasValues(Plan.Grouped step) {
+        return step instanceof Plan.Aggregate && !step.calls().isEmpty();
+    }
+
+    /** For a step that keeps rows until an input ends. In place, that input is one partition. */
+    private Wait holding(PhysicalNode node, PhysicalNode awaited) {
+        return isInPlace(node) ? Wait.SEALED : forAllOf(awaited);
+    }
+
+    /** Whether each task has all the rows of its keys without waiting for other partitions. */
+    private boolean isInPlace(PhysicalNode node) {
+        return node.inputs().stream()
+                .allMatch(input -> locations.of(input) instanceof ByHash rows
+                        && (!rows.dealing().equals(Dealing.SHUFFLE)
+                                || !(input.operation() instanceof Operation.Exchange)));
+    }
+
+    private static Wait forAllOf(PhysicalNode node) {
+        return readsTable(node) ? Wait.BARRIER : Wait.STREAMS;
+    }
+
+    private static boolean readsTable(PhysicalNode node) {
+        return node.operation() instanceof Operation.Scan
+                || node.inputs().stream().anyMatch(LabelCheck::readsTable);
+    }
+}
