@@ -1,6 +1,7 @@
 package dev.tideline.cli.client;
 
 import dev.tideline.columns.Column;
+import dev.tideline.server.session.BoundsReport;
 import dev.tideline.sql.Statements;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -79,6 +80,11 @@ public final class RoamingClient implements AutoCloseable {
                 @Override
                 public void progress(String sentence) {
                     listener.progress(sentence);
+                }
+
+                @Override
+                public void bounds(BoundsReport report) {
+                    listener.bounds(report);
                 }
 
                 @Override

@@ -6,6 +6,7 @@ import com.ongres.scram.client.ScramClient;
 import com.ongres.scram.common.exception.ScramException;
 import com.ongres.scram.common.util.TlsServerEndpoint;
 import dev.tideline.columns.Column;
+import dev.tideline.server.session.BoundsReport;
 import dev.tideline.server.session.Client;
 import dev.tideline.server.wire.ClientTls;
 import dev.tideline.server.wire.MessageReader;
@@ -50,6 +51,9 @@ public final class StreamingClient implements AutoCloseable {
 
         /** How far the query has got. Only a session that has set {@code tideline.progress} hears this. */
         default void progress(String sentence) {}
+
+        /** What is known of the rows that wait. It needs {@code tideline.bounds} as well. */
+        default void bounds(BoundsReport report) {}
 
         /** One line of a COPY TO. */
         default void copied(byte[] line) {}
@@ -251,6 +255,8 @@ public final class StreamingClient implements AutoCloseable {
     private static void pass(SQLException notice, Listener listener) {
         if (Client.PROGRESS.equals(notice.getSQLState())) {
             listener.progress(notice.getMessage());
+        } else if (Client.BOUNDS.equals(notice.getSQLState())) {
+            listener.bounds(BoundsReport.parse(notice.getMessage()));
         } else {
             listener.notice(notice.getMessage());
         }

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jline.terminal.spi.SystemStream;
 import org.jline.terminal.spi.TerminalProvider;
 
@@ -13,9 +15,13 @@ import org.jline.terminal.spi.TerminalProvider;
 public final class LiveLine implements AutoCloseable {
     public static final Duration REFRESH = Duration.ofMillis(100);
 
-    private static final String ERASE = "\r\033[K";
+    private static final String ERASE = "\r\033[J";
+    private static final String UP = "\033[A";
     /** In cyan, and cut off at the edge: a line that wrapped could not be erased. */
-    private static final String DRAW = "\r\033[?7l\033[36m%s\033[0m\033[K\033[?7h";
+    private static final String DRAW = "\r\033[?7l%s\033[36m%s\033[0m\033[K\033[J\033[?7h";
+
+    /** In yellow. */
+    private static final String DRAW_ABOVE = "\033[33m%s\033[K\n";
 
     /** In a pipeline, the next program has the terminal. */
     public static final boolean VISIBLE = !"dumb".equals(System.getenv("TERM"))
@@ -24,9 +30,10 @@ public final class LiveLine implements AutoCloseable {
 
     private final Supplier<String> text;
     private boolean drawn;
+    private int linesAbove;
     private boolean closed;
 
-    /** The text is asked for from another thread. What ends at once is never drawn. */
+    /** The text is asked for from another thread, and may have more lines above the last. What ends at once is never drawn. */
     public LiveLine(Supplier<String> text) {
         this.text = text;
         if (VISIBLE) {
@@ -66,13 +73,19 @@ public final class LiveLine implements AutoCloseable {
     }
 
     private void draw() {
-        System.err.print(DRAW.formatted(text.get()));
+        List<String> lines = List.of(text.get().split("\n", -1));
+        String above = lines.subList(0, lines.size() - 1).stream()
+                .map(DRAW_ABOVE::formatted)
+                .collect(Collectors.joining());
+        System.err.print(UP.repeat(linesAbove) + DRAW.formatted(above, lines.getLast()));
+        linesAbove = lines.size() - 1;
         drawn = true;
     }
 
     private void erase() {
         if (drawn) {
-            System.err.print(ERASE);
+            System.err.print(UP.repeat(linesAbove) + ERASE);
+            linesAbove = 0;
             drawn = false;
         }
     }

@@ -7,6 +7,7 @@ import dev.tideline.cli.output.LiveLine;
 import dev.tideline.cli.output.OutputFormat;
 import dev.tideline.cli.output.RowWriter;
 import dev.tideline.columns.Column;
+import dev.tideline.server.session.BoundsReport;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -32,6 +33,8 @@ final class Results implements StreamingClient.Listener, AutoCloseable {
     private volatile long rows;
     private volatile boolean givesRows;
     private volatile String progress = "";
+    private volatile String bounds = "";
+    private List<Column> columns = List.of();
     private final LiveLine live = new LiveLine(this::status);
 
     Results(OutputFormat format, OutputStream out, BooleanSupplier moreIsReady) {
@@ -43,6 +46,7 @@ final class Results implements StreamingClient.Listener, AutoCloseable {
     @Override
     public void described(List<Column> columns) {
         write(() -> writer = format.open(columns, held));
+        this.columns = columns;
         givesRows = true;
     }
 
@@ -66,6 +70,12 @@ final class Results implements StreamingClient.Listener, AutoCloseable {
     }
 
     @Override
+    public void bounds(BoundsReport report) {
+        write(() -> bounds = columns.isEmpty() ? "" : BoundsTable.text(report, columns));
+        flush();
+    }
+
+    @Override
     public void notice(String message) {
         tell("NOTICE: " + message);
     }
@@ -73,6 +83,8 @@ final class Results implements StreamingClient.Listener, AutoCloseable {
     /** A table is for people, and carries its verdict. With anything else, the output holds nothing but data. */
     @Override
     public void completed(String tag) {
+        bounds = "";
+        columns = List.of();
         String verdict = givesRows ? "FINAL: " + tag : tag;
         if (writer != null) {
             write(writer::finish);
@@ -113,7 +125,8 @@ final class Results implements StreamingClient.Listener, AutoCloseable {
         String state = !givesRows && progress.isEmpty()
                 ? "running"
                 : rows == 0 ? "no rows yet" : LiveLine.rows(rows) + " so far, all certain";
-        return state + (progress.isEmpty() ? "" : " | " + progress) + " | " + elapsedMillis() / 100 / 10.0 + " s";
+        return bounds + state + (progress.isEmpty() ? "" : " | " + progress) + " | " + elapsedMillis() / 100 / 10.0
+                + " s";
     }
 
     private static String pointAt(String sql, int offset) {

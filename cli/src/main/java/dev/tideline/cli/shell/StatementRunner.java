@@ -29,6 +29,7 @@ public final class StatementRunner implements AutoCloseable {
         this.out = out;
         if (LiveLine.VISIBLE) {
             client.run("SET tideline.progress = " + LiveLine.REFRESH.toMillis(), _ -> {});
+            client.run("SET tideline.bounds = on", _ -> {});
         }
         Signals.register("INT", () -> {
             if (!interrupt()) {

@@ -92,7 +92,8 @@ public final class Engine {
         });
         Replanning replanning =
                 new Replanning(query, past, more -> run(number, certificate, snapshot, options, results, more));
-        query.start(() -> GatewayOperators.run(query, plan(certificate, snapshot, options, past), replanning));
+        query.start(
+                () -> GatewayOperators.run(query, plan(certificate, snapshot, options, past), snapshot, replanning));
     }
 
     /** How a query would run, unless one of its steps proved larger than was thought. */

@@ -167,7 +167,8 @@ final class Scenario {
                 options.taskFailureRate(),
                 options.partitionDeadline(),
                 false,
-                Optional.of(new QueryOptions.Target(table, 1)));
+                Optional.of(new QueryOptions.Target(table, 1)),
+                false);
     }
 
     private Table anyTableFor(List<Column> columns) {

@@ -1,7 +1,10 @@
 package dev.tideline.operators;
 
+import dev.tideline.columns.Batch;
 import dev.tideline.columns.Sink;
 import dev.tideline.plan.Expression;
+import java.util.List;
+import java.util.Optional;
 
 /** One running step of a plan. It gives its rows to the sink that it was made with. One thread at a time. */
 public interface Operator {
@@ -16,4 +19,13 @@ public interface Operator {
 
     /** Gives the rows that are certain by now, but that spilling has held back. */
     default void flush() {}
+
+    /**
+     * Shows the rows that it holds back, in any order, as they would be if no more came. It changes nothing. A grouping adds
+     * a column for each aggregate, with its {@linkplain dev.tideline.algebra.state.Accumulator#weights weight}. Empty if
+     * there are more than so many, or if they are not at hand.
+     */
+    default Optional<List<Batch>> peek(int mostRows) {
+        return Optional.empty();
+    }
 }

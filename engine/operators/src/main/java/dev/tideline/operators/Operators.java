@@ -19,8 +19,10 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.Operation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 
 /** Makes the operator for an operation. The gateway and the workers both get theirs here. */
@@ -78,7 +80,8 @@ public final class Operators {
                 List.of(Sink.of(
                         aggregate.mergesStates() ? grouping::addPartials : grouping::addRows, grouping::finish)),
                 grouping::release,
-                grouping::flush);
+                grouping::flush,
+                grouping::peek);
     }
 
     /** That every BOOL_OR is true, and every BOOL_AND false. No row can change that. */
@@ -131,7 +134,18 @@ public final class Operators {
     }
 
     /** An operator that may hold rows back, and be told to let some go. */
-    private record Holding(List<Sink> inputs, Consumer<Expression> onSeal, Runnable onFlush) implements Operator {
+    private record Holding(
+            List<Sink> inputs, Consumer<Expression> onSeal, Runnable onFlush, IntFunction<Optional<List<Batch>>> onPeek)
+            implements Operator {
+        Holding(List<Sink> inputs, Consumer<Expression> onSeal, Runnable onFlush) {
+            this(inputs, onSeal, onFlush, _ -> Optional.empty());
+        }
+
+        @Override
+        public Optional<List<Batch>> peek(int mostRows) {
+            return onPeek.apply(mostRows);
+        }
+
         @Override
         public Sink input(int index) {
             return inputs.get(index);

@@ -5,7 +5,10 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.spill.RowBuffer;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Expression;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -25,6 +28,16 @@ public final class WaitingRows {
 
     public long bytes() {
         return rows.bytes();
+    }
+
+    /** See {@link Operator#peek}. */
+    public Optional<List<Batch>> peek(int mostRows) {
+        if (rows.hasSpilled() || rows.rows() > mostRows) {
+            return Optional.empty();
+        }
+        List<Batch> all = new ArrayList<>();
+        rows.forEach(all::add);
+        return Optional.of(all);
     }
 
     /** Hands over the rows that meet the condition, and keeps the others. */

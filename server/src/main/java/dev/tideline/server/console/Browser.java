@@ -2,6 +2,7 @@ package dev.tideline.server.console;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.gateway.Progress;
+import dev.tideline.server.session.BoundsReport;
 import dev.tideline.server.session.Client;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Rows;
@@ -21,10 +22,11 @@ final class Browser implements Client {
     private static final int MOST_READS = 4;
 
     /** @param omitted how many more scans and shuffles there are */
-    private record Report(List<Progress.Read> reads, int omitted, long rows) {}
+    private record Report(List<Progress.Read> reads, int omitted, long rows, BoundsReport bounds) {}
 
     private final OutputStream out;
     private Supplier<Progress> progress = () -> new Progress(List.of());
+    private Supplier<BoundsReport> bounds = () -> BoundsReport.NOTHING;
     private long rows;
     private long reportedAt = System.nanoTime() - REPORT_NANOS;
     private boolean gone;
@@ -33,8 +35,9 @@ final class Browser implements Client {
         this.out = out;
     }
 
-    void follow(Supplier<Progress> statement) {
+    void follow(Supplier<Progress> statement, Supplier<BoundsReport> itsBounds) {
         progress = statement;
+        bounds = itsBounds;
         rows = 0;
     }
 
@@ -64,7 +67,7 @@ final class Browser implements Client {
                 .limit(MOST_READS)
                 .sorted(Comparator.comparingInt(all::indexOf))
                 .toList();
-        send("progress", new Report(chosen, all.size() - chosen.size(), rows));
+        send("progress", new Report(chosen, all.size() - chosen.size(), rows, bounds.get()));
         reportedAt = System.nanoTime();
     }
 

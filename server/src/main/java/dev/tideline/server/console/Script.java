@@ -10,6 +10,7 @@ import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.plan.explain.Explain;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.session.BoundsReport;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
@@ -52,7 +53,7 @@ final class Script {
     }
 
     void run(String sql, Database database, Account account) throws IOException {
-        try (Session session = new Session(database, account, browser, Map.of())) {
+        try (Session session = new Session(database, account, browser, Map.of("tideline.bounds", "on"))) {
             session.interruption().run(() -> runAll(sql, session));
         } catch (StackOverflowError tooDeep) {
             fail(new SqlException(SqlState.RESOURCE_LIMIT, "The statement is nested too deeply."));
@@ -101,7 +102,7 @@ final class Script {
 
     /** Returns the command tag, which is empty for a statement that has rows. */
     private String run(Request request, boolean isLast, Session session) throws IOException {
-        browser.follow(() -> new Progress(List.of()));
+        browser.follow(() -> new Progress(List.of()), () -> BoundsReport.NOTHING);
         browser.send("start", true);
         stopIfGone();
         Optional<Rows> opened = session.open(request);
@@ -123,7 +124,9 @@ final class Script {
             Explain explain =
                     new Explain(running.certificate(), running.query().plan(), List.of(), _ -> Optional.empty());
             browser.send("plan", new RawValue(explain.json(Optional.empty())));
-            browser.follow(running.query()::progress);
+            browser.follow(
+                    running.query()::progress,
+                    () -> BoundsReport.of(running.query().outlook(), rows.columns()));
         });
         browser.send(
                 "columns",

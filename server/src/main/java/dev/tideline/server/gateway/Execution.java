@@ -113,10 +113,10 @@ final class Execution {
         try {
             Cancellation.checkBetweenBatches();
             interruption.check();
-            reports.running(running);
+            reports.running(running, rows.columns());
             while (!cancelled && !running.isReady()) {
                 running.awaitReady(interruption.beforeWaiting());
-                reports.running(running);
+                reports.running(running, rows.columns());
             }
             checkCancelled();
             Batch batch = running.next().orElse(null);

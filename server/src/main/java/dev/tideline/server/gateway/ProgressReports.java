@@ -1,8 +1,10 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.columns.Column;
 import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.protocol.Delay;
+import dev.tideline.server.session.BoundsReport;
 import dev.tideline.server.session.Client;
 import dev.tideline.server.session.Database.Caller;
 import java.util.List;
@@ -13,7 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Tells a client that has set {@code tideline.progress} how far its query has got, whenever that changes. */
+/** Tells a client that has set {@code tideline.progress} how far its query has got, and its bounds if it has asked for those, whenever they change. */
 final class ProgressReports {
     private static final int NODES_NAMED = 3;
 
@@ -21,6 +23,7 @@ final class ProgressReports {
     private final long intervalNanos;
     private long lookedNanos = System.nanoTime();
     private String reported = "";
+    private BoundsReport bounds = BoundsReport.NOTHING;
 
     ProgressReports(Caller caller) {
         this.client = caller.client();
@@ -31,12 +34,20 @@ final class ProgressReports {
         sendIfDue(() -> "queued behind other queries");
     }
 
-    void running(RunningQuery query) {
-        sendIfDue(() -> sentence(query.progress()));
+    void running(RunningQuery query, List<Column> columns) {
+        if (sendIfDue(() -> sentence(query.progress()))) {
+            BoundsReport now = BoundsReport.of(query.outlook(), columns);
+            if (!now.equals(bounds)) {
+                bounds = now;
+                client.bounds(now);
+            }
+        }
     }
 
-    private void sendIfDue(Supplier<String> news) {
-        if (intervalNanos > 0 && System.nanoTime() - lookedNanos >= intervalNanos) {
+    /** Says whether it was due. */
+    private boolean sendIfDue(Supplier<String> news) {
+        boolean due = intervalNanos > 0 && System.nanoTime() - lookedNanos >= intervalNanos;
+        if (due) {
             String sentence = news.get();
             lookedNanos = System.nanoTime();
             if (!sentence.equals(reported)) {
@@ -44,6 +55,7 @@ final class ProgressReports {
                 client.progress(sentence);
             }
         }
+        return due;
     }
 
     /** Such as "793/800 partitions | waiting for 7 on node 12, also asked node 40". A join adds up its tables. */

@@ -90,7 +90,8 @@ final class Queries {
                 settings.taskFailureRate(),
                 settings.partitionDeadline(),
                 measured,
-                target);
+                target,
+                settings.showsBounds());
     }
 
     private Certificate certify(Plan plan, StatementSnapshot view, Caller caller, boolean measured) {

@@ -9,6 +9,9 @@ public interface Client {
     /** The SQLSTATE that tells a progress report from other notices. */
     String PROGRESS = "00P01";
 
+    /** That of a notice whose message is a {@link BoundsReport}. */
+    String BOUNDS = "00P02";
+
     /** No more rows are ready, so those that are buffered should leave. */
     void flushRows();
 
@@ -22,6 +25,9 @@ public interface Client {
 
     /** Tells it at once how far its query has got. A client with a view of its own may ignore that. */
     default void progress(String sentence) {}
+
+    /** Likewise, what is known of the rows that wait. */
+    default void bounds(BoundsReport report) {}
 
     /** May take a millisecond. */
     boolean hasGone();

@@ -21,6 +21,7 @@ enum Setting {
     HEDGING("tideline.hedging", "on", Setting::checkSwitch),
     TASK_FAILURE_RATE("tideline.task_failure_rate", "0", Setting::checkRate),
     PROGRESS("tideline.progress", "0", Setting::checkDuration),
+    BOUNDS("tideline.bounds", "off", Setting::checkSwitch),
     STATEMENT_TIMEOUT("statement_timeout", "0", Setting::checkDuration),
 
     IDLE_IN_TRANSACTION_TIMEOUT("idle_in_transaction_session_timeout", "0", Setting::checkDuration),

@@ -73,6 +73,10 @@ public final class Settings {
         return Setting.duration(values.get(Setting.PROGRESS));
     }
 
+    public boolean showsBounds() {
+        return values.get(Setting.BOUNDS).equals("on");
+    }
+
     public Duration statementTimeout() {
         return Setting.duration(values.get(Setting.STATEMENT_TIMEOUT));
     }

@@ -6,6 +6,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.text.ValueText;
 import dev.tideline.server.copy.RecordWriter;
+import dev.tideline.server.session.BoundsReport;
 import dev.tideline.server.session.Client;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Rows;
@@ -75,6 +76,12 @@ final class Replies implements Client {
     @Override
     public void progress(String sentence) {
         notice("NOTICE", PROGRESS, sentence);
+        flush();
+    }
+
+    @Override
+    public void bounds(BoundsReport report) {
+        notice("NOTICE", BOUNDS, report.json());
         flush();
     }
 

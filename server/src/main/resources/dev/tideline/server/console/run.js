@@ -3,6 +3,7 @@
 import { byId, coalesced, count, duration, html, number } from './dom.js';
 import { runSql } from './node.js';
 import { chosenText } from './editor.js';
+import { drawBounds } from './bounds.js';
 import { drawChart } from './chart.js';
 import { drawMap } from './map.js';
 import { drawPlan } from './plan.js';
@@ -19,6 +20,7 @@ const redraw = coalesced(draw);
 function draw() {
   if (cancel) setStatus('incomplete', 'Incomplete', `${soFar()} · ${elapsed()}`);
   drawMap(result.progress);
+  drawBounds(cancel && result.progress?.bounds, result.columns);
   if (byId('chart').hidden) drawRows(result);
   else drawChart(result);
 }

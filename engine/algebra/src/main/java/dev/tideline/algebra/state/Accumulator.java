@@ -22,5 +22,10 @@ public interface Accumulator {
     /** The groups' results. Leaves the states as they are; throws if a result is out of range. */
     Vector finish(int[] groups, int count);
 
+    /** For an average, how many values each group's is of. Otherwise zeros. */
+    default long[] weights(int[] groups, int count) {
+        return new long[count];
+    }
+
     long retainedBytes();
 }

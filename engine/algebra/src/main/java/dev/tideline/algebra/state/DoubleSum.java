@@ -66,6 +66,11 @@ public final class DoubleSum extends Total {
         return new DoubleVector(results, emptyGroups(groups, count), count);
     }
 
+    @Override
+    public long[] weights(int[] groups, int count) {
+        return average ? rows(groups, count) : new long[count];
+    }
+
     private double realResult(int group) {
         return nonFinite(group) != 0 ? nonFinite(group) : Rounding.toReal(result(group), () -> exact(group));
     }

@@ -45,6 +45,11 @@ public final class IntegerAverage extends Total {
         return averages;
     }
 
+    @Override
+    public long[] weights(int[] groups, int count) {
+        return rows(groups, count);
+    }
+
     /** The same without allocating. A long times 10^18 is below 10^38, so this cannot overflow. */
     private void divide(long total, long rows, WideVector averages, int position) {
         long first = total % rows * firstStep;

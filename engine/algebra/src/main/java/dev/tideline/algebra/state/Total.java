@@ -25,6 +25,10 @@ public abstract class Total extends FoldAccumulator {
         return words.get(group, digits + 1);
     }
 
+    long[] rows(int[] groups, int count) {
+        return words.column(groups, count, digits + 1);
+    }
+
     boolean[] emptyGroups(int[] groups, int count) {
         return words.where(groups, count, digits, 0);
     }

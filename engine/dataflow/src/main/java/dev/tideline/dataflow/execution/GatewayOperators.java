@@ -3,10 +3,12 @@ package dev.tideline.dataflow.execution;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.gateway.Countdown;
 import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.dataflow.gateway.Stage;
 import dev.tideline.dataflow.gateway.Tactic;
+import dev.tideline.dataflow.outlook.PendingRows;
 import dev.tideline.dataflow.seal.Seal;
 import dev.tideline.operators.Limiter;
 import dev.tideline.operators.Operator;
@@ -43,22 +45,27 @@ public final class GatewayOperators {
     private final Replanning replanning;
     private final WorkerStages workers;
     private final RecursionLoops recursions;
+    private final Optional<PendingRows> pending;
 
-    private GatewayOperators(Query query, PhysicalPlan plan, Replanning replanning) {
+    private GatewayOperators(Query query, PhysicalPlan plan, Optional<PendingRows> pending, Replanning replanning) {
+        this.pending = pending;
         TableSplits tables = new TableSplits(plan, query.nodeCount());
         this.query = query;
         this.replanning = replanning;
-        this.workers = new WorkerStages(query, tables, this, replanning);
+        this.workers = new WorkerStages(query, tables, this, pending, replanning);
         this.recursions = new RecursionLoops(query, tables, this, replanning);
     }
 
     /** Call while the query is wiring. */
-    public static void run(Query query, PhysicalPlan plan, Replanning replanning) {
+    public static void run(Query query, PhysicalPlan plan, Snapshot snapshot, Replanning replanning) {
         Tactic.of(plan).forEach(query::note);
         query.results().follow(plan);
         query.analysis().follow(plan);
         replanning.follow(plan);
-        new GatewayOperators(query, plan, replanning).connect(plan.root(), Downstream.to(query.client()));
+        Optional<PendingRows> pending =
+                query.options().watched() ? PendingRows.of(plan.root(), snapshot) : Optional.empty();
+        new GatewayOperators(query, plan, pending, replanning).connect(plan.root(), Downstream.to(query.client()));
+        pending.ifPresent(query::showOutlookOf);
     }
 
     void connectToWorkers(PhysicalNode exchange, Sink workersSide) {
@@ -73,8 +80,9 @@ public final class GatewayOperators {
         if (recursions.connectIfFixedInput(node, downstream)) {
             return;
         }
+        Sink leaving = query.analysis().leaving(node, replanning.resuming(node, downstream.sink()));
         Downstream out =
-                downstream.through(query.analysis().leaving(node, replanning.resuming(node, downstream.sink())));
+                downstream.through(pending.map(it -> it.leaving(node, leaving)).orElse(leaving));
         switch (node.operation()) {
             case Operation.Exchange _ -> {
                 List<Stage> stages = workers.gather(node, out.sink(), out.whenMerged());
@@ -130,6 +138,7 @@ public final class GatewayOperators {
                         ? query.budget().child()
                         : query.budget().pinned());
         Operator operator = make.apply(kept, replanning.untilFinished(node, out.sink()));
+        pending.ifPresent(it -> it.follow(node, operator));
         Optional<Consumer<int[]>> whenMerged = Optional.empty();
         if (node.operation() instanceof Operation.Sealable step && step.seal().isPresent()) {
             Seal seal = workers.seal(node);

@@ -10,6 +10,8 @@ import dev.tideline.operators.sort.Sorter;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.Operation;
+import java.util.List;
+import java.util.Optional;
 
 /** A sort on the gateway. Under a seal it sends the rows that precede everything in the unmerged segments. */
 final class GatewaySort implements Operator, Sink {
@@ -22,7 +24,7 @@ final class GatewaySort implements Operator, Sink {
     private long rowsWanted;
 
     /** Takes all further rows, once there is no seal, or so many rows are waiting that the scan's order is no help. */
-    private Sink rest;
+    private Sorter rest;
 
     GatewaySort(Query query, Operation.Sort operation, MemoryBudget budget, Sink out) {
         this.query = query;
@@ -70,6 +72,11 @@ final class GatewaySort implements Operator, Sink {
             handOver();
         }
         rest.finish();
+    }
+
+    @Override
+    public Optional<List<Batch>> peek(int mostRows) {
+        return rest != null ? rest.peek(mostRows) : waiting.peek(mostRows);
     }
 
     private void handOver() {

@@ -18,8 +18,10 @@ import dev.tideline.dataflow.gateway.Stage;
 import dev.tideline.dataflow.gateway.Turns;
 import dev.tideline.dataflow.gateway.WrittenSegments;
 import dev.tideline.dataflow.measure.Analysis;
+import dev.tideline.dataflow.outlook.PendingRows;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
+import dev.tideline.dataflow.roster.ScanSplits;
 import dev.tideline.dataflow.seal.Seal;
 import dev.tideline.dataflow.seal.SealFactory;
 import dev.tideline.plan.PercentileStep;
@@ -43,6 +45,7 @@ final class WorkerStages {
     private final Query query;
     private final TableSplits tables;
     private final GatewayOperators gateway;
+    private final Optional<PendingRows> pending;
     private final Replanning replanning;
 
     /** Every stage so far, each after those that feed it. */
@@ -51,7 +54,13 @@ final class WorkerStages {
     /** By the id of the recursion. */
     private final Map<Integer, Rounds> recursions = new HashMap<>();
 
-    WorkerStages(Query query, TableSplits tables, GatewayOperators gateway, Replanning replanning) {
+    WorkerStages(
+            Query query,
+            TableSplits tables,
+            GatewayOperators gateway,
+            Optional<PendingRows> pending,
+            Replanning replanning) {
+        this.pending = pending;
         this.query = query;
         this.replanning = replanning;
         this.tables = tables;
@@ -74,11 +83,21 @@ final class WorkerStages {
                 pipeline -> new Delivery(
                         query,
                         analysis.receiving(pipeline.fragment(), each),
-                        analysis.receiving(pipeline.fragment(), whenMerged.orElse(_ -> {}))));
+                        analysis.receiving(pipeline.fragment(), whenMerged.orElse(_ -> {})),
+                        followed(pipeline)));
         if (how.form() instanceof OutputForm.Rows) {
             Turns.ifWide(query, stages);
         }
         return stages;
+    }
+
+    /** A stage's splits are followed only if a split that has been counted can add no rows in a later pass. */
+    private Optional<PendingRows.Merged> followed(Pipeline pipeline) {
+        return pipeline.scanSplits() instanceof ScanSplits splits
+                        && splits.areRowRanges()
+                        && pipeline.inputs().stream().noneMatch(Pipeline.Input::piecemeal)
+                ? pending.map(it -> it.follow(pipeline.fragment().source().id(), splits))
+                : Optional.empty();
     }
 
     /** The stages beneath a write, which ends the query once they all have. */

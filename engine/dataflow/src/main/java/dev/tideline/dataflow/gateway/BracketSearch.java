@@ -80,11 +80,7 @@ public final class BracketSearch {
         Sink sink = Sink.of(totals::addPartials, new Countdown(input.size(), totals::finish));
         OutputSpec output = new OutputSpec(new OutputForm.Partials(bySlot), new OutputSpec.Route.Send(false));
         for (Pipeline pipeline : input) {
-            new Stage(
-                    query,
-                    pipeline.beneath(Job.UNPLANNED, counting, bounds),
-                    output,
-                    new Delivery(query, sink, _ -> {}));
+            new Stage(query, pipeline.beneath(Job.UNPLANNED, counting, bounds), output, new Delivery(query, sink));
         }
     }
 

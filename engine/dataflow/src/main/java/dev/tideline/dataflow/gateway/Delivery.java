@@ -2,16 +2,26 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.outlook.PendingRows;
 import dev.tideline.dataflow.protocol.TaskOutput;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Carries a stage's pieces to the gateway's operators, and then tells their seals which splits those covered. */
-public record Delivery(Query query, Sink sink, Consumer<int[]> whenMerged) implements OutputConsumer {
+public record Delivery(Query query, Sink sink, Consumer<int[]> whenMerged, Optional<PendingRows.Merged> followed)
+        implements OutputConsumer {
+    Delivery(Query query, Sink sink) {
+        this(query, sink, _ -> {}, Optional.empty());
+    }
+
     @Override
     public void accept(Pass pass, TaskOutput piece, int[] counted) {
         TaskOutput.Sent sent = (TaskOutput.Sent) piece.content();
         // This node's own output was never encoded, so it still shares the dictionaries of all that its task read.
-        query.merge(sent.bytes(), () -> sent.batches().forEach(rows -> sink.accept(Batches.trimmed(rows))));
+        query.merge(sent.bytes(), () -> {
+            sent.batches().forEach(rows -> sink.accept(Batches.trimmed(rows)));
+            followed.ifPresent(merged -> merged.add(counted));
+        });
     }
 
     @Override

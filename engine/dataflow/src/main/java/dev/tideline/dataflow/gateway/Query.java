@@ -11,6 +11,7 @@ import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.measure.Analysis;
+import dev.tideline.dataflow.outlook.PendingRows;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Outbox;
@@ -142,6 +143,11 @@ public final class Query {
             results.complete();
             end();
         });
+    }
+
+    /** Call while wiring. */
+    public void showOutlookOf(PendingRows pending) {
+        results.outlookKeeper().follow(pending, this::later, host()::nanos);
     }
 
     public Analysis analysis() {
@@ -338,6 +344,7 @@ public final class Query {
 
     private void end() {
         strand.stop();
+        results.outlookKeeper().stop();
         decide(() -> {
             over = true;
             List.copyOf(coordinators).forEach(StageScheduler::stop);

@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param allBarriers the conventional mode: every exchange waits for all its input
  * @param measured for EXPLAIN ANALYZE
  * @param target where workers may store the rows, if they are many
+ * @param watched someone may ask for its {@linkplain RunningQuery#outlook outlook}
  */
 public record QueryOptions(
         boolean allBarriers,
@@ -17,7 +18,8 @@ public record QueryOptions(
         double taskFailureRate,
         Duration partitionDeadline,
         boolean measured,
-        Optional<Target> target) {
+        Optional<Target> target,
+        boolean watched) {
 
     /** A table whose columns the rows have, and the open upload under which to store them. */
     public record Target(Table table, long upload) {}
@@ -30,7 +32,7 @@ public record QueryOptions(
             double taskFailureRate,
             Duration partitionDeadline,
             boolean measured) {
-        this(allBarriers, hedging, taskFailureRate, partitionDeadline, measured, Optional.empty());
+        this(allBarriers, hedging, taskFailureRate, partitionDeadline, measured, Optional.empty(), false);
     }
 
     public QueryOptions(boolean allBarriers, boolean hedging, double taskFailureRate, Duration partitionDeadline) {

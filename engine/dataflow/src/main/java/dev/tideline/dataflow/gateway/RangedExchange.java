@@ -159,7 +159,7 @@ public final class RangedExchange {
                 query,
                 new Pipeline(fragment, List.of(), List.of(new Pipeline.Input(exchange.id(), toSurvey, false))),
                 new OutputSpec(OutputForm.Rows.ALL, new OutputSpec.Route.Send(false)),
-                new Delivery(query, sink, _ -> {}));
+                new Delivery(query, sink));
         return side;
     }
 

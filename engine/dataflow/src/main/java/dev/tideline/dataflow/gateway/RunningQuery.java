@@ -6,6 +6,8 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.measure.Analysis;
+import dev.tideline.dataflow.outlook.Outlook;
+import dev.tideline.dataflow.outlook.OutlookKeeper;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.plan.physical.PhysicalPlan;
 import java.time.Duration;
@@ -22,6 +24,7 @@ public final class RunningQuery implements AutoCloseable {
 
     private final MemoryBudget budget;
     private final UnreadRows unread;
+    private final OutlookKeeper outlookKeeper = new OutlookKeeper();
     private int unreadBatches;
     private volatile long batchesTaken;
     private volatile long aheadBytes;
@@ -140,6 +143,15 @@ public final class RunningQuery implements AutoCloseable {
     /** Worked out when asked, so a query that nobody watches pays nothing for it. */
     public Progress progress() {
         return new Progress(passes.stream().map(PassProgress::read).toList());
+    }
+
+    /** If it is watched: bounds on the rows that wait, as of the last time that someone asked. */
+    public Outlook outlook() {
+        return outlookKeeper.latest();
+    }
+
+    OutlookKeeper outlookKeeper() {
+        return outlookKeeper;
     }
 
     /** How it runs, or last ran if it has started over. Waits a moment for it to be planned, and is empty if that failed. */

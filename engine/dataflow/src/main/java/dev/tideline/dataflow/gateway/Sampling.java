@@ -53,8 +53,7 @@ final class Sampling {
         // The pieces of a large input are many, and need not each fill the sample.
         int rowsPerPiece = anyWillDo ? size : Math.min(size, Math.max(LEAST_ROWS, size / LEAST_PIECES));
         OutputSpec output = new OutputSpec(new OutputForm.Sample(rowsPerPiece), new OutputSpec.Route.Send(anyWillDo));
-        pipelines.forEach(
-                pipeline -> stages.add(new Stage(query, pipeline, output, new Delivery(query, sink, _ -> {}))));
+        pipelines.forEach(pipeline -> stages.add(new Stage(query, pipeline, output, new Delivery(query, sink))));
         Turns.ifWide(query, stages);
     }
 

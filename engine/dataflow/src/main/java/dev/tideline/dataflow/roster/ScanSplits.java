@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.roster;
 
+import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.dataflow.protocol.Split;
@@ -11,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 
 /**
  * The splits of a scan, numbered but not yet made. A large table has millions, and each is made only by the relay of
@@ -24,6 +26,7 @@ public final class ScanSplits extends AbstractList<Split> {
     private static final int MOST_SPLITS_PER_NODE = 512;
 
     private static final int MOST_MORSELS_PER_SPLIT = 16;
+    private static final int MOST_SPLITS_TOLD_APART = 4096;
 
     final SplitListing.Cut cut;
     final List<SplitRange> bundles = new ArrayList<>();
@@ -81,6 +84,22 @@ public final class ScanSplits extends AbstractList<Split> {
         List<Segment> segments = new ArrayList<>(size);
         bundles.forEach(splitRange -> segments.addAll(splitRange.segmentOfEachSplit()));
         return segments;
+    }
+
+    /** Is told of some stored rows: their table's columns' statistics, by ordinal, and how many they are. */
+    public interface Unread {
+        void accept(IntFunction<ColumnStatistics> statistics, long rows);
+    }
+
+    /** Whether each split is a range of one segment's rows. */
+    public boolean areRowRanges() {
+        return cut.splitRows() > 0;
+    }
+
+    /** For row ranges, tells of all the rows outside some splits: by segment if they are few, and else by page. */
+    public void forEachUnread(BitSet read, Unread unread) {
+        boolean few = size - read.cardinality() <= MOST_SPLITS_TOLD_APART;
+        bundles.forEach(splitRange -> splitRange.tellUnread(read, few, unread));
     }
 
     @Override

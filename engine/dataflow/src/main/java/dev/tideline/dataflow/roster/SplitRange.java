@@ -6,6 +6,7 @@ import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitListing;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 
@@ -95,6 +96,30 @@ final class SplitRange {
             segments.addAll(Collections.nCopies(Math.ceilDiv(segment.rows(), splitRows), segment));
         }
         return segments;
+    }
+
+    void tellUnread(BitSet read, boolean bySegment, ScanSplits.Unread unread) {
+        BitSet own = read.get(first, first + size);
+        if (own.cardinality() == size) {
+            return;
+        }
+        int split = 0;
+        long total = 0;
+        List<Segment> segments = bySegment ? slice.segments() : List.of();
+        int[] rowCounts = slice.rowCounts().toArray();
+        for (int index = 0; index < rowCounts.length; index++) {
+            long rows = 0;
+            for (long from = 0; from < rowCounts[index]; from += splitRows) {
+                rows += own.get(split++) ? 0 : Math.min(splitRows, rowCounts[index] - from);
+            }
+            total += rows;
+            if (bySegment && rows > 0) {
+                unread.accept(segments.get(index).statistics()::get, rows);
+            }
+        }
+        if (!bySegment) {
+            unread.accept(slice.page()::statistics, total);
+        }
     }
 
     SplitListing.Entry listed(boolean spelled) {

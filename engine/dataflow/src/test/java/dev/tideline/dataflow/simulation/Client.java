@@ -7,6 +7,7 @@ import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.gateway.Tactic;
+import dev.tideline.dataflow.outlook.Outlook;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
@@ -61,6 +62,10 @@ public final class Client {
 
     public Progress progress() {
         return query.progress();
+    }
+
+    public Outlook outlook() {
+        return query.outlook();
     }
 
     public Optional<Figures> figures(Plan step) {

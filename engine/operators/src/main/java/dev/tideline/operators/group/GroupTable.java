@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The groups that a {@link Grouping} has in memory, and how far each of them has left. */
 final class GroupTable implements SpillableTable {
@@ -115,6 +116,13 @@ final class GroupTable implements SpillableTable {
     void sendPassingAmong(int[] groupOfRow, int count) {
         int open = listOpen(groupOfRow, count);
         sendPassing(touched, open);
+    }
+
+    List<Batch> peek() {
+        int[] open = IntStream.range(firstUnclosed, size())
+                .filter(group -> states[group] != CLOSED)
+                .toArray();
+        return open.length == 0 ? List.of() : List.of(groups.weighed(open, open.length));
     }
 
     private int[] grown(int[] groupOfRow) {

@@ -9,6 +9,8 @@ import dev.tideline.operators.state.Room;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -78,6 +80,13 @@ public final class Grouping {
         if (holdsBack()) {
             groups.visit(this::sendHeldBack);
         }
+    }
+
+    /** See {@link dev.tideline.operators.Operator#peek}. */
+    public Optional<List<Batch>> peek(int mostGroups) {
+        return folds != null || groups.hasSpilled() || groups.current().size() > mostGroups
+                ? Optional.empty()
+                : Optional.of(groups.current().peek());
     }
 
     public void finish() {

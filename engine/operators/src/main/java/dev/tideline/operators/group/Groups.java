@@ -7,6 +7,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
@@ -163,6 +164,15 @@ final class Groups {
         for (Accumulator accumulator : accumulators) {
             Cancellation.check();
             columns.add(accumulator.finish(groups, count));
+        }
+        return new Batch(count, columns);
+    }
+
+    /** The results, and then each aggregate's weight. */
+    Batch weighed(int[] groups, int count) {
+        List<Vector> columns = new ArrayList<>(results(groups, count).columns());
+        for (Accumulator accumulator : accumulators) {
+            columns.add(new LongVector(accumulator.weights(groups, count), null, count));
         }
         return new Batch(count, columns);
     }

@@ -11,6 +11,7 @@ import dev.tideline.plan.SortKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -85,6 +86,11 @@ public final class Sorter implements Sink {
             spill();
             send(runs.merge());
         }
+    }
+
+    /** See {@link dev.tideline.operators.Operator#peek}. */
+    public Optional<List<Batch>> peek(int mostRows) {
+        return runs.isEmpty() && heldRows <= mostRows ? Optional.of(List.copyOf(held)) : Optional.empty();
     }
 
     private void spill() {

@@ -29,6 +29,11 @@ public record Range(Object low, Object high, boolean hasValues, boolean nullable
         return new Range(mayBeFalse ? 0L : 1L, mayBeTrue ? 1L : 0L, mayBeTrue || mayBeFalse, nullable, mayFail);
     }
 
+    /** Whether it has only one value, which may be NULL. */
+    public boolean isExact() {
+        return !hasValues || !nullable && low != null && high != null && Values.compare(low, high) == 0;
+    }
+
     public boolean mayBeTrue() {
         return hasValues && (high == null || (Long) high == 1);
     }

@@ -1,0 +1,73 @@
+package dev.tideline.dataflow.outlook;
+
+import dev.tideline.plan.estimate.Range;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Some of the rows that a step has yet to give: how many they are, and where each column's values lie.
+ *
+ * @param name is empty, unless the box is one particular row or group
+ */
+record Box(List<Range> columns, long leastRows, long mostRows, List<Object> name, Optional<Outlook.Places> places) {
+    static final long COUNTLESS = Long.MAX_VALUE;
+
+    static Box of(List<Range> columns, long leastRows, long mostRows) {
+        return new Box(columns, leastRows, mostRows, List.of(), Optional.empty());
+    }
+
+    static Box named(String kind, List<Object> identity, List<Range> columns, boolean certain) {
+        return new Box(columns, certain ? 1 : 0, 1, List.of(kind, identity), Optional.empty());
+    }
+
+    boolean isNamed() {
+        return !name.isEmpty();
+    }
+
+    Box with(List<Range> otherColumns) {
+        return new Box(otherColumns, leastRows, mostRows, name, places);
+    }
+
+    Box at(Outlook.Places known) {
+        return new Box(columns, leastRows, mostRows, name, Optional.of(known));
+    }
+
+    Box unplaced() {
+        return new Box(columns, leastRows, mostRows, name, Optional.empty());
+    }
+
+    Box perhaps() {
+        return new Box(columns, 0, mostRows, name, places);
+    }
+
+    /** Keeps names apart where a step brings together rows from several sources. */
+    Box from(Object source) {
+        return isNamed() ? new Box(columns, leastRows, mostRows, List.of(source, name), Optional.empty()) : this;
+    }
+
+    /** The values of these columns, if each can have only one. */
+    Optional<List<Object>> key(List<Integer> chosen) {
+        List<Object> key = new ArrayList<>();
+        for (int column : chosen) {
+            if (!columns.get(column).isExact()) {
+                return Optional.empty();
+            }
+            key.add(asKey(columns.get(column).hasValues() ? columns.get(column).low() : null));
+        }
+        return Optional.of(key);
+    }
+
+    /** The two zeros are one key. */
+    static Object asKey(Object value) {
+        return value instanceof Double number ? number + 0.0 : value;
+    }
+
+    static long plus(long rows, long more) {
+        return rows > COUNTLESS - more ? COUNTLESS : rows + more;
+    }
+
+    static long times(long rows, long factor) {
+        return factor > 0 && rows > COUNTLESS / factor ? COUNTLESS : rows * factor;
+    }
+}
