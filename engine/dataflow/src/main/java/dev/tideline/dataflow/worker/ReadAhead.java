@@ -80,12 +80,11 @@ final class ReadAhead {
     private synchronized CompletableFuture<?> startReads(Collection<Task> upcoming) {
         int most = budget.isTight() ? 1 : MORSELS_PER_CORE * cores;
         for (Iterator<Task> tasks = upcoming.iterator(); most > 0 && tasks.hasNext(); ) {
-            if (tasks.next().work() instanceof SplitData.Scan scan) {
-                for (SplitData.Morsel morsel :
-                        scan.morsels().subList(0, Math.min(most, scan.morsels().size()))) {
-                    reads.computeIfAbsent(morsel, _ -> read(morsel, scan.range()));
-                    most--;
-                }
+            Task task = tasks.next();
+            List<SplitData.Morsel> morsels = morsels(task);
+            for (SplitData.Morsel morsel : morsels.subList(0, Math.min(most, morsels.size()))) {
+                reads.computeIfAbsent(morsel, _ -> read(morsel, ((SplitData.Scan) task.work()).range()));
+                most--;
             }
         }
         return morsels(upcoming.iterator().next()).stream()

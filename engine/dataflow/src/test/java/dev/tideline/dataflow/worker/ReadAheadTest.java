@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Type;
@@ -98,6 +99,15 @@ class ReadAheadTest {
         reads.forEach(Runnable::run);
         assertThat(first).isDone();
         assertThat(budget.usedBytes()).isEqualTo(budget.limitBytes() / 4 * 3);
+    }
+
+    @Test
+    void nothingIsReadForAKeyRangeSinceItsPassHasTheRows() {
+        SplitData.Scan partition = (SplitData.Scan) tasks.getFirst().work();
+        Task range = new Task(0, partition.with(new SplitData.Keys(KeyRange.ALL.part(0, 2))), false, null);
+        readAhead.neededDisk(List.of(0), false);
+        assertThat(readAhead.prepare(List.of(range))).isNull();
+        assertThat(reads).isEmpty();
     }
 
     @Test
