@@ -142,7 +142,7 @@ final class Downloads {
             if (!remade
                     && givenRows == 0
                     && (query.suspicion().isDown(holder)
-                            || query.suspicion().stuttering().contains(holder)
+                            || query.suspicion().throttledFor(query.ageNanos()).contains(holder)
                             || query.failedHolders().nodes().contains(holder))) {
                 unserved(List.of(piece.held().id()), query.suspicion().isDown(holder));
             } else {
@@ -184,7 +184,7 @@ final class Downloads {
                 });
                 return;
             }
-            query.failedHolders().add(piece.held().node());
+            query.failedHolders().addIfAffordable(piece.held().node());
             remadeToGive = 1;
             query.decide(() -> {
                 pass.redo(piece.splits(), piece.held().node(), lost, this::giveRemade, this::gaveRemade);

@@ -24,6 +24,15 @@ final class FailedHolders {
         this.query = query;
     }
 
+    /** Gives up a node that only seems slow, if the query can afford to. Returns whether it is given up. */
+    boolean addIfAffordable(int node) {
+        if (!nodes().contains(node) && !query.redoBudget().allows(node, query.ageNanos())) {
+            return false;
+        }
+        add(node);
+        return true;
+    }
+
     /** When many look slow it is the cluster that is busy, so only the latest few are remembered. */
     void add(int node) {
         if (!query.options().hedging() || nodes().contains(node)) {

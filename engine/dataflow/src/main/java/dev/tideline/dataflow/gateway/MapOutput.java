@@ -92,6 +92,7 @@ final class MapOutput {
         }
         waitingForRemake.add(whenDone);
         if (waitingForRemake.size() == 1) {
+            pass.query().redoBudget().spend(lost ? 0 : held().bytes());
             List<MapOutput> parts = new ArrayList<>();
             pass.redo(
                     piece.splits(), held().node(), lost, part -> of(pass, part).ifPresent(parts::add), () -> {

@@ -31,6 +31,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.util.stream.Stream;
 
 /** A pipeline over fixed ranges of its inputs. Nothing about it can change, so any of its splits can be done again. */
@@ -39,6 +41,11 @@ public final class Pass {
     interface Pieces {
         void accept(Pass pass, TaskOutput piece, int[] counted);
     }
+
+    private static final Logger LOG = LoggerFactory.getLogger(Pass.class);
+
+    /** A redo is often a few splits behind other jobs' long tasks. By its own short age, every node would look late. */
+    private static final int AGE_PER_REDO_PATIENCE = 32;
 
     private final Query query;
     private final Job job;
@@ -168,6 +175,7 @@ public final class Pass {
 
     /** Does some splits again, away from the node that holds their first result. */
     void redo(int[] numbers, int holder, boolean lost, Consumer<TaskOutput> onPiece, Runnable whenDone) {
+        LOG.debug("{} splits that node {} holds are made again; lost: {}", numbers.length, holder, lost);
         count(new Counts(0, lost ? numbers.length : 0, lost ? 0 : numbers.length, 0));
         List<Split> again = Arrays.stream(numbers).mapToObj(splits::get).toList();
         Runnable thenNext = () -> {
@@ -375,11 +383,16 @@ public final class Pass {
         @Override
         public void failing(int node) {
             boolean isNews = !query.failedHolders().nodes().contains(node);
-            query.failedHolders().add(node);
+            isNews &= query.failedHolders().addIfAffordable(node);
             // Nearly all that a shard needs is at its home, so no stand-in can do it sooner until that is made again.
             if (isNews && isOfRound) {
                 recomputation.remakeDoomed(needed());
             }
+        }
+
+        @Override
+        public long leastPatienceNanos() {
+            return this == main ? 0 : query.ageNanos() / AGE_PER_REDO_PATIENCE;
         }
 
         @Override

@@ -52,6 +52,7 @@ public final class Query {
     private final List<StageScheduler> coordinators = new ArrayList<>();
     private final AtomicLong unmergedBytes = new AtomicLong();
     private final FailedHolders failedHolders = new FailedHolders(this);
+    private final RedoBudget redoBudget;
     private final Analysis analysis;
     private final long startedAt;
     private long progressedAt;
@@ -75,6 +76,7 @@ public final class Query {
         this.budget = nodeBudget
                 .spillingTo(this::newSpillFile, sizes().memory().mostStateBytes())
                 .forQuery(id);
+        this.redoBudget = new RedoBudget(sizes().memory().mostReducerBytes());
         this.whenOver = whenOver;
         this.strand = new Strand(host(), results::throwIfFailed, this::recoverOrFail);
         this.results = results;
@@ -200,6 +202,10 @@ public final class Query {
 
     FailureDetector suspicion() {
         return jobRegistry.suspicion();
+    }
+
+    RedoBudget redoBudget() {
+        return redoBudget;
     }
 
     FailedHolders failedHolders() {

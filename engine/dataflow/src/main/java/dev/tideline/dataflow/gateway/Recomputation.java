@@ -57,14 +57,16 @@ final class Recomputation {
         if (late.size() < ids.size()) {
             resendList();
         }
-        late.forEach(holding -> {
-            if (!holding.isBeingRemade()) {
-                query.failedHolders().add(holding.held().node());
-            }
-            if (lost || !holding.isNotWorthMoving()) {
-                remake(holding, lost);
-            }
-        });
+        Set<Integer> givenUp = late.stream()
+                .filter(holding -> !holding.isBeingRemade())
+                .map(holding -> holding.held().node())
+                .distinct()
+                .filter(holder -> giveUp(holder, lost))
+                .collect(Collectors.toSet());
+        late.stream()
+                .filter(holding -> holding.isBeingRemade() || givenUp.contains(holding.held().node()))
+                .filter(holding -> lost || !holding.isNotWorthMoving())
+                .forEach(holding -> remake(holding, lost));
     }
 
     /** Does not wait for reducers to ask nodes that are known to be down, or that have failed the query already. */
@@ -91,11 +93,21 @@ final class Recomputation {
         doomed.forEach(holding -> holding.remake(isLost(holding), oneLess));
     }
 
+    private boolean giveUp(int holder, boolean lost) {
+        if (lost) {
+            query.failedHolders().add(holder);
+        }
+        return lost || query.failedHolders().addIfAffordable(holder);
+    }
+
     private List<MapOutput> doomed(ShuffleInputs needed) {
+        Set<Integer> throttled = query.suspicion().throttledFor(query.ageNanos()).stream()
+                .filter(node -> query.redoBudget().allows(node, query.ageNanos()))
+                .collect(Collectors.toSet());
         Set<Long> doomed = needed.all()
                 .filter(piece -> piece.beingRemade()
                         || query.suspicion().isDown(piece.node())
-                        || query.suspicion().stuttering().contains(piece.node())
+                        || throttled.contains(piece.node())
                         || query.failedHolders().nodes().contains(piece.node()))
                 .map(TaskOutput.Location::id)
                 .collect(Collectors.toSet());

@@ -58,6 +58,7 @@ public final class Shuffle extends Side implements OutputConsumer {
         MapOutput.of(pass, piece).ifPresent(holding -> {
             holdings.add(holding);
             bytes += holding.held().bytes();
+            pass.query().redoBudget().earn(holding.held().bytes());
             rows += holding.held().rows();
             watchers.forEach(watcher -> watcher.accept(holding.held()));
         });

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.function.Consumer;
 
 /**
@@ -24,6 +26,7 @@ public final class FailureDetector {
     private static final long LATE_ANSWER = 20 * MILLISECOND;
     private static final long FIRST_PENALTY = 50 * MILLISECOND;
     private static final long LATE_PENALTY = 300 * MILLISECOND;
+    private static final int AGE_PER_CONFIRMATION = 64;
     private static final int CHALLENGE_PINGS = 3;
     private static final int MOST_DOUBLINGS = 7;
 
@@ -55,7 +58,10 @@ public final class FailureDetector {
 
     private final Map<Integer, Stutter> stutters = new HashMap<>();
     private final UsualPause usualPause = new UsualPause();
-    private Set<Integer> stuttering = Set.of();
+
+    /** Since when each has. */
+    private Map<Integer, Long> stuttering = Map.of();
+
     private long stutteringAsOf = Long.MIN_VALUE / 2;
 
     public FailureDetector(Outbox post) {
@@ -100,18 +106,28 @@ public final class FailureDetector {
         long now = host.nanos();
         // Schedulers ask once for every split.
         if (now - stutteringAsOf > MILLISECOND) {
-            Set<Integer> nodes = new TreeSet<>();
+            Map<Integer, Long> nodes = new TreeMap<>();
             stutters.forEach((node, stutter) -> {
                 if (stutter.hasPaused()
                         && stutter.isStuttering(silence(node), now)
-                        && (stuttering.contains(node) || arePeersCalm(node))) {
-                    nodes.add(node);
+                        && (stuttering.containsKey(node) || arePeersCalm(node))) {
+                    nodes.put(node, stuttering.getOrDefault(node, now));
                 }
             });
             stuttering = nodes;
             stutteringAsOf = now;
         }
-        return stuttering;
+        return stuttering.keySet();
+    }
+
+    /**
+     * Those that have looked so for long enough to redo what they hold for a query of this age. Two collections in a row
+     * look the same for a moment, and an old query has much to lose by that, and little by waiting.
+     */
+    public Set<Integer> throttledFor(long queryAgeNanos) {
+        return stuttering().stream()
+                .filter(node -> host.nanos() - stuttering.get(node) >= queryAgeNanos / AGE_PER_CONFIRMATION - PROBE_INTERVAL)
+                .collect(Collectors.toSet());
     }
 
     /** A shuffle that fills the network makes every node look throttled now and then, and redoing work would add to it. */

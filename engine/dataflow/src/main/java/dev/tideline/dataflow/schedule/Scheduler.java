@@ -24,6 +24,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.util.function.ToIntFunction;
 
 /**
@@ -32,6 +34,7 @@ import java.util.function.ToIntFunction;
  * and is spread over the other replicas, so that each has little to redo.
  */
 public final class Scheduler implements StageScheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(Scheduler.class);
     private static final int MOST_FAILURES = 500;
     private static final int RETRIES_IN_PLACE = 1;
     private static final int AGE_PER_WAIT_FOR_HOME = 10;
@@ -103,7 +106,7 @@ public final class Scheduler implements StageScheduler {
         this.affinity = new RangeAffinity(job, this.splits);
         this.backlog = new Backlog(this.splits, affinity, weights, job.prefersFirstReplica(), jobRegistry.host());
         this.reachability = new Reachability(jobRegistry, job);
-        this.stragglers = new Stragglers(jobRegistry, weights);
+        this.stragglers = new Stragglers(jobRegistry, weights, client::leastPatienceNanos);
         this.sparesCoordinators = id.coordinator() != query.gateway()
                 && jobRegistry.host().cores() <= 2
                 && job.fragment().table().isPresent();
@@ -114,6 +117,7 @@ public final class Scheduler implements StageScheduler {
 
     @Override
     public void start() {
+        LOG.debug("Job {} of {} starts, with {} splits", id.number(), id.query(), splits.size());
         splits.forEach(this::enlistReplicas);
         int[] ranks = new int[assignees.isEmpty() ? 0 : assignees.lastKey() + 1];
         assignees.forEach((node, nodeProgress) -> ranks[node] = rank(nodeProgress));
@@ -151,7 +155,7 @@ public final class Scheduler implements StageScheduler {
                 }
             }
             case Message.Stalled stalled -> {
-                stalls.giveUpOn(stuttering, stalled.pieces());
+                stalls.giveUpIfThrottled(stalled.pieces());
                 if (stalls.report(stalled.pieces(), stalled.gone())) {
                     nodeProgress.restartTimer(clock.now());
                 }
@@ -207,6 +211,7 @@ public final class Scheduler implements StageScheduler {
     private void deliver(NodeProgress sender, TaskOutput piece) {
         boolean turnedAway = client.congested() && client.isShortOfMemory();
         int[] counted = turnedAway ? new int[0] : ledger.offer(piece.splits());
+        LOG.trace("Job {} counts {} of {} splits from node {}", id.number(), counted.length, piece.splits().length, sender.node);
         client.attempted(new Counts(0, 0, 0, counted.length == 0 && !turnedAway ? piece.splits().length : 0));
         for (int split : piece.splits()) {
             sender.owed.clear(split);
@@ -414,6 +419,7 @@ public final class Scheduler implements StageScheduler {
         }
         nodeProgress.assigned(weight, clock.now());
         nodeProgress.allowFor(passWeight);
+        LOG.trace("Job {} assigns {} splits to node {}, apart: {}", id.number(), portion.size(), nodeProgress.node, apart);
         client.attempted(new Counts(portion.size(), 0, 0, 0));
         defineAheadIfLarge(nodeProgress);
         jobRegistry.involve(
@@ -544,6 +550,7 @@ public final class Scheduler implements StageScheduler {
     }
 
     private void hedge(NodeProgress straggler) {
+        LOG.debug("Job {} gives node {}'s {} splits to others too", id.number(), straggler.node, straggler.owed.cardinality());
         straggler.straggling = true;
         straggler.wasDueAt = Math.min(
                 clock.now(), Lateness.of(assignees.values(), clock.now()).dueAt(straggler));
@@ -606,6 +613,7 @@ public final class Scheduler implements StageScheduler {
 
     private void completeIfCounted() {
         if (!stopped && ledger.isComplete()) {
+            LOG.debug("Job {} is complete", id.number());
             stop();
             client.completed();
         }

@@ -41,6 +41,11 @@ public interface StageScheduler {
         /** This node is far behind with work that others have now done, so what it holds is unlikely to be served. */
         default void failing(int node) {}
 
+        /** No split is hedged before it is this late. */
+        default long leastPatienceNanos() {
+            return 0;
+        }
+
         /** Nodes to use only as a last resort. */
         default Set<Integer> shunned() {
             return Set.of();

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.util.stream.Collectors;
 
 /**
@@ -38,6 +40,7 @@ public final class Stalls {
         }
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(Stalls.class);
     private static final long LEAST_STARVATION = 10 * MILLISECOND;
 
     /** Redoing all that one node of eight has done takes a seventh of the query's age. This much is waited first. */
@@ -45,6 +48,9 @@ public final class Stalls {
 
     /** Some holder is always the last to answer. One that starves reducers for less than this part of the time is forgiven. */
     private static final int TIME_PER_FORGIVEN = 16;
+
+    /** In a busy cluster all holders starve reducers in turn, so each one's lag excuses the others. Only one with about this many times its share of the blame is left with any. */
+    private static final int TIMES_FAIR_BLAME = 3;
 
     private static final long PING_INTERVAL = 20 * MILLISECOND;
 
@@ -80,16 +86,17 @@ public final class Stalls {
                 late.stream()
                         .filter(piece -> gone || suspicion.isDown(piece.node()))
                         .toList(),
-                true);
+                true, gone ? "gone" : "down");
         late.stream().filter(piece -> !gone && !suspicion.isDown(piece.node())).forEach(piece -> ask(piece.node()));
         return gone || late.stream().anyMatch(piece -> piece.beingRemade() || !answered.contains(piece.node()));
     }
 
     /** Does not wait for holders that are already known to be slow, if one of them has any of the late pieces. */
-    void giveUpOn(Set<Integer> slow, List<Long> late) {
+    void giveUpIfThrottled(List<Long> late) {
+        Set<Integer> slow = hedging ? suspicion.throttledFor(client.queryAgeNanos()) : Set.of();
         List<TaskOutput.Location> theirs = slow.isEmpty() ? List.of() : pieces(piece -> slow.contains(piece.node()));
         if (theirs.stream().anyMatch(piece -> late.contains(piece.id()))) {
-            unserved(theirs, false);
+            unserved(theirs, false, "throttled");
         }
     }
 
@@ -101,13 +108,19 @@ public final class Stalls {
             return;
         }
         long now = client.queryAgeNanos();
-        double patience = LEAST_STARVATION + timesFairShare(holder) * now / AGE_PER_STARVATION;
+        Map<Integer, Long> bytes = bytesByHolder();
+        // The less that it holds, the less it costs to give it up.
+        double timesFairShare = bytes.getOrDefault(holder, 0L)
+                / bytes.values().stream().mapToLong(each -> each).average().orElse(1);
+        double patience = LEAST_STARVATION + timesFairShare * now / AGE_PER_STARVATION;
+        long excuse = nanos * TIMES_FAIR_BLAME / Math.max(2 * TIMES_FAIR_BLAME, bytes.size());
+        starvations.replaceAll((other, its) -> other == holder ? its : new Starvation(its.nanos() - excuse, its.at()));
         Starvation before = starvations.getOrDefault(holder, new Starvation(0, now));
         long total = Math.max(0, before.nanos() - (now - before.at()) / TIME_PER_FORGIVEN) + nanos;
         starvations.put(holder, new Starvation(total, now));
         if (hedging && total > Math.max(patience, suspicion.excusedNanos(now) / 2)) {
             starvations.remove(holder);
-            unserved(pieces(piece -> piece.node() == holder), false);
+            unserved(pieces(piece -> piece.node() == holder), false, "starving reducers");
         }
     }
 
@@ -115,14 +128,11 @@ public final class Stalls {
         stopped = true;
     }
 
-    /** The less that it holds, the less it costs to give it up. */
-    private double timesFairShare(int holder) {
-        Map<Integer, Long> bytes = client.shuffled()
+    private Map<Integer, Long> bytesByHolder() {
+        return client.shuffled()
                 .all()
                 .collect(Collectors.groupingBy(
                         TaskOutput.Location::node, Collectors.summingLong(TaskOutput.Location::bytes)));
-        return bytes.getOrDefault(holder, 0L)
-                / bytes.values().stream().mapToLong(each -> each).average().orElse(1);
     }
 
     private void ask(int holder) {
@@ -141,13 +151,14 @@ public final class Stalls {
             } else if (!stopped) {
                 answered.remove(holder);
                 firstSilenceAt = Math.min(firstSilenceAt, now);
-                unserved(pieces(piece -> piece.node() == holder), !hedging);
+                unserved(pieces(piece -> piece.node() == holder), !hedging, "silent");
             }
         });
     }
 
-    private void unserved(List<TaskOutput.Location> pieces, boolean lost) {
+    private void unserved(List<TaskOutput.Location> pieces, boolean lost, String why) {
         if (!pieces.isEmpty() && !stopped) {
+            if (!pieces.stream().allMatch(TaskOutput.Location::beingRemade)) LOG.debug("{} pieces on node {} are given up: {}", pieces.size(), pieces.getFirst().node(), why);
             client.unserved(pieces.stream().map(TaskOutput.Location::id).toList(), lost);
         }
     }

@@ -3,6 +3,7 @@ package dev.tideline.dataflow.schedule;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import java.util.Collection;
+import java.util.function.LongSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -24,9 +25,11 @@ final class Stragglers {
 
     private final JobRegistry jobRegistry;
     private final long[] weights;
+    private final LongSupplier leastPatience;
     private long mostFinishedAt = NOT_YET;
 
-    Stragglers(JobRegistry jobRegistry, long[] weights) {
+    Stragglers(JobRegistry jobRegistry, long[] weights, LongSupplier leastPatience) {
+        this.leastPatience = leastPatience;
         this.weights = weights;
         this.jobRegistry = jobRegistry;
     }
@@ -60,7 +63,7 @@ final class Stragglers {
                     .pingUnlessWithin(nodeProgress.node, Math.min(lateness.now() / 4, MOST_PING_AGE));
         }
         return lateness.now() - nodeProgress.pingedAt
-                > SLACK + Math.min(lateness.patience(), nanosToRedo(nodeProgress, lateness));
+                > slack() + Math.min(lateness.patience(), nanosToRedo(nodeProgress, lateness));
     }
 
     /**
@@ -83,8 +86,12 @@ final class Stragglers {
         long peersOverdue = peersDueAt.length == 0
                 ? lateness.now()
                 : Math.max(0, mostFinishedAt - peersDueAt[peersDueAt.length / 2]);
-        return lateness.now() - Math.max(mostFinishedAt, dueAt) > SLACK + grace
-                || lateness.now() - dueAt > 2 * (SLACK + grace + peersOverdue);
+        return lateness.now() - Math.max(mostFinishedAt, dueAt) > slack() + grace
+                || lateness.now() - dueAt > 2 * (slack() + grace + peersOverdue);
+    }
+
+    private long slack() {
+        return Math.max(SLACK, leastPatience.getAsLong());
     }
 
     private double nanosToRedo(NodeProgress nodeProgress, Lateness lateness) {
