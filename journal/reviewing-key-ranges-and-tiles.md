@@ -34,7 +34,7 @@ After these, the 23 queries, two at a time on six cores, halted no node and fail
 ## Left open
 `StoreFailures` does count time spent waiting for input, as [A storm of fetches](a-storm-of-fetches.md) suspected. If three nodes each fail to store once, none succeeds for a whole deadline, and then one more store fails,
 the statement gets 58000 and saves nothing. That is from reading, and was not reproduced. Starting the clock again after a quiet spell would be worse: stores that take longer than the deadline to fail would be tried for ever.
-A cure needs workers to report how long they tried.
+It was [later cured](a-budget-for-false-alarms.md#a-write-that-gave-up-too-soon).
 
 Four older changes were read for the first time, and no fault was found: `Headroom`, backing off from making a piece again (26b2253), turns before a shuffle (7885534) and the guard for warming up (054410c).
 `Headroom` could wait for itself if one of its steps called it again; none does.

@@ -38,7 +38,9 @@ class BusyClusterTest {
     void aNodeThatStaysSlowIsStillGivenUp(int seed) {
         Outcome busy = run(seed, true, _ -> {});
         Outcome hindered = run(
-                seed, true, cluster -> cluster.after(busy.nanos() * 2 / 3, () -> EightNodes.throttle(cluster, cluster.node(5))));
+                seed,
+                true,
+                cluster -> cluster.after(busy.nanos() * 2 / 3, () -> EightNodes.throttle(cluster, cluster.node(5))));
 
         assertThat(hindered.client().rows()).isEqualTo(busy.client().rows());
         assertThat((double) hindered.nanos() / busy.nanos()).isLessThan(1.35);

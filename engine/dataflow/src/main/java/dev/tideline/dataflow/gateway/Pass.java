@@ -31,9 +31,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.stream.Stream;
 
 /** A pipeline over fixed ranges of its inputs. Nothing about it can change, so any of its splits can be done again. */
 public final class Pass {

@@ -64,7 +64,8 @@ final class Recomputation {
                 .filter(holder -> giveUp(holder, lost))
                 .collect(Collectors.toSet());
         late.stream()
-                .filter(holding -> holding.isBeingRemade() || givenUp.contains(holding.held().node()))
+                .filter(holding -> holding.isBeingRemade()
+                        || givenUp.contains(holding.held().node()))
                 .filter(holding -> lost || !holding.isNotWorthMoving())
                 .forEach(holding -> remake(holding, lost));
     }

@@ -10,10 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Which nodes were slow or gone lately, remembered across queries. It only steers work: a wrong
@@ -126,7 +125,8 @@ public final class FailureDetector {
      */
     public Set<Integer> throttledFor(long queryAgeNanos) {
         return stuttering().stream()
-                .filter(node -> host.nanos() - stuttering.get(node) >= queryAgeNanos / AGE_PER_CONFIRMATION - PROBE_INTERVAL)
+                .filter(node ->
+                        host.nanos() - stuttering.get(node) >= queryAgeNanos / AGE_PER_CONFIRMATION - PROBE_INTERVAL)
                 .collect(Collectors.toSet());
     }
 

@@ -24,9 +24,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ToIntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.function.ToIntFunction;
 
 /**
  * Hands a job's splits straight to their replicas. First attempts come from the {@link Backlog}.
@@ -73,7 +73,7 @@ public final class Scheduler implements StageScheduler {
     private final Stalls stalls;
     private final Recalls recalls;
     private final AwakeClock clock;
-    private final StoreFailures storeFailures = new StoreFailures();
+    private final StoreFailures storeFailures;
     private final TreeMap<Integer, NodeProgress> assignees = new TreeMap<>();
     private final BitSet uncovered = new BitSet();
     private final List<NodeProgress> justHedged = new ArrayList<>();
@@ -112,6 +112,7 @@ public final class Scheduler implements StageScheduler {
                 && job.fragment().table().isPresent();
         this.stalls = new Stalls(suspicion, job.policy().hedging(), client);
         this.recalls = new Recalls(jobRegistry.post(), id, splits, affinity);
+        this.storeFailures = new StoreFailures(job.policy().deadlineNanos());
         this.clock = new AwakeClock(jobRegistry.host());
     }
 
@@ -211,7 +212,12 @@ public final class Scheduler implements StageScheduler {
     private void deliver(NodeProgress sender, TaskOutput piece) {
         boolean turnedAway = client.congested() && client.isShortOfMemory();
         int[] counted = turnedAway ? new int[0] : ledger.offer(piece.splits());
-        LOG.trace("Job {} counts {} of {} splits from node {}", id.number(), counted.length, piece.splits().length, sender.node);
+        LOG.trace(
+                "Job {} counts {} of {} splits from node {}",
+                id.number(),
+                counted.length,
+                piece.splits().length,
+                sender.node);
         client.attempted(new Counts(0, 0, 0, counted.length == 0 && !turnedAway ? piece.splits().length : 0));
         for (int split : piece.splits()) {
             sender.owed.clear(split);
@@ -334,8 +340,7 @@ public final class Scheduler implements StageScheduler {
         List<Integer> live = splits.get(split).replicas().stream()
                 .filter(replica -> !suspicion.isDown(replica))
                 .toList();
-        if (!ledger.isCounted(split)
-                && storeFailures.isHopeless(live, job.policy().deadlineNanos(), clock.now())) {
+        if (!ledger.isCounted(split) && storeFailures.isHopeless(live)) {
             fail(reachability.error(List.of(splits.get(split))));
         }
     }
@@ -419,7 +424,12 @@ public final class Scheduler implements StageScheduler {
         }
         nodeProgress.assigned(weight, clock.now());
         nodeProgress.allowFor(passWeight);
-        LOG.trace("Job {} assigns {} splits to node {}, apart: {}", id.number(), portion.size(), nodeProgress.node, apart);
+        LOG.trace(
+                "Job {} assigns {} splits to node {}, apart: {}",
+                id.number(),
+                portion.size(),
+                nodeProgress.node,
+                apart);
         client.attempted(new Counts(portion.size(), 0, 0, 0));
         defineAheadIfLarge(nodeProgress);
         jobRegistry.involve(
@@ -550,7 +560,11 @@ public final class Scheduler implements StageScheduler {
     }
 
     private void hedge(NodeProgress straggler) {
-        LOG.debug("Job {} gives node {}'s {} splits to others too", id.number(), straggler.node, straggler.owed.cardinality());
+        LOG.debug(
+                "Job {} gives node {}'s {} splits to others too",
+                id.number(),
+                straggler.node,
+                straggler.owed.cardinality());
         straggler.straggling = true;
         straggler.wasDueAt = Math.min(
                 clock.now(), Lateness.of(assignees.values(), clock.now()).dueAt(straggler));

@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.stream.Collectors;
 
 /**
  * Answers reducers that are waiting for a piece. The fault may be the reducer's own, so its scheduler asks
@@ -86,7 +86,8 @@ public final class Stalls {
                 late.stream()
                         .filter(piece -> gone || suspicion.isDown(piece.node()))
                         .toList(),
-                true, gone ? "gone" : "down");
+                true,
+                gone ? "gone" : "down");
         late.stream().filter(piece -> !gone && !suspicion.isDown(piece.node())).forEach(piece -> ask(piece.node()));
         return gone || late.stream().anyMatch(piece -> piece.beingRemade() || !answered.contains(piece.node()));
     }
@@ -158,7 +159,12 @@ public final class Stalls {
 
     private void unserved(List<TaskOutput.Location> pieces, boolean lost, String why) {
         if (!pieces.isEmpty() && !stopped) {
-            if (!pieces.stream().allMatch(TaskOutput.Location::beingRemade)) LOG.debug("{} pieces on node {} are given up: {}", pieces.size(), pieces.getFirst().node(), why);
+            if (!pieces.stream().allMatch(TaskOutput.Location::beingRemade))
+                LOG.debug(
+                        "{} pieces on node {} are given up: {}",
+                        pieces.size(),
+                        pieces.getFirst().node(),
+                        why);
             client.unserved(pieces.stream().map(TaskOutput.Location::id).toList(), lost);
         }
     }

@@ -3,8 +3,8 @@ package dev.tideline.dataflow.schedule;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import java.util.Collection;
-import java.util.function.LongSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * When a late node's work is also given to others. Being late is not enough: every node is, when a job
