@@ -81,6 +81,11 @@ final class GatewayLoop {
         schedule();
     }
 
+    /** Whether rows may yet come from the seed, or from another input of the step. */
+    boolean hasOpenInputs() {
+        return openInputs > 0;
+    }
+
     boolean isStopped() {
         return stopped;
     }

@@ -63,9 +63,11 @@ public final class GatewayOperators {
         query.analysis().follow(plan);
         replanning.follow(plan);
         Optional<PendingRows> pending =
-                query.options().watched() ? PendingRows.of(plan.root(), snapshot) : Optional.empty();
+                query.options().watched() || plan.root().subtree().stream().anyMatch(GatewayOperators::awaitsWatermark)
+                        ? PendingRows.of(plan.root(), snapshot)
+                        : Optional.empty();
         new GatewayOperators(query, plan, pending, replanning).connect(plan.root(), Downstream.to(query.client()));
-        pending.ifPresent(query::showOutlookOf);
+        pending.filter(_ -> query.options().watched()).ifPresent(query::showOutlookOf);
     }
 
     void connectToWorkers(PhysicalNode exchange, Sink workersSide) {
@@ -139,6 +141,9 @@ public final class GatewayOperators {
                         : query.budget().pinned());
         Operator operator = make.apply(kept, replanning.untilFinished(node, out.sink()));
         pending.ifPresent(it -> it.follow(node, operator));
+        if (awaitsWatermark(node)) {
+            recursions.add(new Watermark(query, pending.orElseThrow(), node, operator));
+        }
         Optional<Consumer<int[]>> whenMerged = Optional.empty();
         if (node.operation() instanceof Operation.Sealable step && step.seal().isPresent()) {
             Seal seal = workers.seal(node);
@@ -149,6 +154,11 @@ public final class GatewayOperators {
             Sink input = replanning.watchMemory(node, kept, operator.input(index));
             connect(node.inputs().get(index), new Downstream(input, whenMerged, new ArrayList<>()));
         }
+    }
+
+    private static boolean awaitsWatermark(PhysicalNode node) {
+        return node.operation() instanceof Operation.Aggregate grouping
+                && grouping.onSight() == Operation.Aggregate.OnSight.UNBEATEN;
     }
 
     private static void emit(Plan.Rows rows, Sink sink) {

@@ -13,7 +13,9 @@ import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Connects the recursions that run on the gateway, and starts the query over if one outgrows it. */
@@ -26,6 +28,9 @@ final class RecursionLoops {
     private final GatewayOperators gateway;
     private final Replanning replanning;
 
+    /** By the id of the recursion's node. */
+    private final Map<Integer, Watermark> watermarks = new HashMap<>();
+
     /** The recursion whose step is being connected, if any. */
     private GatewayLoop current;
 
@@ -36,9 +41,16 @@ final class RecursionLoops {
         this.gateway = gateway;
     }
 
+    /** Call before its recursion is connected. */
+    void add(Watermark watermark) {
+        watermarks.put(watermark.recursion().id(), watermark);
+    }
+
     void connect(PhysicalNode node, Downstream out) {
         Sink rows = replanning.untilFinished(node, out.sink());
-        GatewayLoop loop = newLoop(node, rows);
+        Optional<Watermark> watermark = Optional.ofNullable(watermarks.get(node.id()));
+        GatewayLoop loop = newLoop(node, watermark.map(it -> it.watch(rows)).orElse(rows));
+        watermark.ifPresent(it -> it.follow(loop));
         out.stoppers().add(loop::stop);
         gateway.connect(node.input(), Downstream.to(loop.watch(loop.fixpoint.seed())));
         within(loop, node.inputs().getLast(), loop.fixpoint.derived());

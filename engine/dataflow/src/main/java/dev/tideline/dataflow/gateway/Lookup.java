@@ -11,6 +11,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.Arrays;
@@ -19,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Joins a recursion's found rows to edges that stay where they are stored. Rows leave in waves, several
@@ -136,6 +138,18 @@ public final class Lookup implements Sink {
     /** Whether every row accepted so far has met every edge that it could match. */
     public boolean isSettled() {
         return unreachable == null && unheardSites == 0 && (stopped || flights.isEmpty() && waiting.isEmpty());
+    }
+
+    /** Shows every accepted row that has yet to meet some of the edges, perhaps more than once. */
+    public void forEachPending(Consumer<Batch> rows) {
+        waiting.forEach(rows);
+        for (Flight flight : flights) {
+            flight.load.broadcasts().values().forEach(everywhere -> everywhere.forEach(rows));
+            flight.uncounted.stream()
+                    .mapToObj(split ->
+                            (SplitData.Scan) flight.load.splits().get(split).work())
+                    .forEach(scan -> scan.partners().forEach(rows));
+        }
     }
 
     /** Whether the recursion would be quicker in rounds, even though it had to start over. */

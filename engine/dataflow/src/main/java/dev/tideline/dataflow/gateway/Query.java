@@ -149,7 +149,7 @@ public final class Query {
 
     /** Call while wiring. */
     public void showOutlookOf(PendingRows pending) {
-        results.outlookKeeper().follow(pending, this::later, host()::nanos);
+        results.outlookKeeper().follow(pending, this::later, this::nanos);
     }
 
     public Analysis analysis() {
@@ -175,6 +175,15 @@ public final class Query {
     /** Runs something on the strand, after what is already there. */
     public void later(Runnable event) {
         strand.post(event);
+    }
+
+    /** Likewise, but no sooner than this. It first waits its turn among scans, which the strand would go ahead of. */
+    public void after(long nanos, Runnable event) {
+        host().controlAfter(nanos, () -> host().compute(() -> later(event)));
+    }
+
+    public long nanos() {
+        return host().nanos();
     }
 
     /** Runs something on the control thread, unless the query is over by then. */

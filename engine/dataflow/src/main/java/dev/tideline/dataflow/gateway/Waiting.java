@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Found rows that have yet to meet the edges. A site is one split's worth of the edges' table. */
@@ -24,6 +25,8 @@ sealed interface Waiting {
     void add(Batch rows);
 
     boolean isEmpty();
+
+    void forEach(Consumer<Batch> rows);
 
     /** How many sites have rows waiting and are not busy. */
     int ready(BitSet busy);
@@ -64,6 +67,12 @@ sealed interface Waiting {
         @Override
         public boolean isEmpty() {
             return unsorted.isEmpty() && wanted.isEmpty();
+        }
+
+        @Override
+        public void forEach(Consumer<Batch> rows) {
+            unsorted.batches.forEach(rows);
+            wanted.stream().forEach(site -> lines.get(site).batches.forEach(rows));
         }
 
         @Override
@@ -145,6 +154,11 @@ sealed interface Waiting {
         @Override
         public boolean isEmpty() {
             return line.isEmpty();
+        }
+
+        @Override
+        public void forEach(Consumer<Batch> rows) {
+            line.batches.forEach(rows);
         }
 
         @Override

@@ -37,7 +37,7 @@ final class AllRows {
         Plan logical = node.origin().step().orElse(null);
         return switch (node.operation()) {
             case Operation.Scan scan -> of(scan.scan(), scan.kept());
-            case Operation.Project(var step) -> Intervals.project(of(node.input()), step.expressions());
+            case Operation.Project(var step) -> RangeEvaluator.project(of(node.input()), step.expressions());
             case Operation.Filter _, Operation.Sort _, Operation.Limit _, Operation.Barrier _ -> of(node.input());
             case Operation.Exchange exchange
             when exchange.columns().equals(node.input().columns()) -> of(node.input());

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.outlook;
 
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.estimate.Range;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,15 +11,39 @@ import java.util.Optional;
  *
  * @param name is empty, unless the box is one particular row or group
  */
-record Box(List<Range> columns, long leastRows, long mostRows, List<Object> name, Optional<Outlook.Places> places) {
+record Box(
+        List<Range> columns,
+        long leastRows,
+        long mostRows,
+        List<Object> name,
+        Optional<Outlook.Places> places,
+        Optional<Partition> partition) {
+    /** Rows are dealt among so many partitions by the hash of these columns. */
+    record Scheme(List<Integer> key, int count) {}
+
+    record Partition(Scheme scheme, int number) {
+        /** Empty unless the projection copies the key. */
+        Optional<Partition> through(List<Expression> projection) {
+            List<Integer> copied = projection.stream()
+                    .map(value -> value instanceof Expression.Reference copy ? copy.column() : -1)
+                    .toList();
+            return copied.containsAll(scheme.key())
+                    ? Optional.of(new Partition(
+                            new Scheme(
+                                    scheme.key().stream().map(copied::indexOf).toList(), scheme.count()),
+                            number))
+                    : Optional.empty();
+        }
+    }
+
     static final long COUNTLESS = Long.MAX_VALUE;
 
     static Box of(List<Range> columns, long leastRows, long mostRows) {
-        return new Box(columns, leastRows, mostRows, List.of(), Optional.empty());
+        return new Box(columns, leastRows, mostRows, List.of(), Optional.empty(), Optional.empty());
     }
 
     static Box named(String kind, List<Object> identity, List<Range> columns, boolean certain) {
-        return new Box(columns, certain ? 1 : 0, 1, List.of(kind, identity), Optional.empty());
+        return new Box(columns, certain ? 1 : 0, 1, List.of(kind, identity), Optional.empty(), Optional.empty());
     }
 
     boolean isNamed() {
@@ -26,24 +51,30 @@ record Box(List<Range> columns, long leastRows, long mostRows, List<Object> name
     }
 
     Box with(List<Range> otherColumns) {
-        return new Box(otherColumns, leastRows, mostRows, name, places);
+        return new Box(otherColumns, leastRows, mostRows, name, places, Optional.empty());
+    }
+
+    Box in(Optional<Partition> known) {
+        return new Box(columns, leastRows, mostRows, name, places, known);
     }
 
     Box at(Outlook.Places known) {
-        return new Box(columns, leastRows, mostRows, name, Optional.of(known));
+        return new Box(columns, leastRows, mostRows, name, Optional.of(known), partition);
     }
 
     Box unplaced() {
-        return new Box(columns, leastRows, mostRows, name, Optional.empty());
+        return new Box(columns, leastRows, mostRows, name, Optional.empty(), partition);
     }
 
     Box perhaps() {
-        return new Box(columns, 0, mostRows, name, places);
+        return new Box(columns, 0, mostRows, name, places, partition);
     }
 
     /** Keeps names apart where a step brings together rows from several sources. */
     Box from(Object source) {
-        return isNamed() ? new Box(columns, leastRows, mostRows, List.of(source, name), Optional.empty()) : this;
+        return isNamed()
+                ? new Box(columns, leastRows, mostRows, List.of(source, name), Optional.empty(), partition)
+                : this;
     }
 
     /** The values of these columns, if each can have only one. */
@@ -56,6 +87,10 @@ record Box(List<Range> columns, long leastRows, long mostRows, List<Object> name
             key.add(asKey(columns.get(column).hasValues() ? columns.get(column).low() : null));
         }
         return Optional.of(key);
+    }
+
+    static Range hull(List<Box> boxes, int column) {
+        return boxes.stream().map(box -> box.columns().get(column)).reduce(Range.NULL, Range::union);
     }
 
     /** The two zeros are one key. */

@@ -87,7 +87,7 @@ public final class OutlookKeeper {
         List<Range> values = new ArrayList<>();
         now.values()
                 .forEach(range ->
-                        values.add(Intervals.intersection(before.values().get(values.size()), range)));
+                        values.add(RangeEvaluator.intersection(before.values().get(values.size()), range)));
         Places had = before.places().orElse(new Places(1, Places.NO_LIMIT));
         return new Row(
                 now.name(),

@@ -3,8 +3,11 @@ package dev.tideline.dataflow.outlook;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.roster.ScanSplits;
 import dev.tideline.operators.Operator;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.estimate.Range;
@@ -99,7 +102,12 @@ public final class PendingRows {
         return toCome(root);
     }
 
-    private List<Box> toCome(PhysicalNode node) {
+    /** Where one column lies, in the rows that a node has yet to give. */
+    public Range toCome(PhysicalNode node, int column) {
+        return Box.hull(toCome(node), column);
+    }
+
+    List<Box> toCome(PhysicalNode node) {
         Tap tap = taps.get(node.id());
         return tap != null && tap.isFinished() ? List.of() : followed(node).orElseGet(() -> all.of(node));
     }
@@ -108,9 +116,10 @@ public final class PendingRows {
         return switch (node.operation()) {
             case Operation.Scan scan ->
                 Optional.ofNullable(scans.get(node.id())).map(merged -> unmerged(scan, merged));
-            case Operation.Filter(var step) -> Optional.of(Intervals.filter(toCome(node.input()), step.condition()));
+            case Operation.Filter(var step) ->
+                Optional.of(RangeEvaluator.filter(toCome(node.input()), step.condition()));
             case Operation.Project(var step) ->
-                Optional.of(Intervals.project(toCome(node.input()), step.expressions()));
+                Optional.of(RangeEvaluator.project(toCome(node.input()), step.expressions()));
             case Operation.Union _ -> {
                 List<Box> boxes = new ArrayList<>();
                 for (int index = 0; index < node.inputs().size(); index++) {
@@ -133,17 +142,23 @@ public final class PendingRows {
     }
 
     private static List<Box> unmerged(Operation.Scan scan, Merged progress) {
+        Table table = scan.scan().table();
+        List<Integer> ordinals = scan.scan().ordinals();
+        Optional<Box.Scheme> scheme = Optional.of(table.partitionKey())
+                .filter(key -> !key.isEmpty() && ordinals.containsAll(key))
+                .map(key -> new Box.Scheme(key.stream().map(ordinals::indexOf).toList(), table.partitions()));
         List<Box> boxes = new ArrayList<>();
-        progress.splits.forEachUnread(progress.merged, (statistics, rows) -> {
-            List<Range> columns = scan.scan().ordinals().stream()
+        progress.splits.forEachUnread(progress.merged, (partition, statistics, rows) -> {
+            List<Range> columns = ordinals.stream()
                     .map(ordinal -> Range.of(statistics.apply(ordinal)))
                     .toList();
-            boxes.add(Box.of(columns, progress.someInPart ? 0 : rows, rows));
+            Box box = Box.of(columns, progress.someInPart ? 0 : rows, rows);
+            boxes.add(box.in(scheme.map(how -> new Box.Partition(how, partition))));
         });
-        return Intervals.filter(boxes, scan.condition()).stream()
-                .map(box ->
-                        box.with(scan.kept().stream().map(box.columns()::get).toList()))
-                .toList();
+        List<Expression> scanned = Expressions.references(scan.scan().columns());
+        return RangeEvaluator.project(
+                RangeEvaluator.filter(boxes, scan.condition()),
+                scan.kept().stream().map(scanned::get).toList());
     }
 
     private Optional<List<Box>> gathered(PhysicalNode exchange, OutputForm form) {

@@ -51,7 +51,7 @@ final class RightSide {
                 List<Box> pairs = partners.get().stream()
                         .map(right -> left.with(beside(left, right.columns())).from(right.columns()))
                         .toList();
-                joined.addAll(Intervals.filter(pairs, join.residual()));
+                joined.addAll(RangeEvaluator.filter(pairs, join.residual()));
             } else if (join.kind().keepsRightColumns()) {
                 joined.add(Box.of(beside(left, hull), 0, Box.times(left.mostRows(), Math.max(1, mostOfOneKey))));
             } else {

@@ -59,8 +59,8 @@ record ValuesToCome(
                 Box.plus(least, other.least),
                 Box.plus(most, other.most),
                 hull.union(other.hull),
-                Intervals.greater(someAtLeast, other.someAtLeast),
-                Intervals.lesser(someAtMost, other.someAtMost),
+                RangeEvaluator.greater(someAtLeast, other.someAtLeast),
+                RangeEvaluator.lesser(someAtMost, other.someAtMost),
                 sum(leastTotal, other.leastTotal),
                 sum(greatestTotal, other.greatestTotal));
     }
@@ -81,12 +81,12 @@ record ValuesToCome(
             }
             case BuiltIn.MAX, BuiltIn.BOOL_OR -> {
                 Range seen = hull.union(Range.exactly(soFar));
-                Object low = Intervals.greater(Intervals.greater(soFar, someAtLeast), seen.low());
+                Object low = RangeEvaluator.greater(RangeEvaluator.greater(soFar, someAtLeast), seen.low());
                 yield new Range(low, seen.high(), true, nullable, false);
             }
             case BuiltIn.MIN, BuiltIn.BOOL_AND -> {
                 Range seen = hull.union(Range.exactly(soFar));
-                Object high = Intervals.lesser(Intervals.lesser(soFar, someAtMost), seen.high());
+                Object high = RangeEvaluator.lesser(RangeEvaluator.lesser(soFar, someAtMost), seen.high());
                 yield new Range(seen.low(), high, true, nullable, false);
             }
             case BuiltIn.SUM, BuiltIn.AVG -> {
@@ -152,7 +152,7 @@ record ValuesToCome(
                 .add(times(end, most))
                 .divide(BigDecimal.valueOf(weight).add(BigDecimal.valueOf(most)), side < 0 ? DOWN : UP);
         Object bound = rounded(moved, type);
-        return side < 0 ? Intervals.greater(furthest, bound) : Intervals.lesser(furthest, bound);
+        return side < 0 ? RangeEvaluator.greater(furthest, bound) : RangeEvaluator.lesser(furthest, bound);
     }
 
     /** Past every number that is rounded to this value. */

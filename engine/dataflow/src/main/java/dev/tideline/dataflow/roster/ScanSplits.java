@@ -88,7 +88,7 @@ public final class ScanSplits extends AbstractList<Split> {
 
     /** Is told of some stored rows: their table's columns' statistics, by ordinal, and how many they are. */
     public interface Unread {
-        void accept(IntFunction<ColumnStatistics> statistics, long rows);
+        void accept(int partition, IntFunction<ColumnStatistics> statistics, long rows);
     }
 
     /** Whether each split is a range of one segment's rows. */

@@ -114,11 +114,11 @@ final class SplitRange {
             }
             total += rows;
             if (bySegment && rows > 0) {
-                unread.accept(segments.get(index).statistics()::get, rows);
+                unread.accept(partition(), segments.get(index).statistics()::get, rows);
             }
         }
         if (!bySegment) {
-            unread.accept(slice.page()::statistics, total);
+            unread.accept(partition(), slice.page()::statistics, total);
         }
     }
 

@@ -26,7 +26,7 @@ public final class SealFactory {
             case Release.ByBounds bounds when step instanceof Plan.Sort sort -> sortedRows(sort, bounds, only);
             case Release.ByBounds bounds -> new ExtremeSeal((Plan.Grouped) step, bounds, only.segmentOfEachSplit());
             case Release.ByMargin margin -> new MarginSeal((Plan.Having) step, margin, only);
-            case Release.AtOnce _, Release.AtEnd _, Release.AfterRight _, Release.MatchesFirst _ ->
+            case Release.AtOnce _, Release.AtEnd _, Release.AfterRight _, Release.MatchesFirst _, Release.ByPending _ ->
                 throw new IllegalArgumentException("Not a seal: " + operation.seal());
         };
     }

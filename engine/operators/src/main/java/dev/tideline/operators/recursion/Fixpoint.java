@@ -1,6 +1,7 @@
 package dev.tideline.operators.recursion;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
@@ -8,6 +9,10 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.plan.Plan;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -24,6 +29,10 @@ public final class Fixpoint {
     private final Sink out;
     private final Reservation memory;
     private final Plan.Recursion recursion;
+    /** Queued rows that have been taken out to be looked at. They go first. */
+    private final Deque<Batch> ahead = new ArrayDeque<>();
+
+    private long aheadBytes;
     private Frontier frontier;
     private Sink found;
     private long derivedRows;
@@ -52,7 +61,7 @@ public final class Fixpoint {
 
     /** Pushes one batch of queued rows to the result and through the step. Returns false if there was none. */
     public boolean advance() {
-        Batch batch = frontier.poll();
+        Batch batch = ahead.isEmpty() ? frontier.poll() : ahead.remove();
         if (batch == null) {
             return false;
         }
@@ -61,6 +70,14 @@ public final class Fixpoint {
             found.accept(batch);
         }
         return true;
+    }
+
+    /** The rows that have been found, and have yet to go to the result. */
+    public Collection<Batch> queued() {
+        takeQueued().forEach(ahead::add);
+        aheadBytes = ahead.stream().mapToLong(Batches::bytes).sum();
+        memory.resizeTable(frontier.retainedBytes() + aheadBytes);
+        return Collections.unmodifiableCollection(ahead);
     }
 
     /** Runs the loop until nothing is queued, then finishes the step's input and the result. */
@@ -86,8 +103,7 @@ public final class Fixpoint {
 
     /** Takes out the rows that are queued, and forgets all that has been found. */
     public List<Batch> handOver() {
-        List<Batch> queued =
-                Stream.generate(frontier::poll).takeWhile(Objects::nonNull).toList();
+        List<Batch> queued = takeQueued().toList();
         frontier = emptyFrontier();
         memory.resize(0);
         return queued;
@@ -98,6 +114,10 @@ public final class Fixpoint {
                 SqlState.RESOURCE_LIMIT,
                 "The recursion derived more than %,d rows. If the data has a cycle, use UNION rather than UNION ALL."
                         .formatted(most));
+    }
+
+    private Stream<Batch> takeQueued() {
+        return Stream.generate(frontier::poll).takeWhile(Objects::nonNull);
     }
 
     private Frontier emptyFrontier() {
@@ -129,7 +149,7 @@ public final class Fixpoint {
                 throw tooManyRows(MAX_DERIVED_ROWS);
             }
             frontier.add(batch);
-            memory.resizeTable(frontier.retainedBytes());
+            memory.resizeTable(frontier.retainedBytes() + (ahead.isEmpty() ? 0 : aheadBytes));
         }
 
         /** The step ends only after the loop does, so the end of an input says nothing here. */

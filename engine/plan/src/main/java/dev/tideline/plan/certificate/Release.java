@@ -23,6 +23,12 @@ public sealed interface Release {
     /** Left rows stream once the right input is complete. */
     record AfterRight() implements Release {}
 
+    /**
+     * A grouping that takes the least of a distance which its recursion never lowers: a group leaves once no row that is
+     * still to be found can be nearer. Between the two are only filters, and projections that copy the distance.
+     */
+    record ByPending() implements Release {}
+
     /** An outer join: matches leave at once, and each padded row once the other input is complete. */
     record MatchesFirst() implements Release {}
 

@@ -72,6 +72,9 @@ final class Rules {
         if (grouped instanceof Plan.Having having && Thresholds.staysTrue(having.condition(), type.motions())) {
             return streams(Thresholds.describe(having, type.motions()) + ", so once true it stays true");
         }
+        if (Distances.of(grouped, snapshot).orElse(null) instanceof Verdict unbeaten) {
+            return unbeaten;
+        }
         if (grouped.keys().isEmpty()) {
             return Frontiers.ofExtremes(grouped, snapshot).orElse(atEnd("every partition adds to its one row"));
         }

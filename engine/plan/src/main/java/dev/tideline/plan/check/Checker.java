@@ -35,7 +35,10 @@ public final class Checker {
             case IF_THRESHOLD ->
                 ThresholdCheck.holds((Plan.Having) plan, certificate.type().motions(), Map.of(), snapshot);
             case IF_CONFINED -> new SealCheck(snapshot).holds(certificate);
-            case IF_BOUNDED -> BoundsCheck.holds(certificate, snapshot);
+            case IF_BOUNDED ->
+                certificate.release() instanceof Release.ByPending
+                        ? DistanceCheck.holds(certificate, snapshot)
+                        : BoundsCheck.holds(certificate, snapshot);
             case NEVER -> false;
         };
         if (!allowed) {
@@ -93,7 +96,7 @@ public final class Checker {
             case Release.AfterRight _ -> Timing.AFTER_RIGHT;
             case Release.ByPartition _, Release.ByRange _, Release.ByRanges _ -> Timing.BY_SEAL;
             case Release.MatchesFirst _ -> Timing.MATCHES_FIRST;
-            case Release.ByBounds _, Release.ByMargin _ -> Timing.BY_BOUNDS;
+            case Release.ByBounds _, Release.ByMargin _, Release.ByPending _ -> Timing.BY_BOUNDS;
             case Release.AtEnd _ -> Timing.AT_END;
         };
     }

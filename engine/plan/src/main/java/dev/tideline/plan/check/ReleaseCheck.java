@@ -37,7 +37,7 @@ final class ReleaseCheck {
         Plan step = node.origin().step().orElse(served);
         switch (node.operation()) {
             case Operation.Aggregate grouping ->
-                require(mayReleaseOnSight(grouping, step), node, "be certified to give groups on sight");
+                require(mayReleaseOnSight(node, grouping, step), node, "be certified to give groups on sight");
             case Operation.KeysSoFar _ ->
                 require(isCertified(step, Release.AtOnce.class::isInstance), node, "have a certified threshold");
             case Operation.OfStep operation
@@ -58,12 +58,21 @@ final class ReleaseCheck {
         node.inputs().forEach(input -> verify(input, step));
     }
 
-    private boolean mayReleaseOnSight(Operation.Aggregate grouping, Plan step) {
+    private boolean mayReleaseOnSight(PhysicalNode node, Operation.Aggregate grouping, Plan step) {
         return switch (grouping.onSight()) {
             case NONE -> true;
             case PROVED -> isCertified(step, Release.AtOnce.class::isInstance);
+            case UNBEATEN -> isCertified(step, Release.ByPending.class::isInstance) && readsGatewayRecursion(node);
             case DECIDED ->
                 isCertified(step, release -> release instanceof Release.ByBounds bounds && bounds.areTruths());
+        };
+    }
+
+    /** Only there is every row that has been found merged at once. */
+    private static boolean readsGatewayRecursion(PhysicalNode node) {
+        return switch (node.input().operation()) {
+            case Operation.Filter _, Operation.Project _ -> readsGatewayRecursion(node.input());
+            case Operation other -> other instanceof Operation.Recursion;
         };
     }
 

@@ -17,6 +17,7 @@ final class OperationText {
                             case NONE -> "";
                             case PROVED -> ", giving each key once it is seen to qualify";
                             case DECIDED -> ", giving each group once it is decided";
+                            case UNBEATEN -> ", giving each group once no pending row can beat it";
                         }
                         + seal(grouping);
             case Operation.Window window

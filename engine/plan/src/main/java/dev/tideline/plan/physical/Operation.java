@@ -95,7 +95,9 @@ public sealed interface Operation {
             /** The new keys of a DISTINCT, or those that pass a threshold. */
             PROVED,
             /** Those whose BOOL_OR and BOOL_AND no further row can change. */
-            DECIDED
+            DECIDED,
+            /** Those whose minimum no pending row of the recursion beneath can beat. */
+            UNBEATEN
         }
 
         /** Where the keys are in its input. */

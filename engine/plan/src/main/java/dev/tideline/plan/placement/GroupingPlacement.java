@@ -56,6 +56,13 @@ final class GroupingPlacement {
         if (step.decidesTruths() && hasFewGroups()) {
             return onGateway(planner.place(step.input()), OnSight.DECIDED, Optional.empty());
         }
+        if (step.release() instanceof Release.ByPending) {
+            // In rounds, the gateway sees none of the rows that are pending.
+            PhysicalNode input = planner.place(step.input());
+            return input.isOnGateway() && !isLarge()
+                    ? onGateway(input, OnSight.UNBEATEN, Optional.empty())
+                    : atEnd(input);
+        }
         if (step.release() instanceof Release.AtOnce) {
             return atOnce();
         }

@@ -21,7 +21,7 @@ public final class Streams {
     /** Whether some table's rows get through without waiting for all of that table. */
     private static boolean flows(Certificate step) {
         return switch (step.release()) {
-            case Release.AtEnd _ -> false;
+            case Release.AtEnd _, Release.ByPending _ -> false;
             case Release.AfterRight _ -> flows(step.inputs().getFirst());
             case Release release when release.isSealed() && step.delay() == Wait.BARRIER -> false;
             default ->

@@ -199,6 +199,38 @@ class CheckerTest {
     }
 
     @Test
+    void aDistanceLeavesEarlyOnlyIfTheStepNeverLowersIt() {
+        Release unbeaten = new Release.ByPending();
+        int leg = SCAN.columns().size();
+        Expression longer = call(Function.ADD, column(DAY), column(leg + DAY));
+        assertAccepted(overRecursion(BuiltIn.MIN, longer), unbeaten);
+        assertAccepted(overRecursion(BuiltIn.MIN, call(Function.ADD, number(1), longer)), unbeaten);
+        assertRejected(overRecursion(BuiltIn.MAX, longer), unbeaten);
+        assertRejected(overRecursion(BuiltIn.MIN, call(Function.ADD, column(DAY), column(leg + AMOUNT))), unbeaten);
+        assertRejected(overRecursion(BuiltIn.MIN, call(Function.ADD, column(DAY), number(-1))), unbeaten);
+        assertRejected(overRecursion(BuiltIn.MIN, call(Function.ADD, column(DAY), column(DAY))), unbeaten);
+        assertRejected(overRecursion(BuiltIn.MIN, call(Function.SUBTRACT, column(DAY), number(1))), unbeaten);
+        assertRejected(overRecursion(BuiltIn.MIN, call(Function.ADD, column(AMOUNT), number(1))), unbeaten);
+        assertRejected(overRecursion(BuiltIn.MIN, column(leg + DAY)), unbeaten);
+        assertRejected(totals(SCAN, KEY), unbeaten);
+    }
+
+    /** The day serves as the distance. */
+    private static Plan overRecursion(BuiltIn function, Expression nextDay) {
+        Plan hop = new Plan.Join(
+                JoinKind.INNER,
+                new Plan.WorkTable(1, SCAN.columns()),
+                SCAN,
+                List.of(new Plan.Join.Key(KEY, KEY, false)),
+                Expression.TRUE);
+        Plan step = new Plan.Project(hop, List.of(column(KEY), nextDay, column(AMOUNT)), SCAN.columns());
+        return new Plan.Aggregate(
+                new Plan.Recursion(1, SCAN, step, true, SCAN.columns()),
+                List.of(KEY),
+                List.of(new AggregateCall(function, List.of(DAY), new Column("best", Type.BIGINT, true))));
+    }
+
+    @Test
     void aClaimedMotionIsNotTakenOnTrust() {
         EdgeType rising = new EdgeType(EdgeType.Shape.KEYED, List.of(Motion.FIXED, Motion.RISING), true);
         for (int summed : List.of(DAY, AMOUNT)) {

@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.Optional;
 
 /** Expressions over ranges. It adds to {@link Ranges} what only the real evaluator can tell. */
-final class Intervals {
-    private Intervals() {}
+final class RangeEvaluator {
+    private RangeEvaluator() {}
 
     static List<Box> filter(List<Box> boxes, Expression condition) {
         List<Box> passing = new ArrayList<>();
@@ -33,8 +33,9 @@ final class Intervals {
     static List<Box> project(List<Box> boxes, List<Expression> expressions) {
         return boxes.stream()
                 .map(box -> box.with(expressions.stream()
-                        .map(expression -> of(expression, box.columns()))
-                        .toList()))
+                                .map(expression -> of(expression, box.columns()))
+                                .toList())
+                        .in(box.partition().flatMap(partition -> partition.through(expressions))))
                 .toList();
     }
 
