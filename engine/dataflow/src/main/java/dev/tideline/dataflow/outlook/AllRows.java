@@ -18,14 +18,14 @@ final class AllRows {
     private static final double MOST_EXACT_ROWS = 0x1p52;
 
     private final Bounds bounds;
-    private final Map<Integer, List<Box>> known = new HashMap<>();
+    private final Map<Integer, List<RowBox>> known = new HashMap<>();
 
     AllRows(Snapshot snapshot) {
         this.bounds = new Bounds(snapshot);
     }
 
-    List<Box> of(PhysicalNode node) {
-        List<Box> boxes = known.get(node.id());
+    List<RowBox> of(PhysicalNode node) {
+        List<RowBox> boxes = known.get(node.id());
         if (boxes == null) {
             boxes = workOut(node);
             known.put(node.id(), boxes);
@@ -33,7 +33,7 @@ final class AllRows {
         return boxes;
     }
 
-    private List<Box> workOut(PhysicalNode node) {
+    private List<RowBox> workOut(PhysicalNode node) {
         Plan logical = node.origin().step().orElse(null);
         return switch (node.operation()) {
             case Operation.Scan scan -> of(scan.scan(), scan.kept());
@@ -46,14 +46,16 @@ final class AllRows {
             case Operation.OfStep own
             when logical != null && own.step().equals(Plans.detached(logical)) ->
                 of(logical, Plans.positions(0, node.columns().size()));
-            default -> List.of(Box.of(Collections.nCopies(node.columns().size(), Range.ANY), 0, Box.COUNTLESS));
+            default -> List.of(RowBox.of(Collections.nCopies(node.columns().size(), Range.ANY), 0, RowBox.COUNTLESS));
         };
     }
 
-    private List<Box> of(Plan step, List<Integer> columns) {
+    private List<RowBox> of(Plan step, List<Integer> columns) {
         double rows = bounds.mostRows(step);
         List<Range> ranges =
                 columns.stream().map(column -> bounds.column(step, column)).toList();
-        return rows == 0 ? List.of() : List.of(Box.of(ranges, 0, rows < MOST_EXACT_ROWS ? (long) rows : Box.COUNTLESS));
+        return rows == 0
+                ? List.of()
+                : List.of(RowBox.of(ranges, 0, rows < MOST_EXACT_ROWS ? (long) rows : RowBox.COUNTLESS));
     }
 }

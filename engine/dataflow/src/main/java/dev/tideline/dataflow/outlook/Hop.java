@@ -80,26 +80,26 @@ public final class Hop {
      * @param rows as {@link #found} gives them
      */
     public Range derivable(List<Batch> rows, PendingRows pending, int column) {
-        List<Box> pairs = new ArrayList<>();
-        List<Box> edges =
+        List<RowBox> pairs = new ArrayList<>();
+        List<RowBox> edges =
                 rows.isEmpty() ? List.of() : pending.toCome(node.inputs().get(1 - foundSide));
-        for (List<Box> some : fewLists(edges)) {
+        for (List<RowBox> some : fewLists(edges)) {
             List<Range> edge = new ArrayList<>(some.getFirst().columns());
             some.forEach(box -> widen(edge, box.columns()));
             List<Range> partner = hull(rows, mayMatch(edge, some));
             if (!partner.isEmpty()) {
                 Stream<List<Range>> sides = foundSide == 0 ? Stream.of(partner, edge) : Stream.of(edge, partner);
-                pairs.add(Box.of(sides.flatMap(List::stream).toList(), 0, Box.COUNTLESS));
+                pairs.add(RowBox.of(sides.flatMap(List::stream).toList(), 0, RowBox.COUNTLESS));
             }
         }
-        List<Box> derived = RangeEvaluator.filter(pairs, join.residual());
+        List<RowBox> derived = RangeEvaluator.filter(pairs, join.residual());
         for (Operation operation : above) {
             derived = operation instanceof Operation.Filter(var filter)
                     ? RangeEvaluator.filter(derived, filter.condition())
                     : RangeEvaluator.project(
                             derived, ((Operation.Project) operation).step().expressions());
         }
-        return Box.hull(derived, column);
+        return RowBox.hull(derived, column);
     }
 
     /** Where a column of numbers lies. */
@@ -151,16 +151,16 @@ public final class Hop {
     }
 
     /** The boxes of each list are partitioned alike. */
-    private static Collection<List<Box>> fewLists(List<Box> boxes) {
+    private static Collection<List<RowBox>> fewLists(List<RowBox> boxes) {
         return boxes.size() <= MOST_BOXES
                 ? boxes.stream().map(List::of).toList()
                 : boxes.stream()
-                        .collect(Collectors.groupingBy(box -> box.partition().map(Box.Partition::scheme)))
+                        .collect(Collectors.groupingBy(box -> box.partition().map(RowBox.Partition::scheme)))
                         .values();
     }
 
     /** A condition that a found row meets if it has a partner in these boxes. */
-    private Expression mayMatch(List<Range> edge, List<Box> boxes) {
+    private Expression mayMatch(List<Range> edge, List<RowBox> boxes) {
         List<Expression> columns = Expressions.references(found().columns());
         List<Expression> tests = new ArrayList<>();
         Map<Integer, Expression> equalToEdge = new HashMap<>();
@@ -178,7 +178,7 @@ public final class Hop {
         }
         boxes.getFirst()
                 .partition()
-                .map(Box.Partition::scheme)
+                .map(RowBox.Partition::scheme)
                 .filter(scheme -> equalToEdge.keySet().containsAll(scheme.key()))
                 .ifPresent(scheme -> {
                     List<Expression> countAndKey = new ArrayList<>(List.of(number(scheme.count())));

@@ -23,7 +23,7 @@ final class OpenGroups {
         long least;
         long most;
 
-        void add(Box box) {
+        void add(RowBox box) {
             for (int call = 0; call < values.size(); call++) {
                 values.set(
                         call, values.get(call).plus(ValuesToCome.of(step.calls().get(call), argument(call), box)));
@@ -36,8 +36,8 @@ final class OpenGroups {
                     keys.set(key, keys.get(key).union(range));
                 }
             }
-            least = Box.plus(least, box.leastRows());
-            most = Box.plus(most, box.mostRows());
+            least = RowBox.plus(least, box.leastRows());
+            most = RowBox.plus(most, box.mostRows());
         }
     }
 
@@ -56,12 +56,12 @@ final class OpenGroups {
      * @param merged as {@link dev.tideline.operators.Operator#peek} shows it
      * @param anyGiven whether some groups have left, so that a key that is not among the merged may be no new group
      */
-    static List<Box> of(Plan.Aggregate step, List<Batch> merged, List<Box> toCome, boolean anyGiven) {
+    static List<RowBox> of(Plan.Aggregate step, List<Batch> merged, List<RowBox> toCome, boolean anyGiven) {
         OpenGroups groups = new OpenGroups(step);
         if (step.keys().isEmpty()) {
             groups.rowsOf(List.of());
         }
-        for (Box box : toCome) {
+        for (RowBox box : toCome) {
             Optional<List<Object>> key = box.key(step.keys());
             if (key.isPresent()) {
                 groups.rowsOf(key.get()).add(box);
@@ -69,7 +69,7 @@ final class OpenGroups {
                 groups.ofAnyKey.add(box.perhaps());
             }
         }
-        List<Box> open = new ArrayList<>();
+        List<RowBox> open = new ArrayList<>();
         for (Batch batch : merged) {
             for (int row = 0; row < batch.size(); row++) {
                 open.add(groups.seen(batch.row(row)));
@@ -78,12 +78,12 @@ final class OpenGroups {
         Rows ofUnseen = groups.ofAnyKey;
         if (anyGiven) {
             ofUnseen = groups.new Rows();
-            toCome.stream().map(Box::perhaps).forEach(ofUnseen::add);
+            toCome.stream().map(RowBox::perhaps).forEach(ofUnseen::add);
         } else {
             groups.ofKey.forEach((key, rows) -> open.add(groups.foreseen(key, rows)));
         }
         if (ofUnseen.most > 0 && !step.keys().isEmpty()) {
-            open.add(Box.of(groups.columns(ofUnseen.keys, ofUnseen.values, null), 0, ofUnseen.most));
+            open.add(RowBox.of(groups.columns(ofUnseen.keys, ofUnseen.values, null), 0, ofUnseen.most));
         }
         return open;
     }
@@ -92,19 +92,19 @@ final class OpenGroups {
         return ofKey.computeIfAbsent(key, _ -> new Rows());
     }
 
-    private Box seen(List<Object> merged) {
+    private RowBox seen(List<Object> merged) {
         List<Object> keys = merged.subList(0, step.keys().size());
-        List<Object> key = keys.stream().map(Box::asKey).toList();
+        List<Object> key = keys.stream().map(RowBox::asKey).toList();
         List<Range> columns = columns(
                 keys.stream().map(Range::exactly).toList(),
                 withAnyKey(ofKey.remove(key)),
                 merged.subList(keys.size(), merged.size()));
-        return Box.named("group", key, columns, true);
+        return RowBox.named("group", key, columns, true);
     }
 
     /** A group of which no row has been merged, but whose key some box has. */
-    private Box foreseen(List<Object> key, Rows rows) {
-        return Box.named("group", key, columns(rows.keys, withAnyKey(rows), null), key.isEmpty() || rows.least > 0);
+    private RowBox foreseen(List<Object> key, Rows rows) {
+        return RowBox.named("group", key, columns(rows.keys, withAnyKey(rows), null), key.isEmpty() || rows.least > 0);
     }
 
     private List<ValuesToCome> withAnyKey(Rows own) {

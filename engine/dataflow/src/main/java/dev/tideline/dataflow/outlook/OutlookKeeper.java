@@ -68,14 +68,14 @@ public final class OutlookKeeper {
         }
     }
 
-    private synchronized void show(List<Box> result) {
-        List<Box> named = result.stream().filter(Box::isNamed).toList();
+    private synchronized void show(List<RowBox> result) {
+        List<RowBox> named = result.stream().filter(RowBox::isNamed).toList();
         List<Row> rows =
                 named.stream().limit(Outlook.MOST_ROWS).map(this::narrowed).toList();
         latest = new Outlook(rows, named.size() - rows.size(), named.size() < result.size());
     }
 
-    private Row narrowed(Box box) {
+    private Row narrowed(RowBox box) {
         Row now = new Row(box.name(), box.columns(), box.leastRows() > 0, box.places());
         if (shown.size() < MOST_REMEMBERED || shown.containsKey(box.name())) {
             return shown.merge(box.name(), now, OutlookKeeper::intersection);

@@ -98,21 +98,21 @@ public final class PendingRows {
         return merged;
     }
 
-    List<Box> result() {
+    List<RowBox> result() {
         return toCome(root);
     }
 
     /** Where one column lies, in the rows that a node has yet to give. */
     public Range toCome(PhysicalNode node, int column) {
-        return Box.hull(toCome(node), column);
+        return RowBox.hull(toCome(node), column);
     }
 
-    List<Box> toCome(PhysicalNode node) {
+    List<RowBox> toCome(PhysicalNode node) {
         Tap tap = taps.get(node.id());
         return tap != null && tap.isFinished() ? List.of() : followed(node).orElseGet(() -> all.of(node));
     }
 
-    private Optional<List<Box>> followed(PhysicalNode node) {
+    private Optional<List<RowBox>> followed(PhysicalNode node) {
         return switch (node.operation()) {
             case Operation.Scan scan ->
                 Optional.ofNullable(scans.get(node.id())).map(merged -> unmerged(scan, merged));
@@ -121,7 +121,7 @@ public final class PendingRows {
             case Operation.Project(var step) ->
                 Optional.of(RangeEvaluator.project(toCome(node.input()), step.expressions()));
             case Operation.Union _ -> {
-                List<Box> boxes = new ArrayList<>();
+                List<RowBox> boxes = new ArrayList<>();
                 for (int index = 0; index < node.inputs().size(); index++) {
                     Integer branch = index;
                     toCome(node.inputs().get(index)).forEach(box -> boxes.add(box.from(branch)));
@@ -141,19 +141,20 @@ public final class PendingRows {
         };
     }
 
-    private static List<Box> unmerged(Operation.Scan scan, Merged progress) {
+    private static List<RowBox> unmerged(Operation.Scan scan, Merged progress) {
         Table table = scan.scan().table();
         List<Integer> ordinals = scan.scan().ordinals();
-        Optional<Box.Scheme> scheme = Optional.of(table.partitionKey())
+        Optional<RowBox.Scheme> scheme = Optional.of(table.partitionKey())
                 .filter(key -> !key.isEmpty() && ordinals.containsAll(key))
-                .map(key -> new Box.Scheme(key.stream().map(ordinals::indexOf).toList(), table.partitions()));
-        List<Box> boxes = new ArrayList<>();
+                .map(key ->
+                        new RowBox.Scheme(key.stream().map(ordinals::indexOf).toList(), table.partitions()));
+        List<RowBox> boxes = new ArrayList<>();
         progress.splits.forEachUnread(progress.merged, (partition, statistics, rows) -> {
             List<Range> columns = ordinals.stream()
                     .map(ordinal -> Range.of(statistics.apply(ordinal)))
                     .toList();
-            Box box = Box.of(columns, progress.someInPart ? 0 : rows, rows);
-            boxes.add(box.in(scheme.map(how -> new Box.Partition(how, partition))));
+            RowBox box = RowBox.of(columns, progress.someInPart ? 0 : rows, rows);
+            boxes.add(box.in(scheme.map(how -> new RowBox.Partition(how, partition))));
         });
         List<Expression> scanned = Expressions.references(scan.scan().columns());
         return RangeEvaluator.project(
@@ -161,17 +162,17 @@ public final class PendingRows {
                 scan.kept().stream().map(scanned::get).toList());
     }
 
-    private Optional<List<Box>> gathered(PhysicalNode exchange, OutputForm form) {
+    private Optional<List<RowBox>> gathered(PhysicalNode exchange, OutputForm form) {
         if (form instanceof OutputForm.States) {
             return Optional.empty();
         }
-        List<Box> sent = toCome(exchange.input());
+        List<RowBox> sent = toCome(exchange.input());
         boolean sendsAll = form instanceof OutputForm.Partials || form.equals(OutputForm.Rows.ALL);
-        return Optional.of(sendsAll ? sent : sent.stream().map(Box::perhaps).toList());
+        return Optional.of(sendsAll ? sent : sent.stream().map(RowBox::perhaps).toList());
     }
 
     /** A join on the gateway may hold left rows back, so it is followed only until it is given some. */
-    private Optional<List<Box>> joined(PhysicalNode node, Operation.Join join) {
+    private Optional<List<RowBox>> joined(PhysicalNode node, Operation.Join join) {
         boolean byLeftRow = join.step().kind() != JoinKind.FULL
                 && (join.method() == Operation.Join.Method.BROADCAST
                         || join.method() == Operation.Join.Method.ON_GATEWAY && given(node.input()) == 0);
@@ -182,15 +183,15 @@ public final class PendingRows {
                 .map(right -> right.joined(toCome(node.input())));
     }
 
-    private List<Box> sorted(PhysicalNode node, Plan.Sort step, List<Batch> held) {
-        List<Box> rows = new ArrayList<>();
+    private List<RowBox> sorted(PhysicalNode node, Plan.Sort step, List<Batch> held) {
+        List<RowBox> rows = new ArrayList<>();
         toCome(node.input()).forEach(box -> rows.add(box.from("unsorted")));
         Map<List<Object>, Integer> copies = new HashMap<>();
         for (Batch batch : held) {
             for (int index = 0; index < batch.size(); index++) {
                 List<Object> row = batch.row(index);
                 List<Object> identity = List.of(row, copies.merge(row, 1, Integer::sum));
-                rows.add(Box.named(
+                rows.add(RowBox.named(
                         "row", identity, row.stream().map(Range::exactly).toList(), true));
             }
         }

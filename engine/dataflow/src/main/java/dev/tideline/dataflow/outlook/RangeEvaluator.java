@@ -19,9 +19,9 @@ import java.util.Optional;
 final class RangeEvaluator {
     private RangeEvaluator() {}
 
-    static List<Box> filter(List<Box> boxes, Expression condition) {
-        List<Box> passing = new ArrayList<>();
-        for (Box box : boxes) {
+    static List<RowBox> filter(List<RowBox> boxes, Expression condition) {
+        List<RowBox> passing = new ArrayList<>();
+        for (RowBox box : boxes) {
             Range truth = of(condition, box.columns());
             if (truth.mayBeTrue()) {
                 passing.add((truth.mayBeFalse() || truth.nullable() ? box.perhaps() : box).unplaced());
@@ -30,7 +30,7 @@ final class RangeEvaluator {
         return passing;
     }
 
-    static List<Box> project(List<Box> boxes, List<Expression> expressions) {
+    static List<RowBox> project(List<RowBox> boxes, List<Expression> expressions) {
         return boxes.stream()
                 .map(box -> box.with(expressions.stream()
                                 .map(expression -> of(expression, box.columns()))

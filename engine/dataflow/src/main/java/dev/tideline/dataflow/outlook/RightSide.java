@@ -17,7 +17,7 @@ final class RightSide {
     private static final int MOST_NAMED = 8;
 
     private final Plan.Join join;
-    private final Map<List<Object>, List<Box>> ofKey = new HashMap<>();
+    private final Map<List<Object>, List<RowBox>> ofKey = new HashMap<>();
     private final List<Range> hull = new ArrayList<>();
     private long mostOfOneKey;
 
@@ -27,8 +27,9 @@ final class RightSide {
         join.right().columns().forEach(_ -> hull.add(Range.NULL));
         for (Batch batch : rows) {
             for (int row = 0; row < batch.size(); row++) {
-                Box box = Box.of(batch.row(row).stream().map(Range::exactly).toList(), 1, 1);
-                List<Box> alike = ofKey.computeIfAbsent(box.key(keys).orElseThrow(), _ -> new ArrayList<>());
+                RowBox box =
+                        RowBox.of(batch.row(row).stream().map(Range::exactly).toList(), 1, 1);
+                List<RowBox> alike = ofKey.computeIfAbsent(box.key(keys).orElseThrow(), _ -> new ArrayList<>());
                 alike.add(box);
                 mostOfOneKey = Math.max(mostOfOneKey, alike.size());
                 for (int column = 0; column < hull.size(); column++) {
@@ -39,21 +40,21 @@ final class RightSide {
     }
 
     /** Not for a full join, whose right rows are padded too. */
-    List<Box> joined(List<Box> lefts) {
+    List<RowBox> joined(List<RowBox> lefts) {
         List<Integer> keys = join.keys().stream().map(Plan.Join.Key::left).toList();
-        List<Box> joined = new ArrayList<>();
-        for (Box left : lefts) {
-            Optional<List<Box>> partners = left.key(keys)
+        List<RowBox> joined = new ArrayList<>();
+        for (RowBox left : lefts) {
+            Optional<List<RowBox>> partners = left.key(keys)
                     .filter(key -> join.kind() == JoinKind.INNER && !key.contains(null))
                     .map(key -> ofKey.getOrDefault(key, List.of()))
                     .filter(all -> all.size() <= MOST_NAMED);
             if (partners.isPresent()) {
-                List<Box> pairs = partners.get().stream()
+                List<RowBox> pairs = partners.get().stream()
                         .map(right -> left.with(beside(left, right.columns())).from(right.columns()))
                         .toList();
                 joined.addAll(RangeEvaluator.filter(pairs, join.residual()));
             } else if (join.kind().keepsRightColumns()) {
-                joined.add(Box.of(beside(left, hull), 0, Box.times(left.mostRows(), Math.max(1, mostOfOneKey))));
+                joined.add(RowBox.of(beside(left, hull), 0, RowBox.times(left.mostRows(), Math.max(1, mostOfOneKey))));
             } else {
                 joined.add(left.perhaps().unplaced());
             }
@@ -61,7 +62,7 @@ final class RightSide {
         return joined;
     }
 
-    private static List<Range> beside(Box left, List<Range> right) {
+    private static List<Range> beside(RowBox left, List<Range> right) {
         return Stream.concat(left.columns().stream(), right.stream()).toList();
     }
 }

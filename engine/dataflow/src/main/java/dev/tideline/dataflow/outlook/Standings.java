@@ -14,41 +14,41 @@ final class Standings {
     private Standings() {}
 
     /** @param given how many rows have left, all of which precede these */
-    static List<Box> of(Plan.Sort sort, List<Box> rows, long given) {
-        List<Box> ranked = new ArrayList<>(rows);
-        ranked.sort(Comparator.comparing((Box box) -> !box.isNamed()).thenComparing(byWorstCase(sort.keys())));
-        List<Box> leaders = ranked.subList(0, Math.min(ranked.size(), Outlook.MOST_ROWS));
-        List<Box> standing = new ArrayList<>();
+    static List<RowBox> of(Plan.Sort sort, List<RowBox> rows, long given) {
+        List<RowBox> ranked = new ArrayList<>(rows);
+        ranked.sort(Comparator.comparing((RowBox box) -> !box.isNamed()).thenComparing(byWorstCase(sort.keys())));
+        List<RowBox> leaders = ranked.subList(0, Math.min(ranked.size(), Outlook.MOST_ROWS));
+        List<RowBox> standing = new ArrayList<>();
         for (int index = 0; index < ranked.size(); index++) {
-            Box box = ranked.get(index);
+            RowBox box = ranked.get(index);
             boolean leads = index < leaders.size() && box.isNamed();
             long best = given + 1;
             long worst = given + 1;
             // To be quick, the others are compared only with the leaders.
-            for (Box other : leads ? ranked : leaders) {
+            for (RowBox other : leads ? ranked : leaders) {
                 if (other != box) {
-                    best = Box.plus(best, mayPrecede(box, other, sort.keys()) ? 0 : other.leastRows());
-                    worst = Box.plus(worst, leads && mayPrecede(other, box, sort.keys()) ? other.mostRows() : 0);
+                    best = RowBox.plus(best, mayPrecede(box, other, sort.keys()) ? 0 : other.leastRows());
+                    worst = RowBox.plus(worst, leads && mayPrecede(other, box, sort.keys()) ? other.mostRows() : 0);
                 }
             }
             // Rows beyond the limit may have been dropped, so places there are not known.
             boolean stays = sort.limit() == Plan.Sort.ALL || leads && worst <= sort.limit();
             if (best <= sort.limit()) {
-                Box kept = stays ? box : box.perhaps();
+                RowBox kept = stays ? box : box.perhaps();
                 standing.add(leads ? kept.at(new Places(best, stays ? worst : Places.NO_LIMIT)) : kept);
             }
         }
         return standing;
     }
 
-    static List<Box> limited(Plan.Limit limit, List<Box> rows) {
-        long last = Box.plus(limit.offset(), limit.count());
-        List<Box> kept = new ArrayList<>();
-        for (Box box : rows) {
+    static List<RowBox> limited(Plan.Limit limit, List<RowBox> rows) {
+        long last = RowBox.plus(limit.offset(), limit.count());
+        List<RowBox> kept = new ArrayList<>();
+        for (RowBox box : rows) {
             Places places = box.places().orElse(new Places(1, Places.NO_LIMIT));
             if (places.best() <= last && places.worst() > limit.offset()) {
                 boolean stays = places.best() > limit.offset() && places.worst() <= last;
-                Box within = stays ? box : box.perhaps();
+                RowBox within = stays ? box : box.perhaps();
                 long worst = places.worst() > last || places.worst() == Places.NO_LIMIT
                         ? Places.NO_LIMIT
                         : places.worst() - limit.offset();
@@ -62,7 +62,7 @@ final class Standings {
     }
 
     /** Whether a row of one box can come before a row of the other, or tie with it. */
-    private static boolean mayPrecede(Box one, Box other, List<SortKey> keys) {
+    private static boolean mayPrecede(RowBox one, RowBox other, List<SortKey> keys) {
         for (SortKey key : keys) {
             Range own = one.columns().get(key.column());
             Range rival = other.columns().get(key.column());
@@ -80,8 +80,8 @@ final class Standings {
     }
 
     /** Only decides which rows are shown, and in what order. No bound depends on it. */
-    private static Comparator<Box> byWorstCase(List<SortKey> keys) {
-        Comparator<Box> order = (_, _) -> 0;
+    private static Comparator<RowBox> byWorstCase(List<SortKey> keys) {
+        Comparator<RowBox> order = (_, _) -> 0;
         for (SortKey key : keys) {
             Comparator<Object> rising = Values::compare;
             Comparator<Object> values = key.descending() ? rising.reversed() : rising;

@@ -32,7 +32,7 @@ record ValuesToCome(
     private static final MathContext UP = new MathContext(60, RoundingMode.CEILING);
 
     /** @param type the argument's, if the call has one */
-    static ValuesToCome of(AggregateCall call, Type type, Box box) {
+    static ValuesToCome of(AggregateCall call, Type type, RowBox box) {
         if (call.arguments().size() != 1) {
             return new ValuesToCome(box.leastRows(), box.mostRows(), Range.ANY, null, null, null, null);
         }
@@ -56,8 +56,8 @@ record ValuesToCome(
 
     ValuesToCome plus(ValuesToCome other) {
         return new ValuesToCome(
-                Box.plus(least, other.least),
-                Box.plus(most, other.most),
+                RowBox.plus(least, other.least),
+                RowBox.plus(most, other.most),
                 hull.union(other.hull),
                 RangeEvaluator.greater(someAtLeast, other.someAtLeast),
                 RangeEvaluator.lesser(someAtMost, other.someAtMost),
@@ -76,8 +76,8 @@ record ValuesToCome(
         boolean nullable = soFar == null && least == 0;
         return switch (call.function()) {
             case BuiltIn.COUNT -> {
-                long high = Box.plus((Long) soFar, most);
-                yield new Range((Long) soFar + least, high == Box.COUNTLESS ? null : high, true, false, false);
+                long high = RowBox.plus((Long) soFar, most);
+                yield new Range((Long) soFar + least, high == RowBox.COUNTLESS ? null : high, true, false, false);
             }
             case BuiltIn.MAX, BuiltIn.BOOL_OR -> {
                 Range seen = hull.union(Range.exactly(soFar));
@@ -145,7 +145,7 @@ record ValuesToCome(
         if (side * Values.compare(furthest, soFar) <= 0) {
             return soFar;
         }
-        if (most == Box.COUNTLESS) {
+        if (most == RowBox.COUNTLESS) {
             return furthest;
         }
         BigDecimal moved = times(beyond(soFar, side, type), weight)
@@ -188,7 +188,7 @@ record ValuesToCome(
     }
 
     private static BigDecimal times(BigDecimal value, long rows) {
-        return rows == Box.COUNTLESS && value.signum() != 0 ? null : value.multiply(BigDecimal.valueOf(rows));
+        return rows == RowBox.COUNTLESS && value.signum() != 0 ? null : value.multiply(BigDecimal.valueOf(rows));
     }
 
     private static BigDecimal sum(BigDecimal one, BigDecimal other) {

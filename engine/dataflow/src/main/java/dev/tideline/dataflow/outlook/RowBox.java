@@ -11,7 +11,7 @@ import java.util.Optional;
  *
  * @param name is empty, unless the box is one particular row or group
  */
-record Box(
+record RowBox(
         List<Range> columns,
         long leastRows,
         long mostRows,
@@ -38,42 +38,42 @@ record Box(
 
     static final long COUNTLESS = Long.MAX_VALUE;
 
-    static Box of(List<Range> columns, long leastRows, long mostRows) {
-        return new Box(columns, leastRows, mostRows, List.of(), Optional.empty(), Optional.empty());
+    static RowBox of(List<Range> columns, long leastRows, long mostRows) {
+        return new RowBox(columns, leastRows, mostRows, List.of(), Optional.empty(), Optional.empty());
     }
 
-    static Box named(String kind, List<Object> identity, List<Range> columns, boolean certain) {
-        return new Box(columns, certain ? 1 : 0, 1, List.of(kind, identity), Optional.empty(), Optional.empty());
+    static RowBox named(String kind, List<Object> identity, List<Range> columns, boolean certain) {
+        return new RowBox(columns, certain ? 1 : 0, 1, List.of(kind, identity), Optional.empty(), Optional.empty());
     }
 
     boolean isNamed() {
         return !name.isEmpty();
     }
 
-    Box with(List<Range> otherColumns) {
-        return new Box(otherColumns, leastRows, mostRows, name, places, Optional.empty());
+    RowBox with(List<Range> otherColumns) {
+        return new RowBox(otherColumns, leastRows, mostRows, name, places, Optional.empty());
     }
 
-    Box in(Optional<Partition> known) {
-        return new Box(columns, leastRows, mostRows, name, places, known);
+    RowBox in(Optional<Partition> known) {
+        return new RowBox(columns, leastRows, mostRows, name, places, known);
     }
 
-    Box at(Outlook.Places known) {
-        return new Box(columns, leastRows, mostRows, name, Optional.of(known), partition);
+    RowBox at(Outlook.Places known) {
+        return new RowBox(columns, leastRows, mostRows, name, Optional.of(known), partition);
     }
 
-    Box unplaced() {
-        return new Box(columns, leastRows, mostRows, name, Optional.empty(), partition);
+    RowBox unplaced() {
+        return new RowBox(columns, leastRows, mostRows, name, Optional.empty(), partition);
     }
 
-    Box perhaps() {
-        return new Box(columns, 0, mostRows, name, places, partition);
+    RowBox perhaps() {
+        return new RowBox(columns, 0, mostRows, name, places, partition);
     }
 
     /** Keeps names apart where a step brings together rows from several sources. */
-    Box from(Object source) {
+    RowBox from(Object source) {
         return isNamed()
-                ? new Box(columns, leastRows, mostRows, List.of(source, name), Optional.empty(), partition)
+                ? new RowBox(columns, leastRows, mostRows, List.of(source, name), Optional.empty(), partition)
                 : this;
     }
 
@@ -89,7 +89,7 @@ record Box(
         return Optional.of(key);
     }
 
-    static Range hull(List<Box> boxes, int column) {
+    static Range hull(List<RowBox> boxes, int column) {
         return boxes.stream().map(box -> box.columns().get(column)).reduce(Range.NULL, Range::union);
     }
 
