@@ -5,6 +5,7 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.wire.UnknownTagException;
 import dev.tideline.dataflow.execution.GatewayOperators;
 import dev.tideline.dataflow.execution.Replanning;
 import dev.tideline.dataflow.gateway.Query;
@@ -12,6 +13,8 @@ import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.measure.Analysis;
+import dev.tideline.dataflow.protocol.Errors;
+import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
@@ -134,6 +137,13 @@ public final class Engine {
         } catch (OutOfMemoryError tooLarge) {
             // Any message may be lost.
             throw Heap.survive(tooLarge);
+        } catch (UnknownTagException unknown) {
+            // Dropping a job's message would only have it sent again, for as long as the builds are mixed.
+            if (unknown.firstComponent().orElse(null) instanceof JobId job) {
+                post.reply(Errors.report(job, unknown));
+                return;
+            }
+            throw unknown;
         }
         handle(from, decoded);
     }

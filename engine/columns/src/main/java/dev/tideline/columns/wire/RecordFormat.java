@@ -76,13 +76,21 @@ final class RecordFormat implements Format {
     @Override
     public Object read(WireReader in) {
         long header = in.readUnsigned();
-        long present = header >>> 1;
-        if (present >>> components.length != 0) {
-            throw new UnknownTagException("component %d of %s"
-                    .formatted(Long.SIZE - Long.numberOfLeadingZeros(present), type.getSimpleName()));
-        }
         Object[] values = new Object[components.length];
         in.descend();
+        try {
+            readComponents(in, header >>> 1, values);
+        } catch (UnknownTagException unknown) {
+            throw unknown.within(values);
+        }
+        if ((header & HAS_IGNORABLES) != 0) {
+            readIgnorables(in, values);
+        }
+        in.ascend();
+        return construct(values);
+    }
+
+    private void readComponents(WireReader in, long present, Object[] values) {
         for (int tag = 0; tag < values.length; tag++) {
             if ((present >>> tag & 1) == 0) {
                 values[tag] = components[tag].defaultValue();
@@ -91,11 +99,10 @@ final class RecordFormat implements Format {
                 values[tag] = components[tag].format.read(in);
             }
         }
-        if ((header & HAS_IGNORABLES) != 0) {
-            readIgnorables(in, values);
+        if (present >>> components.length != 0) {
+            throw new UnknownTagException("component %d of %s"
+                    .formatted(Long.SIZE - Long.numberOfLeadingZeros(present), type.getSimpleName()));
         }
-        in.ascend();
-        return construct(values);
     }
 
     Object construct(Object[] values) {

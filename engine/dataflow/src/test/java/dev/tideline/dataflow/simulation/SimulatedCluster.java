@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 
 /** Real engines on one thread, with simulated time, processors and network. A seed decides everything. */
 public final class SimulatedCluster {
@@ -42,6 +43,7 @@ public final class SimulatedCluster {
     private long now;
     private long eventCount;
     private long messageCount;
+    private UnaryOperator<byte[]> rewrite = UnaryOperator.identity();
     private long trace;
 
     public SimulatedCluster(
@@ -120,11 +122,17 @@ public final class SimulatedCluster {
         return true;
     }
 
-    void transmit(SimulatedNode from, int to, byte[] message) {
+    /** Changes every message on its way from one node to another. */
+    public void rewriteMessages(UnaryOperator<byte[]> how) {
+        rewrite = how;
+    }
+
+    void transmit(SimulatedNode from, int to, byte[] sent) {
+        byte[] message = rewrite.apply(sent);
         trace = (trace * 31 + now) * 31 + (long) to * message.length;
         if (++messageCount > MOST_MESSAGES_PER_NODE * nodes.size()) {
             throw new AssertionError("A storm of messages after %d ms, such as %s"
-                    .formatted(now / MILLISECOND, Outbox.MESSAGES.decode(message)));
+                    .formatted(now / MILLISECOND, Outbox.MESSAGES.decode(sent)));
         }
         SimulatedNode receiver = nodes.get(to);
         if (random.nextDouble() < network.lost() || from.isMute() || receiver.isDeaf()) {
