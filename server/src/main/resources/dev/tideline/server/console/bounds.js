@@ -5,11 +5,12 @@ import { byId, count, html, table } from './dom.js';
 const pane = byId('bounds');
 let drawn = null;
 
-const span = (low, high) => html('span', { class: 'span' },
-  html('span', {}, low ?? '?'), html('span', { class: 'quiet' }, '…'), html('span', {}, high ?? '?'));
-
-const text = ({ low, high, exact, nullable }) => (exact ? low ?? html('span', { class: 'null' }, 'NULL')
-  : [nullable && html('span', { class: 'null' }, 'NULL or '), span(low, high)]);
+/** The dots of a column stand one above another. */
+function text(bounds) {
+  const width = Math.max(...bounds.map(bound => (bound.exact ? 0 : (bound.high ?? '?').length)));
+  return ({ low, high, exact, nullable }) => (exact ? low ?? html('span', { class: 'null' }, 'NULL')
+    : html('span', { class: 'span' }, nullable && html('span', { class: 'null' }, 'NULL or '), `${low ?? '?'} … ${(high ?? '?').padStart(width)}`));
+}
 
 const places = ({ bestPlace, worstPlace }) => (bestPlace === null ? ''
   : bestPlace === worstPlace ? `${bestPlace}` : `${bestPlace} … ${worstPlace ?? '?'}`);
@@ -33,13 +34,10 @@ function columnsOf(rows, headings) {
   const all = rows.some(row => row.bestPlace !== null) ? [['place', 'quiet', places]] : [];
   headings.forEach((heading, at) => {
     const bounds = rows.map(row => row.values[at]);
-    all.push([heading.name, heading.number ? 'number' : '', row => text(row.values[at])]);
-    if (heading.number && !bounds.every(bound => bound.exact)) {
-      const draw = gauge(bounds);
-      all.push(['', 'gauged', row => draw(row.values[at])]);
-    }
+    const draws = [text(bounds), ...(heading.number && !bounds.every(bound => bound.exact) ? [gauge(bounds)] : [])];
+    all.push([heading.name, heading.number ? 'number' : '', row => draws.map(draw => draw(row.values[at]))]);
   });
-  return [...all, ['', 'wide quiet', row => (row.certain ? '' : 'may not be in the result')]];
+  return [...all, ['', 'rest', row => (row.certain ? '' : '*')]];
 }
 
 export function drawBounds(report, headings) {
@@ -47,10 +45,11 @@ export function drawBounds(report, headings) {
   drawn = report;
   pane.hidden = !report?.rows.length;
   if (pane.hidden) return;
-  const notes = [report.others > 0 && `${count(report.others, 'row')} not shown`, report.moreMayAppear && 'more rows may appear'];
+  const notes = [report.others > 0 && `${count(report.others, 'row')} not shown`, report.moreMayAppear && 'more rows may appear',
+    !report.rows.every(row => row.certain) && '* may not be in the result'];
   pane.replaceChildren(
     html('div', { class: 'bar' }, html('h2', {}, 'Bounds'),
-      html('span', { class: 'quiet' }, 'Not results yet. The final values are certain to lie within these.'),
-      html('span', { class: 'quiet end' }, notes.filter(Boolean).join(' · '))),
-    html('div', { class: 'scroll' }, table(columnsOf(report.rows, headings), report.rows)));
+      html('span', { class: 'quiet' }, 'Not results yet. The final values are certain to lie within these.')),
+    html('div', { class: 'scroll' }, table(columnsOf(report.rows, headings), report.rows)),
+    html('p', { class: 'empty' }, notes.filter(Boolean).join(' · ')));
 }

@@ -5,6 +5,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.SortKey;
 import dev.tideline.plan.estimate.Range;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** The groups that a grouping has yet to give, from what it has merged and the rows that are still to come. */
 final class OpenGroups {
@@ -82,10 +84,25 @@ final class OpenGroups {
         } else {
             groups.ofKey.forEach((key, rows) -> open.add(groups.foreseen(key, rows)));
         }
+        open.sort(Standings.byWorstCase(IntStream.range(0, step.keys().size())
+                .mapToObj(key -> new SortKey(key, false, false))
+                .toList()));
         if (ofUnseen.most > 0 && !step.keys().isEmpty()) {
             open.add(RowBox.of(groups.columns(ofUnseen.keys, ofUnseen.values, null), 0, ofUnseen.most));
         }
         return open;
+    }
+
+    /** For {@link Subtotals}: the groups as they stand, and each row to come as a group of its own. */
+    static List<RowBox> inParts(Plan.Aggregate step, List<Batch> merged, List<RowBox> toCome) {
+        List<RowBox> parts = new ArrayList<>(of(step, merged, List.of(), false));
+        OpenGroups groups = new OpenGroups(step);
+        for (RowBox box : toCome) {
+            Rows one = groups.new Rows();
+            one.add(RowBox.of(box.columns(), 1, 1));
+            parts.add(RowBox.of(groups.columns(one.keys, one.values, null), box.leastRows(), box.mostRows()));
+        }
+        return parts;
     }
 
     private Rows rowsOf(List<Object> key) {
@@ -123,9 +140,10 @@ final class OpenGroups {
             AggregateCall call = step.calls().get(index);
             if (merged != null) {
                 long weight = (Long) merged.get(toCome.size() + index);
-                columns.add(toCome.get(index).outcome(call, argument(index), merged.get(index), weight));
+                columns.add(toCome.get(index).outcome(call, argument(index), merged.get(index), weight, false));
             } else if (call.function() instanceof BuiltIn function) {
-                columns.add(toCome.get(index).outcome(call, argument(index), function == BuiltIn.COUNT ? 0L : null, 0));
+                columns.add(toCome.get(index)
+                        .outcome(call, argument(index), function == BuiltIn.COUNT ? 0L : null, 0, !keys.isEmpty()));
             } else {
                 columns.add(Range.ANY);
             }

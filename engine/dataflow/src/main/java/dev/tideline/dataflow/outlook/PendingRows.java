@@ -62,6 +62,7 @@ public final class PendingRows {
     private final Map<Integer, Merged> scans = new HashMap<>();
     private final Map<Integer, RightSide> partners = new HashMap<>();
     private final Set<Integer> rightInputs = new HashSet<>();
+    private final Set<Integer> subtotals = new HashSet<>();
 
     private PendingRows(PhysicalNode root, Snapshot snapshot) {
         this.root = root;
@@ -75,8 +76,7 @@ public final class PendingRows {
     public static Optional<PendingRows> of(PhysicalNode root, Snapshot snapshot) {
         boolean holdsBack = root.subtree().stream()
                 .filter(PhysicalNode::isOnGateway)
-                .anyMatch(node -> node.operation() instanceof Operation.Sort
-                        || valuesOfGroups(node).isPresent());
+                .anyMatch(node -> node.operation() instanceof Operation.Sort || holdsValues(node));
         return holdsBack ? Optional.of(new PendingRows(root, snapshot)) : Optional.empty();
     }
 
@@ -130,10 +130,9 @@ public final class PendingRows {
             }
             case Operation.Exchange exchange when node.isOnGateway() -> gathered(node, exchange.form());
             case Operation.Join join -> joined(node, join);
-            case Operation.Aggregate _ ->
-                valuesOfGroups(node)
-                        .flatMap(step -> held(node)
-                                .map(merged -> OpenGroups.of(step, merged, toCome(node.input()), given(node) > 0)));
+            case Operation.Aggregate grouping
+            when grouping.step() instanceof Plan.Aggregate step ->
+                held(node).map(merged -> grouped(node, step, merged));
             case Operation.Sort sort -> held(node).map(rows -> sorted(node, sort.step(), rows));
             case Operation.Limit(var step)
             when node.isOnGateway() -> Optional.of(Standings.limited(step, toCome(node.input())));
@@ -171,6 +170,13 @@ public final class PendingRows {
         return Optional.of(sendsAll ? sent : sent.stream().map(RowBox::perhaps).toList());
     }
 
+    private List<RowBox> grouped(PhysicalNode node, Plan.Aggregate step, List<Batch> merged) {
+        Subtotals.beneath(node, step).ifPresent(inner -> subtotals.add(inner.id()));
+        return subtotals.contains(node.id()) && given(node) == 0
+                ? OpenGroups.inParts(step, merged, toCome(node.input()))
+                : OpenGroups.of(step, merged, toCome(node.input()), given(node) > 0);
+    }
+
     /** A join on the gateway may hold left rows back, so it is followed only until it is given some. */
     private Optional<List<RowBox>> joined(PhysicalNode node, Operation.Join join) {
         boolean byLeftRow = join.step().kind() != JoinKind.FULL
@@ -206,12 +212,10 @@ public final class PendingRows {
         return taps.get(node.id()).rows();
     }
 
-    private static Optional<Plan.Aggregate> valuesOfGroups(PhysicalNode node) {
-        return node.operation() instanceof Operation.Aggregate aggregate
-                        && aggregate.step() instanceof Plan.Aggregate step
-                        && !step.calls().isEmpty()
-                ? Optional.of(step)
-                : Optional.empty();
+    private static boolean holdsValues(PhysicalNode node) {
+        return node.operation() instanceof Operation.Aggregate grouping
+                && grouping.step() instanceof Plan.Aggregate step
+                && !step.calls().isEmpty();
     }
 
     /** If it is broadcast, the node on the gateway that gives it. */

@@ -80,7 +80,7 @@ final class Standings {
     }
 
     /** Only decides which rows are shown, and in what order. No bound depends on it. */
-    private static Comparator<RowBox> byWorstCase(List<SortKey> keys) {
+    static Comparator<RowBox> byWorstCase(List<SortKey> keys) {
         Comparator<RowBox> order = (_, _) -> 0;
         for (SortKey key : keys) {
             Comparator<Object> rising = Values::compare;

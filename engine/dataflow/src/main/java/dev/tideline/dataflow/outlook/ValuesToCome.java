@@ -15,7 +15,7 @@ import java.math.RoundingMode;
  * arithmetic. A null bound is no bound.
  *
  * @param least how many there are at least, not counting NULLs; likewise {@code most}
- * @param hull has them all
+ * @param hull has them all, and is nullable if a row may bring NULL
  * @param someAtLeast one of them is sure to be no less than this; likewise {@code someAtMost}
  */
 record ValuesToCome(
@@ -26,7 +26,8 @@ record ValuesToCome(
         Object someAtMost,
         BigDecimal leastTotal,
         BigDecimal greatestTotal) {
-    static final ValuesToCome NONE = new ValuesToCome(0, 0, Range.NULL, null, null, BigDecimal.ZERO, BigDecimal.ZERO);
+    static final ValuesToCome NONE =
+            new ValuesToCome(0, 0, Range.NULL.withNullable(false), null, null, BigDecimal.ZERO, BigDecimal.ZERO);
 
     private static final MathContext DOWN = new MathContext(60, RoundingMode.FLOOR);
     private static final MathContext UP = new MathContext(60, RoundingMode.CEILING);
@@ -38,7 +39,7 @@ record ValuesToCome(
         }
         Range range = box.columns().get(call.arguments().getFirst());
         if (!range.hasValues() && call.function() instanceof BuiltIn) {
-            return NONE;
+            return new ValuesToCome(0, 0, Range.NULL, null, null, BigDecimal.ZERO, BigDecimal.ZERO);
         }
         long least = range.nullable() ? 0 : box.leastRows();
         boolean adds = call.function() == BuiltIn.SUM;
@@ -68,12 +69,13 @@ record ValuesToCome(
     /**
      * @param soFar what the aggregate would give if nothing more came
      * @param weight for an average, of how many values that is
+     * @param getsRow whether the group, if it is in the result at all, is sure to get one of the rows to come
      */
-    Range outcome(AggregateCall call, Type argument, Object soFar, long weight) {
+    Range outcome(AggregateCall call, Type argument, Object soFar, long weight, boolean getsRow) {
         if (most == 0) {
             return Range.exactly(soFar);
         }
-        boolean nullable = soFar == null && least == 0;
+        boolean nullable = soFar == null && least == 0 && (!getsRow || hull.nullable());
         return switch (call.function()) {
             case BuiltIn.COUNT -> {
                 long high = RowBox.plus((Long) soFar, most);

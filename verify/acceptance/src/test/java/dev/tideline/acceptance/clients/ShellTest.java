@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.StreamingClient;
+import dev.tideline.server.session.BoundsReport;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -93,7 +94,12 @@ class ShellTest {
                         .isEmpty();
                 assertThat(noticesOfAHeldQuery(gateway, "SET tideline.progress = '50ms'"))
                         .isNotEmpty();
-                shell.type("C-l", "Up", "Enter").shows(waiting);
+                shell.type("C-l", "SELECT sum(celsius) FROM readings;", "Enter")
+                        .shows("\n~ Not results yet.*\n~ sum\n~ -+\n~ [\\d.]+ \\.\\. [\\d.]+\nno rows yet.*$")
+                        .type("C-c")
+                        .shows("ERROR 57014.*\ntideline>$");
+                assertThat(shell.text()).doesNotContain("Not results yet");
+                shell.type("C-l", "Up", "Up", "Enter").shows(waiting);
             } finally {
                 CLUSTER.resume(held);
             }
@@ -167,6 +173,11 @@ class ShellTest {
                         @Override
                         public void progress(String sentence) {
                             notices.add(sentence);
+                        }
+
+                        @Override
+                        public void bounds(BoundsReport report) {
+                            throw new AssertionError("bounds came unasked");
                         }
                     }));
         }

@@ -100,6 +100,26 @@ class ConsoleTest {
     }
 
     @Test
+    void boundsAreShownWhileTotalsWaitAndGoWhenTheyAreFinal() throws Exception {
+        cluster.pause(holders);
+        page.run(PATIENTLY + "SELECT depot, sum(kilos) FROM parcels GROUP BY 1 ORDER BY 1");
+        page.await("#bounds", "depot-8");
+        page.photograph("bounds");
+        List<String> bounds = page.texts("#bounds .span");
+        assertThat(page.count("#table td")).isZero();
+
+        cluster.resume(holders);
+        page.await("#state", "Final");
+        List<String> totals = page.texts("#table td:nth-child(3)");
+        assertThat(bounds).hasSameSizeAs(totals);
+        for (int row = 0; row < totals.size(); row++) {
+            String[] ends = bounds.get(row).split(" … +");
+            assertThat(Long.valueOf(totals.get(row))).isBetween(Long.valueOf(ends[0]), Long.valueOf(ends[1]));
+        }
+        assertThat(page.count("#bounds[hidden]")).isOne();
+    }
+
+    @Test
     void aQueryThatFailsKeepsItsRowsAndIsNeverFinal() throws Exception {
         cluster.pause(holders);
         page.run("SET tideline.partition_deadline = '2s'; " + SOME);
