@@ -3,6 +3,8 @@ package dev.tideline.dataflow.gateway;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -18,10 +20,32 @@ final class FailedHolders {
     /** For each, the least age of the query at which it gets another chance. The latest is last. */
     private final LinkedHashMap<Integer, Long> until = new LinkedHashMap<>();
 
+    private final List<Shuffle> shuffles = new ArrayList<>();
     private final Query query;
 
     FailedHolders(Query query) {
         this.query = query;
+    }
+
+    void watch(Shuffle shuffle) {
+        if (!shuffle.isInPlace()) {
+            shuffles.add(shuffle);
+        }
+    }
+
+    /**
+     * Makes again now what the node holds for stages that have yet to start. Beside a running stage, a redo fills cores
+     * that would stand idle at its end. Afterwards it would be a stage of its own, and an uneven one.
+     */
+    void remakeAhead(int node) {
+        boolean lost = query.suspicion().isDown(node);
+        List<MapOutput> untaken = shuffles.stream()
+                .flatMap(shuffle -> shuffle.untakenOn(node).stream())
+                .filter(holding -> !holding.isBeingRemade() && (lost || !holding.isNotWorthMoving()))
+                .toList();
+        if (!untaken.isEmpty() && (lost || addIfAffordable(node))) {
+            untaken.forEach(holding -> holding.remake(lost, () -> {}));
+        }
     }
 
     /** Gives up a node that only seems slow, if the query can afford to. Returns whether it is given up. */

@@ -391,6 +391,13 @@ public final class Pass {
         }
 
         @Override
+        public void writtenOff(int node) {
+            if (this == main) {
+                query.decide(() -> query.failedHolders().remakeAhead(node));
+            }
+        }
+
+        @Override
         public long leastPatienceNanos() {
             return this == main ? 0 : query.ageNanos() / AGE_PER_REDO_PATIENCE;
         }

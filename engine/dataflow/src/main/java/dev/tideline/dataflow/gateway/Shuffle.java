@@ -28,6 +28,10 @@ public final class Shuffle extends Side implements OutputConsumer {
     private final OutputSpec output;
     private final Optional<Seal> seal;
     private IntStream.Builder mergedSinceMark = IntStream.builder();
+
+    /** How many entries have been given to some pass. */
+    private int taken;
+
     private int openStages;
     private long bytes;
     private long rows;
@@ -56,6 +60,9 @@ public final class Shuffle extends Side implements OutputConsumer {
             return;
         }
         MapOutput.of(pass, piece).ifPresent(holding -> {
+            if (holdings.isEmpty()) {
+                pass.query().failedHolders().watch(this);
+            }
             holdings.add(holding);
             bytes += holding.held().bytes();
             pass.query().redoBudget().earn(holding.held().bytes());
@@ -136,6 +143,19 @@ public final class Shuffle extends Side implements OutputConsumer {
     }
 
     List<MapOutput> holdings(int from, int to) {
+        taken = Math.max(taken, to);
+        return joinedHoldings(from, to);
+    }
+
+    /** What a node holds that no pass has taken yet. Those that take it later get these same objects. */
+    List<MapOutput> untakenOn(int node) {
+        return joinedHoldings(taken, entries()).stream()
+                        .flatMap(MapOutput::current)
+                        .filter(holding -> holding.held().node() == node)
+                        .toList();
+    }
+
+    private List<MapOutput> joinedHoldings(int from, int to) {
         List<MapOutput> all = new ArrayList<>();
         int end = marks.get(to).holdings();
         for (int at = marks.get(from).holdings(); at < end; ) {

@@ -33,6 +33,9 @@ final class NodeProgress {
     /** Its last portion took far longer than its peers' would have, so it is trusted with only one split at a time. */
     boolean crawling;
 
+    /** The client has been told that it is down or throttled. */
+    boolean reported;
+
     long polledAt;
 
     /** Until then it is not asked to give splits back. */

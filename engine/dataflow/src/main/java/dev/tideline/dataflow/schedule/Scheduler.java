@@ -210,7 +210,7 @@ public final class Scheduler implements StageScheduler {
     }
 
     private void deliver(NodeProgress sender, TaskOutput piece) {
-        boolean turnedAway = client.congested() && client.isShortOfMemory();
+        boolean turnedAway = client.congested() && client.isShortOfMemory() || wouldBeMadeAgain(sender, piece);
         int[] counted = turnedAway ? new int[0] : ledger.offer(piece.splits());
         LOG.trace(
                 "Job {} counts {} of {} splits from node {}",
@@ -237,6 +237,16 @@ public final class Scheduler implements StageScheduler {
         feedIfSettled(sender);
     }
 
+    /** A throttled node may yet win the race with its hedges, but nobody could fetch its piece. */
+    private boolean wouldBeMadeAgain(NodeProgress sender, TaskOutput piece) {
+        return sender.straggling
+                && stuttering.contains(sender.node)
+                && piece.content() instanceof TaskOutput.Held
+                && Arrays.stream(piece.splits())
+                        .allMatch(split -> assignees.values().stream()
+                                .anyMatch(other -> !other.straggling && other.owed.get(split)));
+    }
+
     private void noteOvertaken(int split) {
         for (int node : splits.get(split).replicas()) {
             NodeProgress replica = assignees.get(node);
@@ -245,7 +255,9 @@ public final class Scheduler implements StageScheduler {
                 long excused = suspicion.isStandingStill(node)
                         ? LONG_PAUSE
                         : Math.max(LEAST_FAILING_NANOS, suspicion.excusedNanos(client.queryAgeNanos()));
-                if (clock.now() - replica.wasDueAt > excused + client.queryAgeNanos() / 24) {
+                // A reducer may have been waiting for its input. If it is slow itself, that shows in what it serves.
+                boolean isToBlame = job.prefersFirstReplica() || client.shuffled().inputs().isEmpty();
+                if (isToBlame && clock.now() - replica.wasDueAt > excused + client.queryAgeNanos() / 24) {
                     client.failing(node);
                 }
             }
@@ -481,6 +493,7 @@ public final class Scheduler implements StageScheduler {
             if (suspicion.isDown(nodeProgress.node)) {
                 writeOff(nodeProgress);
                 backlog.takeWholeShare(nodeProgress.node).forEach(this::deal);
+                report(nodeProgress);
             } else if (nodeProgress.owed.isEmpty()) {
                 feed(nodeProgress, true);
             } else if (nodeProgress.isDuePoll(now)) {
@@ -521,9 +534,19 @@ public final class Scheduler implements StageScheduler {
                 relieve(assignees.get(node));
             }
         }
+        suspicion.throttledFor(client.queryAgeNanos()).stream()
+                .filter(assignees::containsKey)
+                .forEach(node -> report(assignees.get(node)));
         if (isWriting() && !known.containsAll(stuttering)) {
             // Workers may be waiting for it to store their files.
             rerouted();
+        }
+    }
+
+    private void report(NodeProgress useless) {
+        if (!useless.reported && useless.sequence > 0) {
+            useless.reported = true;
+            client.writtenOff(useless.node);
         }
     }
 

@@ -41,6 +41,9 @@ public interface StageScheduler {
         /** This node is far behind with work that others have now done, so what it holds is unlikely to be served. */
         default void failing(int node) {}
 
+        /** This node is down or throttled, so what it holds will not be served. Told once. */
+        default void writtenOff(int node) {}
+
         /** No split is hedged before it is this late. */
         default long leastPatienceNanos() {
             return 0;
