@@ -31,6 +31,7 @@ import dev.tideline.plan.placement.PhysicalPlanner;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import dev.tideline.dataflow.schedule.SelfWatch;
 import java.util.Set;
 
 /**
@@ -46,6 +47,7 @@ public final class Engine {
     private final Host host;
     private final Outbox post;
     private final FailureDetector suspicion;
+    private final SelfWatch selfWatch;
     private final JobRegistry jobRegistry;
     private final Worker worker;
     private final MemoryBudget budget;
@@ -56,6 +58,7 @@ public final class Engine {
         this.budget = pool.spillingTo(host::newSpillFile, host.sizes().memory().mostStateBytes());
         this.post = new Outbox(host, message -> handle(host.self(), message));
         this.suspicion = new FailureDetector(post);
+        this.selfWatch = new SelfWatch(host);
         this.jobRegistry = new JobRegistry(post, suspicion);
         this.worker = new Worker(jobRegistry, segments, sink, budget, this::forget);
     }
@@ -166,7 +169,7 @@ public final class Engine {
                         from,
                         running.contains(query) ? new Message.Running(query, host.nanos()) : new Message.Close(query));
             case Message.Running news -> worker.stillRunning(news);
-            case Message.Ping(long sentAt) -> post.send(from, new Message.Pong(sentAt));
+            case Message.Ping(long sentAt) -> post.send(from, new Message.Pong(sentAt, selfWatch.hasJustResumed()));
             case Message.Pong pong -> suspicion.answered(from, pong);
         }
     }

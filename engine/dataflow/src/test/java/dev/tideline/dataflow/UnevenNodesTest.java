@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that pause for their collectors, lose some speed, or are throttled, and telling those apart. In simulated time. */
@@ -91,17 +92,44 @@ class UnevenNodesTest {
     /** As when a shuffle fills the network. No node is worse than its peers, though now one looks so and now another. */
     @Test
     void unrestEverywhereIsBlamedOnNobody() {
-        Outcome outcome = run(JOIN, cluster -> {
-            Random random = new Random(1);
-            for (int node = 1; node < EightNodes.NODES; node++) {
-                for (int at = 0, length; at < 6000; at += length + random.nextInt(60)) {
-                    length = 20 + random.nextInt(50);
-                    collect(cluster, node, at, length);
-                }
-            }
-        });
+        Outcome outcome = run(JOIN, cluster -> unsettle(cluster, _ -> true));
 
         assertThat(outcome.client().counts().hedges()).isLessThan(50);
+    }
+
+    /** No peer is calm enough to convict it by, but it knows itself that it was stopped. */
+    @ParameterizedTest
+    @ValueSource(ints = {3000, 3300, 3600, 3900})
+    void aNodeThatIsStoppedAmidUnrestSaysSo(int moment) {
+        Trial trial = EightNodes.trial(0);
+        SimulatedCluster cluster = trial.cluster;
+        unsettle(cluster, node -> node != 5);
+        cluster.after(moment * MILLISECOND, () -> cluster.node(5).slowDown(20));
+        for (int at = moment; at < 6000; at += 100) {
+            cluster.after(at * MILLISECOND, () -> cluster.node(5).stop(95 * MILLISECOND));
+        }
+        Client client = trial.start(JOIN, new QueryOptions(false, true, 0, Duration.ofSeconds(30)));
+
+        // Its pieces cover about 190 splits.
+        assertThat(cluster.runUntil(() -> client.counts().hedges() > 100, 60 * SECOND)).isTrue();
+        assertThat(cluster.now() / MILLISECOND - moment).isBetween(100L, 300L);
+    }
+
+    @Test
+    void oneStopIsNotThrottling() {
+        Outcome outcome = run(JOIN, cluster -> cluster.after(500 * MILLISECOND, () -> cluster.node(5).stop(95 * MILLISECOND)));
+
+        assertThat(outcome.client().counts().hedges()).isZero();
+    }
+
+    private static void unsettle(SimulatedCluster cluster, IntPredicate nodes) {
+        Random random = new Random(1);
+        for (int node = 1; node < EightNodes.NODES; node++) {
+            for (int at = 0, length; at < 6000 && nodes.test(node); at += length + random.nextInt(60)) {
+                length = 20 + random.nextInt(50);
+                collect(cluster, node, at, length);
+            }
+        }
     }
 
     private static void collect(SimulatedCluster cluster, int node, int atMillis, int forMillis) {

@@ -26,6 +26,11 @@ public interface Host {
 
     long nanos();
 
+    /** The processor time that this whole process has used. If that is not known, it is taken never to rest. */
+    default long processorNanos() {
+        return nanos();
+    }
+
     long random();
 
     /** The message may be lost, delayed, reordered or repeated. */

@@ -11,6 +11,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import org.slf4j.LoggerFactory;
 
 /** The host of a real node: the network's thread for control, and one compute thread for each core. */
@@ -32,6 +34,8 @@ public final class ThreadedHost implements Host, AutoCloseable {
     private static final int READERS_PER_CORE = 3;
 
     private static final Logger LOG = LoggerFactory.getLogger(ThreadedHost.class);
+
+    private static final OperatingSystemMXBean SYSTEM = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
     private final Cluster cluster;
     private final Sizes sizes;
@@ -83,6 +87,12 @@ public final class ThreadedHost implements Host, AutoCloseable {
     @Override
     public long nanos() {
         return System.nanoTime();
+    }
+
+    @Override
+    public long processorNanos() {
+        long used = SYSTEM.getProcessCpuTime();
+        return used < 0 ? nanos() : used;
     }
 
     @Override

@@ -146,5 +146,6 @@ public sealed interface Message {
 
     record Ping(long sentAt) implements Message {}
 
-    record Pong(long sentAt) implements Message {}
+    /** @param wasStopped the node has just found that it was kept from running */
+    record Pong(long sentAt, @Ignorable boolean wasStopped) implements Message {}
 }

@@ -109,7 +109,7 @@ public final class FailureDetector {
             stutters.forEach((node, stutter) -> {
                 if (stutter.hasPaused()
                         && stutter.isStuttering(silence(node), now)
-                        && (stuttering.containsKey(node) || arePeersCalm(node))) {
+                        && (stuttering.containsKey(node) || stutter.hasAdmitted() || arePeersCalm(node))) {
                     nodes.put(node, stuttering.getOrDefault(node, now));
                 }
             });
@@ -228,6 +228,11 @@ public final class FailureDetector {
     public void answered(int node, Message.Pong pong) {
         latestPingAnswered.merge(node, pong.sentAt(), Math::max);
         unansweredSince.remove(node);
+        if (pong.wasStopped() && stutters.get(node) instanceof Stutter stutter) {
+            stutter.admit(host.nanos());
+            // By then a throttled node has stopped again.
+            host.controlAfter(Stutter.SLICE + MILLISECOND, () -> pingUnlessWithin(node, MILLISECOND));
+        }
         boolean onlyCollected =
                 stutters.get(node) instanceof Stutter stutter && stutter.answered(pong.sentAt(), host.nanos());
         usualPause.note(node, host.nanos() - pong.sentAt(), host.nanos());

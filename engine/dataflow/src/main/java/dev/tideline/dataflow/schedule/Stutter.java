@@ -11,7 +11,7 @@ final class Stutter {
     private static final long PAUSE = 35 * MILLISECOND;
 
     /** A ping this soon after a pause may catch the same slice, and so a prompt answer proves nothing. */
-    private static final long SLICE = 10 * MILLISECOND;
+    static final long SLICE = 10 * MILLISECOND;
 
     /** Pauses further apart than this have nothing to do with each other. */
     private static final long MEMORY = 200 * MILLISECOND;
@@ -23,6 +23,10 @@ final class Stutter {
     private static final double MOST_LATE_WHEN_CALM = 0.2;
 
     private int pauses;
+
+    /** The node itself says that one of these pauses was no collection, and no delay in the network. */
+    private boolean admitted;
+
     private long latency;
     private long answeredAt = Long.MIN_VALUE;
 
@@ -44,10 +48,22 @@ final class Stutter {
     void heard(long unanswered, long now) {
         long silence = silence(unanswered, now);
         if (silence > PAUSE) {
+            admitted &= followsPause(silence, now);
             pauses = followsPause(silence, now) ? pauses + 1 : 1;
             pauseEndedAt = now;
         }
         heardAt = now;
+    }
+
+    /** The node says that it was stopped until just now. */
+    void admit(long now) {
+        admitted = true;
+        pauses = Math.max(1, pauses);
+        pauseEndedAt = now;
+    }
+
+    boolean hasAdmitted() {
+        return admitted;
     }
 
     /** Returns whether this shows that the pause which has just ended was a lone one, as for a collection. */
@@ -62,6 +78,7 @@ final class Stutter {
         }
         boolean wasLone = pauses == 1 && sentAt - pauseEndedAt < PAUSE + SLICE;
         pauses = 0;
+        admitted = false;
         return wasLone;
     }
 
@@ -79,7 +96,7 @@ final class Stutter {
 
     boolean isStuttering(long unanswered, long now) {
         long silence = silence(unanswered, now);
-        return followsPause(silence, now) && (pauses > 1 || silence > PAUSE);
+        return followsPause(silence, now) && (pauses > 1 || silence > (admitted ? PROMPT : PAUSE));
     }
 
     long silence(long unanswered, long now) {

@@ -30,6 +30,7 @@ public final class SimulatedNode {
     private final BitSet cutLinks = new BitSet();
     private Process process;
     private long pausedUntil;
+    private long stoppedNanos;
     private long muteUntil;
     private long deafUntil;
     private int slowness = 1;
@@ -75,6 +76,12 @@ public final class SimulatedNode {
 
     public void pause(long nanos) {
         pausedUntil = Math.max(pausedUntil, cluster.now() + nanos);
+    }
+
+    /** Like a {@link #pause}, but without using the processor as a collector would. */
+    public void stop(long nanos) {
+        stoppedNanos += nanos;
+        pause(nanos);
     }
 
     public void cutOutgoing(long nanos) {
@@ -170,6 +177,11 @@ public final class SimulatedNode {
         @Override
         public long nanos() {
             return cluster.now();
+        }
+
+        @Override
+        public long processorNanos() {
+            return cluster.now() - stoppedNanos;
         }
 
         @Override
