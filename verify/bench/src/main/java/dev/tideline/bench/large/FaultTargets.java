@@ -11,6 +11,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 
 /** The rows about slow and failing machines. A query that fails on healthy nodes is a miss, and is not tried again. */
@@ -27,6 +30,13 @@ final class FaultTargets {
             "join_events",
             "many_groups",
             "sessions");
+
+    private record Ratio(String query, double value) {}
+
+    /** @param healthy by the same measure, which shows how much of a ratio is the machine's own drift */
+    private record Ratios(List<Ratio> hindered, List<Ratio> healthy) {
+        static final Ratios NONE = new Ratios(List.of(), List.of());
+    }
 
     private FaultTargets() {}
 
@@ -50,19 +60,23 @@ final class FaultTargets {
         for (Template.Instance query : study.heavy()) {
             undisturbedMedian(study, row, query).ifPresent(millis -> undisturbed.put(query, millis));
         }
-        List<Double> ratios = new ArrayList<>();
-        double worst = Double.NEGATIVE_INFINITY;
+        List<Ratio> hindered = new ArrayList<>();
+        List<Ratio> healthy = new ArrayList<>();
         for (Template.Instance query : undisturbed.keySet()) {
-            for (double ratio : ratios(study, row, query, kind, undisturbed.get(query))) {
-                ratios.add(ratio);
-                row.check(Check.atMost(
-                        "p95", Measurement.percentile(ratios.stream().mapToDouble(x -> x), 0.95), FACTOR, "x"));
-                if (ratio > worst) {
-                    worst = ratio;
-                    row.note("worst %s %.2fx".formatted(query.template().name(), ratio));
-                }
+            Ratios more = ratios(study, row, query, kind, undisturbed.get(query));
+            hindered.addAll(more.hindered());
+            healthy.addAll(more.healthy());
+            if (!hindered.isEmpty()) {
+                row.check(Check.atMost("p95", percentile(hindered, 0.95), FACTOR, "x"));
+                Ratio worst = Collections.max(hindered, Comparator.comparingDouble(Ratio::value));
+                row.note("median %.2fx, worst %s %.2fx; the healthy runs between have a p95 of %.2fx"
+                        .formatted(percentile(hindered, 0.5), worst.query(), worst.value(), percentile(healthy, 0.95)));
             }
         }
+    }
+
+    private static double percentile(List<Ratio> ratios, double share) {
+        return Measurement.percentile(ratios.stream().mapToDouble(Ratio::value), share);
     }
 
     /** Empty if the query fails. */
@@ -85,18 +99,18 @@ final class FaultTargets {
      * Healthy and hindered runs take turns. A query goes on getting quicker for five runs or more, as it is compiled, so
      * the undisturbed runs alone would flatter the others too. The lower of the two medians counts.
      */
-    private static double[] ratios(
+    private static Ratios ratios(
             LargeStudy study, TargetRow row, Template.Instance query, Mishap.Kind kind, double undisturbedMillis)
             throws Exception {
         List<Measurement> healthy = new ArrayList<>();
         List<Measurement> hindered = new ArrayList<>();
         for (int repeat = 0; repeat < study.options().repeats; repeat++) {
             if (!warmAgain(study, row, query, undisturbedMillis)) {
-                return new double[0];
+                return Ratios.NONE;
             }
             healthy.add(study.run("healthy", query));
             if (!row.accept(healthy.getLast())) {
-                return new double[0];
+                return Ratios.NONE;
             }
             double moment = study.random().nextDouble() * healthy.getLast().millis();
             Measurement run = study.run(
@@ -106,9 +120,8 @@ final class FaultTargets {
             }
         }
         double median = Math.min(undisturbedMillis, median(healthy));
-        return hindered.stream()
-                .mapToDouble(run -> (run.millis() - SLACK_MILLIS) / median)
-                .toArray();
+        Function<Measurement, Ratio> ratio = run -> new Ratio(run.name(), (run.millis() - SLACK_MILLIS) / median);
+        return new Ratios(hindered.stream().map(ratio).toList(), healthy.stream().map(ratio).toList());
     }
 
     /** Queries run healthy and then hindered, thirty at a time, so that neither run finds the other's data cached. */
