@@ -20,6 +20,7 @@ import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.schedule.FailureDetector;
 import dev.tideline.dataflow.schedule.JobRegistry;
+import dev.tideline.dataflow.schedule.SelfWatch;
 import dev.tideline.dataflow.worker.Worker;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
@@ -31,7 +32,6 @@ import dev.tideline.plan.placement.PhysicalPlanner;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import dev.tideline.dataflow.schedule.SelfWatch;
 import java.util.Set;
 
 /**

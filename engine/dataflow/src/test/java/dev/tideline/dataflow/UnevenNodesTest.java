@@ -10,10 +10,10 @@ import dev.tideline.dataflow.simulation.SimulatedCluster;
 import java.time.Duration;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.IntPredicate;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that pause for their collectors, lose some speed, or are throttled, and telling those apart. In simulated time. */
@@ -104,22 +104,44 @@ class UnevenNodesTest {
         Trial trial = EightNodes.trial(0);
         SimulatedCluster cluster = trial.cluster;
         unsettle(cluster, node -> node != 5);
-        cluster.after(moment * MILLISECOND, () -> cluster.node(5).slowDown(20));
-        for (int at = moment; at < 6000; at += 100) {
-            cluster.after(at * MILLISECOND, () -> cluster.node(5).stop(95 * MILLISECOND));
-        }
+        keepStopping(cluster, 5, moment);
         Client client = trial.start(JOIN, new QueryOptions(false, true, 0, Duration.ofSeconds(30)));
 
         // Its pieces cover about 190 splits.
-        assertThat(cluster.runUntil(() -> client.counts().hedges() > 100, 60 * SECOND)).isTrue();
+        assertThat(cluster.runUntil(() -> client.counts().hedges() > 100, 60 * SECOND))
+                .isTrue();
         assertThat(cluster.now() / MILLISECOND - moment).isBetween(100L, 300L);
+    }
+
+    /** The scan takes 1.6 s, and the node has delivered about 60 splits when its trouble begins. */
+    @Test
+    void whatAStoppedNodeHoldsIsMadeAgainWhileTheScanGoesOn() {
+        Trial trial = EightNodes.trial(0);
+        keepStopping(trial.cluster, 5, 700);
+        Client client = trial.start(JOIN, new QueryOptions(false, true, 0, Duration.ofSeconds(30)));
+
+        trial.cluster.runUntil(client::isOver, 1200 * MILLISECOND);
+        long early = client.counts().hedges();
+        assertThat(trial.cluster.runUntil(client::isOver, 60 * SECOND)).isTrue();
+
+        assertThat(client.counts().hedges() - early).isLessThan(20);
     }
 
     @Test
     void oneStopIsNotThrottling() {
-        Outcome outcome = run(JOIN, cluster -> cluster.after(500 * MILLISECOND, () -> cluster.node(5).stop(95 * MILLISECOND)));
+        Outcome outcome = run(
+                JOIN,
+                cluster ->
+                        cluster.after(500 * MILLISECOND, () -> cluster.node(5).stop(95 * MILLISECOND)));
 
         assertThat(outcome.client().counts().hedges()).isZero();
+    }
+
+    private static void keepStopping(SimulatedCluster cluster, int node, int fromMillis) {
+        cluster.after(fromMillis * MILLISECOND, () -> cluster.node(node).slowDown(20));
+        for (int at = fromMillis; at < 10_000; at += 100) {
+            cluster.after(at * MILLISECOND, () -> cluster.node(node).stop(95 * MILLISECOND));
+        }
     }
 
     private static void unsettle(SimulatedCluster cluster, IntPredicate nodes) {

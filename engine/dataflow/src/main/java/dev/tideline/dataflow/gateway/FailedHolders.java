@@ -2,8 +2,8 @@ package dev.tideline.dataflow.gateway;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
-import java.util.LinkedHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 

@@ -150,9 +150,9 @@ public final class Shuffle extends Side implements OutputConsumer {
     /** What a node holds that no pass has taken yet. Those that take it later get these same objects. */
     List<MapOutput> untakenOn(int node) {
         return joinedHoldings(taken, entries()).stream()
-                        .flatMap(MapOutput::current)
-                        .filter(holding -> holding.held().node() == node)
-                        .toList();
+                .flatMap(MapOutput::current)
+                .filter(holding -> holding.held().node() == node)
+                .toList();
     }
 
     private List<MapOutput> joinedHoldings(int from, int to) {

@@ -1,9 +1,11 @@
 package dev.tideline.dataflow.host;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.table.Snapshot;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -11,8 +13,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import org.slf4j.LoggerFactory;
 
 /** The host of a real node: the network's thread for control, and one compute thread for each core. */
@@ -35,7 +35,8 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(ThreadedHost.class);
 
-    private static final OperatingSystemMXBean SYSTEM = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private static final OperatingSystemMXBean SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
     private final Cluster cluster;
     private final Sizes sizes;

@@ -130,6 +130,11 @@ public final class FailureDetector {
                 .collect(Collectors.toSet());
     }
 
+    /** Whether the node itself says that its latest pauses were stops. */
+    boolean admitsStops(int node) {
+        return stutters.get(node) instanceof Stutter stutter && stutter.hasAdmitted();
+    }
+
     /** A shuffle that fills the network makes every node look throttled now and then, and redoing work would add to it. */
     private boolean arePeersCalm(int suspect) {
         List<Integer> peers = stutters.keySet().stream()

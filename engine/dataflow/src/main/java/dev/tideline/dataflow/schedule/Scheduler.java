@@ -256,7 +256,8 @@ public final class Scheduler implements StageScheduler {
                         ? LONG_PAUSE
                         : Math.max(LEAST_FAILING_NANOS, suspicion.excusedNanos(client.queryAgeNanos()));
                 // A reducer may have been waiting for its input. If it is slow itself, that shows in what it serves.
-                boolean isToBlame = job.prefersFirstReplica() || client.shuffled().inputs().isEmpty();
+                boolean isToBlame =
+                        job.prefersFirstReplica() || client.shuffled().inputs().isEmpty();
                 if (isToBlame && clock.now() - replica.wasDueAt > excused + client.queryAgeNanos() / 24) {
                     client.failing(node);
                 }
@@ -534,7 +535,9 @@ public final class Scheduler implements StageScheduler {
                 relieve(assignees.get(node));
             }
         }
+        // Nobody waits for its pieces yet, so it is worth being sure: two collections in a row look like throttling.
         suspicion.throttledFor(client.queryAgeNanos()).stream()
+                .filter(suspicion::admitsStops)
                 .filter(assignees::containsKey)
                 .forEach(node -> report(assignees.get(node)));
         if (isWriting() && !known.containsAll(stuttering)) {

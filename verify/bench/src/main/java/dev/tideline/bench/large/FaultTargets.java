@@ -4,6 +4,8 @@ import dev.tideline.bench.report.Check;
 import dev.tideline.bench.workload.Template;
 import dev.tideline.bench.workload.Workload;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,8 +13,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.Set;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 
@@ -121,7 +121,9 @@ final class FaultTargets {
         }
         double median = Math.min(undisturbedMillis, median(healthy));
         Function<Measurement, Ratio> ratio = run -> new Ratio(run.name(), (run.millis() - SLACK_MILLIS) / median);
-        return new Ratios(hindered.stream().map(ratio).toList(), healthy.stream().map(ratio).toList());
+        return new Ratios(
+                hindered.stream().map(ratio).toList(),
+                healthy.stream().map(ratio).toList());
     }
 
     /** Queries run healthy and then hindered, thirty at a time, so that neither run finds the other's data cached. */
