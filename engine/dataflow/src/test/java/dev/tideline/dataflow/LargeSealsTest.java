@@ -65,7 +65,7 @@ class LargeSealsTest {
                 "SELECT d, count(*) FROM (SELECT x / 2000 AS d FROM t UNION ALL SELECT x / 4000 FROM t) u GROUP BY d; 70; BARRIER; 0; 47; 50",
                 "SELECT x / 2000, count(*) FROM t LEFT JOIN (VALUES (1), (2)) v(n) ON n = y GROUP BY 1; 70; BARRIER; 0; 48; 50",
                 "SELECT x / 2000, count(*) FROM t LEFT JOIN (VALUES (1), (2)) v(n) ON n = y GROUP BY 1 ORDER BY 1; 70; BARRIER; 0; 34; 50",
-                "SELECT y, min(x) FROM t GROUP BY y; 70; BARRIER; 0; 69001; 100000",
+                "SELECT y, min(x) FROM t GROUP BY y; 70; BARRIER; 0; 69005; 100000",
                 "SELECT y FROM t GROUP BY y HAVING sum(z) > 4000; 70; BARRIER; 0; 98000; 100000"
             })
     void settledGroupsDoNotWait(String sql, int late, Wait label, long leastKey, long early, long keys) {

@@ -8,6 +8,7 @@ import dev.tideline.dataflow.simulation.Dataset;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certificate.Prospect;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.rewrite.Rewriter;
@@ -49,14 +50,14 @@ class NoNeedlessWaitTest {
     @CsvSource(
             delimiter = ';',
             value = {
-                "SELECT depot, day, count(*) FROM t GROUP BY depot, day; ByRange[key=1",
-                "SELECT depot, min(day) FROM t GROUP BY depot; ByBounds",
-                "SELECT depot FROM t GROUP BY depot HAVING sum(x) > 100; ByMargin"
+                "SELECT depot, day, count(*) FROM t GROUP BY depot, day; RANGES; 1",
+                "SELECT depot, min(day) FROM t GROUP BY depot; VALUES; -1",
+                "SELECT depot FROM t GROUP BY depot HAVING sum(x) > 100; VALUES; -1"
             })
-    void oneInsertedRow(String sql, String release) {
-        assertThat(groupingOf(certify(sql)).release()).asString().startsWith(release);
+    void oneInsertedRow(String sql, Prospect.Kind kind, int ordinal) {
+        assertThat(groupingOf(certify(sql)).release().prospect()).isEqualTo(new Prospect(kind, ordinal));
         data.addSegment(table, 0, List.of(List.<Object>of(7L, 3L, 1L, 1.0)));
-        assertThat(groupingOf(certify(sql)).release()).asString().startsWith(release);
+        assertThat(groupingOf(certify(sql)).release().prospect()).isEqualTo(new Prospect(kind, ordinal));
     }
 
     @ParameterizedTest

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An outer join's matches do not wait for the rest of the right side, wherever the join runs. Its padded rows do. */
+/** An outer join's matches do not wait for the rest of the right side, wherever the join runs. Its padded rows may. */
 class OuterJoinsTest {
     private static final int LATE_NODE = 4;
     private static final Sizes SHUFFLED = new Sizes(20, 1000, 1000, 0, 0, 0, 20, 1 << 20, Memory.USUAL);
@@ -56,7 +56,9 @@ class OuterJoinsTest {
         Client client = start("SELECT l.x, coalesce(r.x, 0) FROM l " + kind + " JOIN r ON l.x = r.x", data, sizes);
 
         cluster.runUntil(client::isOver, SECOND);
-        assertThat(client.rows()).containsExactly(List.of(1L, 1L));
+        // On the gateway, the late segment's bounds also show that 3 has no match.
+        assertThat(client.rows())
+                .isEqualTo(sizes == Sizes.USUAL ? List.of(List.of(1L, 1L), List.of(3L, 0L)) : List.of(List.of(1L, 1L)));
         cluster.runUntil(client::isOver, 10 * SECOND);
         assertThat(client.isFinal()).isTrue();
         assertThat(client.rows())

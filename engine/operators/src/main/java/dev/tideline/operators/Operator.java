@@ -12,10 +12,18 @@ public interface Operator {
     Sink input(int index);
 
     /**
-     * Lets the groups, or rows, that meet this condition leave, since no row to come can change them. Waiting is always
-     * safe, so an operator may ignore it.
+     * Lets the groups, or the rows of an input, that meet this condition leave, since no row to come can change them. Of a
+     * join or an EXCEPT, those are the rows without a match, and of a window, whole partitions.
      */
-    default void seal(Expression settled) {}
+    default void seal(int input, Expression settled) {}
+
+    /** Lets a window's rows that meet this condition leave, though their partitions go on. All rows before them meet it too. */
+    default void sealStart(Expression settled) {}
+
+    /** Whether rows that should have left by now are held back all the same, because it has spilled. */
+    default boolean isBehind() {
+        return false;
+    }
 
     /** Gives the rows that are certain by now, but that spilling has held back. */
     default void flush() {}

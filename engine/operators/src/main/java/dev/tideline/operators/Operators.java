@@ -1,6 +1,5 @@
 package dev.tideline.operators;
 
-import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -12,15 +11,14 @@ import dev.tideline.operators.recursion.NoveltyFilter;
 import dev.tideline.operators.sort.BestSoFar;
 import dev.tideline.operators.window.Windowing;
 import dev.tideline.plan.Expression;
-import dev.tideline.plan.Expressions;
-import dev.tideline.plan.Function;
 import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.Operation;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -40,13 +38,14 @@ public final class Operators {
             case Operation.Window window
             when window.inOrder() -> taking(Windowing.ofSorted(window.step(), budget, out));
             case Operation.Window(var step, var seal, var _) ->
-                sorting(seal.isPresent(), sink -> new Windowing(step, budget, sink), budget, out);
+                seal.isPresent() ? new SettledWindows(step, budget, out) : taking(new Windowing(step, budget, out));
             case Operation.Best(var step) -> taking(new BestSoFar(step.keys(), out));
             case Operation.Tile tiles -> taking(new Tiling(tiles, out));
             case Operation.Barrier _ -> taking(new Barrier(budget, out));
             case Operation.Join(var step, var _) -> {
                 HashJoin join = new HashJoin(step, budget, out);
-                yield taking(join.left(), join.right());
+                yield new Holding(
+                        List.of(join.left(), join.right()), join::releaseUnmatched, () -> {}, join::hasSpilled);
             }
             case Operation.CoLocatedUnion _ -> union(out);
             case Operation.NewRows(var step) -> {
@@ -55,7 +54,11 @@ public final class Operators {
             }
             case Operation.SetOperation(var step) -> {
                 SetOperator operator = new SetOperator(step, budget, out);
-                yield new Holding(List.of(operator.left(), operator.right()), _ -> {}, operator::flush);
+                yield new Holding(
+                        List.of(operator.left(), operator.right()),
+                        (_, settled) -> operator.release(settled),
+                        operator::flush,
+                        operator::hasSpilled);
             }
         };
     }
@@ -73,29 +76,14 @@ public final class Operators {
     private static Operator grouping(Operation.Aggregate aggregate, MemoryBudget budget, Sink out) {
         Plan.Grouped step = aggregate.step();
         Grouping grouping = new Grouping(step, aggregate.onSight() == Operation.Aggregate.OnSight.PROVED, budget, out);
-        if (aggregate.onSight() == Operation.Aggregate.OnSight.DECIDED) {
-            grouping.releaseOnSight(decided(step));
-        }
+
         return new Holding(
                 List.of(Sink.of(
                         aggregate.mergesStates() ? grouping::addPartials : grouping::addRows, grouping::finish)),
-                grouping::release,
+                (_, settled) -> grouping.release(settled),
                 grouping::flush,
+                grouping::holdsBack,
                 grouping::peek);
-    }
-
-    /** That every BOOL_OR is true, and every BOOL_AND false. No row can change that. */
-    private static Expression decided(Plan.Grouped step) {
-        List<Expression> columns = Expressions.references(step.groupColumns());
-        List<Expression> decided = new ArrayList<>();
-        for (int call = 0; call < step.calls().size(); call++) {
-            Expression value = columns.get(step.keys().size() + call);
-            decided.add(
-                    step.calls().get(call).function() == AggregateFunction.BuiltIn.BOOL_OR
-                            ? value
-                            : Expressions.test(Function.NOT, value));
-        }
-        return Expressions.and(decided);
     }
 
     private static Operator percentiles(Operation.Aggregate aggregate, MemoryBudget budget, Sink out) {
@@ -108,7 +96,7 @@ public final class Operators {
         Sink in = operator.input(0);
         List<Integer> operands = step.operands();
         Sink selecting = Sink.of(rows -> in.accept(new Batch(rows.size(), rows.columns(operands))), in::finish);
-        return new Holding(List.of(selecting), operator::seal, () -> {});
+        return new Holding(List.of(selecting), operator::seal, () -> {}, () -> false);
     }
 
     /** A step that sorts all its rows before it gives any. If it is sealed, it runs for each stretch of keys once that is settled. */
@@ -126,7 +114,8 @@ public final class Operators {
             release.accept(Expression.TRUE);
             out.finish();
         };
-        return new Holding(List.of(Sink.of(waiting::add, finish)), release, () -> {});
+        return new Holding(
+                List.of(Sink.of(waiting::add, finish)), (_, settled) -> release.accept(settled), () -> {}, () -> false);
     }
 
     private static Operator taking(Sink... inputs) {
@@ -135,10 +124,14 @@ public final class Operators {
 
     /** An operator that may hold rows back, and be told to let some go. */
     private record Holding(
-            List<Sink> inputs, Consumer<Expression> onSeal, Runnable onFlush, IntFunction<Optional<List<Batch>>> onPeek)
+            List<Sink> inputs,
+            BiConsumer<Integer, Expression> onSeal,
+            Runnable onFlush,
+            BooleanSupplier behind,
+            IntFunction<Optional<List<Batch>>> onPeek)
             implements Operator {
-        Holding(List<Sink> inputs, Consumer<Expression> onSeal, Runnable onFlush) {
-            this(inputs, onSeal, onFlush, _ -> Optional.empty());
+        Holding(List<Sink> inputs, BiConsumer<Integer, Expression> onSeal, Runnable onFlush, BooleanSupplier behind) {
+            this(inputs, onSeal, onFlush, behind, _ -> Optional.empty());
         }
 
         @Override
@@ -152,8 +145,13 @@ public final class Operators {
         }
 
         @Override
-        public void seal(Expression settled) {
-            onSeal.accept(settled);
+        public void seal(int input, Expression settled) {
+            onSeal.accept(input, settled);
+        }
+
+        @Override
+        public boolean isBehind() {
+            return behind.getAsBoolean();
         }
 
         @Override

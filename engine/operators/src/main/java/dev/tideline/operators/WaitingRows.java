@@ -40,8 +40,19 @@ public final class WaitingRows {
         return Optional.of(all);
     }
 
+    public boolean isEmpty() {
+        return rows.rows() == 0;
+    }
+
+    public void forEach(Consumer<Batch> out) {
+        rows.forEach(out);
+    }
+
     /** Hands over the rows that meet the condition, and keeps the others. */
     public void take(Expression settled, Consumer<Batch> out) {
+        if (settled.equals(Expression.FALSE)) {
+            return;
+        }
         Evaluator test = Evaluator.of(settled);
         RowBuffer all = rows;
         rows = new RowBuffer(budget);

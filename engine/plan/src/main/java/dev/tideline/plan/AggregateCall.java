@@ -2,6 +2,7 @@ package dev.tideline.plan;
 
 import dev.tideline.algebra.Aggregate;
 import dev.tideline.algebra.AggregateFunction;
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.Aggregates;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -20,6 +21,23 @@ public record AggregateCall(AggregateFunction function, List<Integer> arguments,
 
     public Aggregate bind(List<Type> inputTypes) {
         return Aggregates.bind(function, arguments.stream().map(inputTypes::get).toList(), result.type());
+    }
+
+    /** Whether it keeps the one row whose last argument is the greatest. */
+    public boolean keepsGreatest() {
+        return function == BuiltIn.MAX || function == BuiltIn.BOOL_OR || function == BuiltIn.ARG_MAX;
+    }
+
+    /** Whether it keeps the one row whose last argument is the least, or the greatest. */
+    public boolean isExtreme() {
+        return keepsGreatest()
+                || function == BuiltIn.MIN
+                || function == BuiltIn.BOOL_AND
+                || function == BuiltIn.ARG_MIN;
+    }
+
+    public boolean isTruth() {
+        return function == BuiltIn.BOOL_OR || function == BuiltIn.BOOL_AND;
     }
 
     /** The call as SQL, for people. */

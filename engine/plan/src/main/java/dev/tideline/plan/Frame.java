@@ -20,6 +20,11 @@ public record Frame(Edge start, Edge end) {
         record Value(int column) implements Edge {}
     }
 
+    /** Whether it may hold rows that sort after its own. */
+    boolean reachesAhead() {
+        return !(end instanceof Edge.Peers || end instanceof Edge.Rows(long offset) && offset <= 0);
+    }
+
     public Frame remap(IntUnaryOperator newColumn) {
         return new Frame(remap(start, newColumn), remap(end, newColumn));
     }

@@ -148,12 +148,19 @@ public sealed interface Plan {
             return columns;
         }
 
+        /** Its ORDER BY, less the columns that are the same throughout a partition. */
+        public List<SortKey> orderWithinPartition() {
+            return order.stream()
+                    .filter(key -> !partition.contains(key.column()))
+                    .toList();
+        }
+
         /** The order in which it takes its rows. */
         public List<SortKey> sortKeys() {
             List<SortKey> keys = new ArrayList<>();
             partition.forEach(column -> keys.add(new SortKey(column, false, false)));
             // DISTINCT ON begins its order with its keys, which would decide nothing a second time.
-            order.stream().filter(key -> !partition.contains(key.column())).forEach(keys::add);
+            keys.addAll(orderWithinPartition());
             tieBreakers.stream()
                     .filter(column -> keys.stream().noneMatch(key -> key.column() == column))
                     .toList()

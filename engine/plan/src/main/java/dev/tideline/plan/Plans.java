@@ -6,6 +6,7 @@ import dev.tideline.plan.Expression.Reference;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
@@ -48,6 +49,13 @@ public final class Plans {
     /** Whether a step treats each row by itself. */
     public static boolean isRowByRow(Plan step) {
         return step instanceof Plan.Filter || step instanceof Plan.Project;
+    }
+
+    /** The scan of a stored table whose rows this only filters and projects. */
+    public static Optional<Plan.Scan> scanBeneath(Plan plan) {
+        return isRowByRow(plan)
+                ? scanBeneath(plan.inputs().getFirst())
+                : plan instanceof Plan.Scan scan && scan.isStored() ? Optional.of(scan) : Optional.empty();
     }
 
     /** Changes each direct input. Returns the very same plan if none changed. */

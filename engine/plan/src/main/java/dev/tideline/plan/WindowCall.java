@@ -38,6 +38,15 @@ public sealed interface WindowCall {
         };
     }
 
+    /** Whether a row's value can depend on rows that sort after it. */
+    default boolean looksAhead() {
+        return switch (this) {
+            case Position _ -> false;
+            case Pick pick -> pick.frame.reachesAhead();
+            case Total total -> total.frame.reachesAhead();
+        };
+    }
+
     /** Renumbers the input columns. */
     default WindowCall remap(IntUnaryOperator newColumn) {
         return switch (this) {

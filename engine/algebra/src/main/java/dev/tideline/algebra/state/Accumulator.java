@@ -27,5 +27,10 @@ public interface Accumulator {
         return new long[count];
     }
 
+    /** What a row must beat to change an extreme: for ARG_MIN and ARG_MAX the last argument. Otherwise the results. */
+    default Vector compared(int[] groups, int count) {
+        return finish(groups, count);
+    }
+
     long retainedBytes();
 }

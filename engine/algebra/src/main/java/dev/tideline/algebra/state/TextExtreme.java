@@ -75,6 +75,11 @@ public final class TextExtreme implements Accumulator {
     }
 
     @Override
+    public Vector compared(int[] groups, int count) {
+        return column(best.length - 1, groups, count);
+    }
+
+    @Override
     public long retainedBytes() {
         return heldBytes + 8L * best.length * best[0].length;
     }

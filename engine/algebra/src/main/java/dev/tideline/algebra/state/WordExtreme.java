@@ -1,6 +1,7 @@
 package dev.tideline.algebra.state;
 
 import dev.tideline.algebra.fold.Extreme;
+import dev.tideline.algebra.fold.Key;
 import dev.tideline.algebra.term.Fold;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
@@ -24,9 +25,19 @@ public final class WordExtreme extends FoldAccumulator {
 
     @Override
     public Vector finish(int[] groups, int count) {
+        return value(groups, count, extreme.keys().size() - 1, words.width() - 1);
+    }
+
+    @Override
+    public Vector compared(int[] groups, int count) {
+        int laterWords = extreme.keys().stream().skip(1).mapToInt(Key::words).sum();
+        return value(groups, count, 0, words.width() - 1 - laterWords);
+    }
+
+    private Vector value(int[] groups, int count, int key, int lastWord) {
         boolean[] nulls = words.where(groups, count, 0, Extreme.EMPTY);
-        long[] last = key(groups, count, words.width() - 1);
-        return switch (extreme.keys().getLast()) {
+        long[] last = key(groups, count, lastWord);
+        return switch (extreme.keys().get(key)) {
             case NARROW, LONG -> new LongVector(last, nulls, count);
             case DOUBLE -> {
                 double[] values = new double[count];
@@ -39,7 +50,7 @@ public final class WordExtreme extends FoldAccumulator {
                 for (int i = 0; i < count; i++) {
                     last[i] ^= Long.MIN_VALUE;
                 }
-                yield new WideVector(key(groups, count, words.width() - 2), last, nulls, count);
+                yield new WideVector(key(groups, count, lastWord - 1), last, nulls, count);
             }
         };
     }

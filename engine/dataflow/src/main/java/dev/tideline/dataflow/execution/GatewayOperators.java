@@ -4,12 +4,13 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.dataflow.frontier.PlanFrontiers;
 import dev.tideline.dataflow.gateway.Countdown;
+import dev.tideline.dataflow.gateway.GatewayRows;
 import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.dataflow.gateway.Stage;
 import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.outlook.PendingRows;
-import dev.tideline.dataflow.seal.Seal;
 import dev.tideline.operators.Limiter;
 import dev.tideline.operators.Operator;
 import dev.tideline.operators.Operators;
@@ -21,23 +22,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 
 /** Makes the operators of the part of a physical plan that runs on the gateway, and connects them. */
 public final class GatewayOperators {
     /**
      * Where a node's rows go.
      *
-     * @param whenMerged tells the seals above, lowest first, of scanned splits whose rows have all gone there
      * @param stoppers gathers, for a LIMIT just above, the ways to say that no more rows are needed
      */
-    record Downstream(Sink sink, Optional<Consumer<int[]>> whenMerged, List<Runnable> stoppers) {
+    record Downstream(Sink sink, List<Runnable> stoppers) {
         static Downstream to(Sink sink) {
-            return new Downstream(sink, Optional.empty(), new ArrayList<>());
+            return new Downstream(sink, new ArrayList<>());
         }
 
         Downstream through(Sink other) {
-            return new Downstream(other, whenMerged, stoppers);
+            return new Downstream(other, stoppers);
         }
     }
 
@@ -46,13 +45,18 @@ public final class GatewayOperators {
     private final WorkerStages workers;
     private final RecursionLoops recursions;
     private final Optional<PendingRows> pending;
+    private final GatewayFrontiers frontiers;
+    private final boolean hasSeals;
 
     private GatewayOperators(Query query, PhysicalPlan plan, Optional<PendingRows> pending, Replanning replanning) {
         this.pending = pending;
         TableSplits tables = new TableSplits(plan, query.nodeCount());
         this.query = query;
         this.replanning = replanning;
-        this.workers = new WorkerStages(query, tables, this, pending, replanning);
+        PlanFrontiers transfers = new PlanFrontiers(plan);
+        this.frontiers = new GatewayFrontiers(query, plan, transfers);
+        this.hasSeals = plan.hasSeals();
+        this.workers = new WorkerStages(query, tables, this, pending, replanning, transfers);
         this.recursions = new RecursionLoops(query, tables, this, replanning);
     }
 
@@ -70,31 +74,37 @@ public final class GatewayOperators {
         pending.filter(_ -> query.options().watched()).ifPresent(query::showOutlookOf);
     }
 
-    void connectToWorkers(PhysicalNode exchange, Sink workersSide) {
-        connect(exchange.input(), Downstream.to(replanning.watchRows(exchange, workersSide)));
+    void connectToWorkers(PhysicalNode exchange, GatewayRows workersSide) {
+        GatewayFrontiers.Source source =
+                connect(exchange.input(), Downstream.to(replanning.watchRows(exchange, workersSide.inlet())));
+        if (hasSeals && ((Operation.Exchange) exchange.operation()).eager()) {
+            source.tell(workersSide::expect);
+        }
     }
 
     GatewayBursts bursts(PhysicalNode runAhead) {
         return new GatewayBursts(query, out -> recursions.connectStep(runAhead, out));
     }
 
-    void connect(PhysicalNode node, Downstream downstream) {
+    GatewayFrontiers.Source connect(PhysicalNode node, Downstream downstream) {
+        GatewayFrontiers.Source source = frontiers.source(node);
         if (recursions.connectIfFixedInput(node, downstream)) {
-            return;
+            return source;
         }
-        Sink leaving = query.analysis().leaving(node, replanning.resuming(node, downstream.sink()));
+        Sink leaving = source.giving(query.analysis().leaving(node, replanning.resuming(node, downstream.sink())));
         Downstream out =
                 downstream.through(pending.map(it -> it.leaving(node, leaving)).orElse(leaving));
         switch (node.operation()) {
             case Operation.Exchange _ -> {
-                List<Stage> stages = workers.gather(node, out.sink(), out.whenMerged());
+                List<Stage> stages = workers.gather(node, out.sink());
+                source.gathers(stages);
                 out.stoppers().add(() -> query.decide(() -> stages.forEach(Stage::rollCall)));
             }
             case Operation.Values(var rows) -> query.later(() -> emit(rows, out.sink()));
             case Operation.Union _ -> {
                 Sink each =
                         Sink.of(out.sink()::accept, new Countdown(node.inputs().size(), out.sink()::finish));
-                node.inputs().forEach(input -> connect(input, out.through(each)));
+                node.inputs().forEach(input -> source.reads(connect(input, out.through(each))));
             }
             case Operation.Write _ -> workers.write(node);
             case Operation.Barrier held
@@ -104,17 +114,17 @@ public final class GatewayOperators {
             }
             case Operation.Filter _, Operation.Project _, Operation.Barrier _ -> {
                 Operator operator = Operators.of((Operation.Local) node.operation(), query.budget(), out.sink());
-                connect(node.input(), out.through(operator.input(0)));
+                source.reads(connect(node.input(), out.through(operator.input(0))));
             }
             case Operation.Local local ->
-                connectStateful(node, out, (budget, sink) -> Operators.of(local, budget, sink));
+                connectStateful(node, source, out, (budget, sink) -> Operators.of(local, budget, sink));
             case Operation.Sort sort ->
-                connectStateful(node, out, (budget, sink) -> new GatewaySort(query, sort, budget, sink));
+                connectStateful(node, source, out, (budget, sink) -> new GatewaySort(query, sort, budget, sink));
             case Operation.Limit(var limit) -> {
                 List<Runnable> stoppers = new ArrayList<>();
                 Sink limiter =
                         new Limiter(replanning.rest(node, limit), () -> stoppers.forEach(Runnable::run), out.sink());
-                connect(node.input(), new Downstream(limiter, Optional.empty(), stoppers));
+                source.reads(connect(node.input(), new Downstream(limiter, stoppers)));
             }
             case Operation.Recursion _ -> recursions.connect(node, out);
             case Operation.WorkTable _ -> recursions.connectWorkTable(out.sink());
@@ -129,9 +139,14 @@ public final class GatewayOperators {
                     Operation.Rounds _,
                     Operation.FoundRows _ -> throw new IllegalArgumentException("Only workers run " + node.operation());
         }
+        return source;
     }
 
-    private void connectStateful(PhysicalNode node, Downstream out, BiFunction<MemoryBudget, Sink, Operator> make) {
+    private void connectStateful(
+            PhysicalNode node,
+            GatewayFrontiers.Source source,
+            Downstream out,
+            BiFunction<MemoryBudget, Sink, Operator> make) {
         // A recursion ends when its step has no more rows to give, so nothing in the step may hold any back on disk.
         MemoryBudget kept = recursions
                 .stepMemory()
@@ -144,15 +159,10 @@ public final class GatewayOperators {
         if (awaitsWatermark(node)) {
             recursions.add(new Watermark(query, pending.orElseThrow(), node, operator));
         }
-        Optional<Consumer<int[]>> whenMerged = Optional.empty();
-        if (node.operation() instanceof Operation.Sealable step && step.seal().isPresent()) {
-            Seal seal = workers.seal(node);
-            Consumer<int[]> own = splits -> seal.after(splits).ifPresent(operator::seal);
-            whenMerged = Optional.of(out.whenMerged().map(own::andThen).orElse(own));
-        }
+        source.runs(operator);
         for (int index = 0; index < node.inputs().size(); index++) {
-            Sink input = replanning.watchMemory(node, kept, operator.input(index));
-            connect(node.inputs().get(index), new Downstream(input, whenMerged, new ArrayList<>()));
+            Sink input = replanning.watchMemory(node, kept, source.taking(operator.input(index)));
+            source.reads(connect(node.inputs().get(index), Downstream.to(input)));
         }
     }
 

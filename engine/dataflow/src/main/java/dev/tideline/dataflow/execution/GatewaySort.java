@@ -13,7 +13,7 @@ import dev.tideline.plan.physical.Operation;
 import java.util.List;
 import java.util.Optional;
 
-/** A sort on the gateway. Under a seal it sends the rows that precede everything in the unmerged segments. */
+/** A sort on the gateway. Under a seal it sends the rows that precede all that can still arrive. */
 final class GatewaySort implements Operator, Sink {
     private final Query query;
     private final Plan.Sort sort;
@@ -57,7 +57,7 @@ final class GatewaySort implements Operator, Sink {
 
     /** @param leading a condition met only by rows that precede all the others, and that have all been accepted */
     @Override
-    public void seal(Expression leading) {
+    public void seal(int input, Expression leading) {
         if (rest == null && !leading.equals(certain)) {
             certain = leading;
             Sorter prefix = new Sorter(remaining(), budget, Sink.of(this::send, () -> {}));

@@ -6,9 +6,7 @@ import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitListing;
 import dev.tideline.dataflow.roster.ScanSplits;
 import dev.tideline.dataflow.roster.ScannedPartition;
-import dev.tideline.dataflow.seal.ScannedSplits;
 import dev.tideline.plan.physical.Operation;
-import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
 import dev.tideline.plan.physical.PlanFragment;
 import dev.tideline.plan.source.ScanInput;
@@ -65,11 +63,6 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
                         .map(ScannedPartition::whole)
                         .sorted(Comparator.comparingLong(split -> -split.work().weight()))
                         .toList();
-    }
-
-    ScannedSplits scanned(PhysicalNode node) {
-        Operation.Scan scan = (Operation.Scan) node.operation();
-        return new ScannedSplits(scan.scan(), rowRanges(node.id(), scan));
     }
 
     /** For a recursion's edges. Row ranges of one partition on the same nodes make one split, and share its found rows. */

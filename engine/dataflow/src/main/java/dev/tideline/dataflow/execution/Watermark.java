@@ -137,7 +137,7 @@ final class Watermark {
                 : Expressions.test(Function.IS_NOT_NULL, minimum);
         if (!now.equals(settled)) {
             settled = now;
-            grouping.seal(now);
+            grouping.seal(0, now);
         }
     }
 

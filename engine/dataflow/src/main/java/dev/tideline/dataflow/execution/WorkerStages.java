@@ -1,6 +1,8 @@
 package dev.tideline.dataflow.execution;
 
 import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.frontier.PlanFrontiers;
+import dev.tideline.dataflow.frontier.SettledSoFar;
 import dev.tideline.dataflow.gateway.BracketSearch;
 import dev.tideline.dataflow.gateway.Countdown;
 import dev.tideline.dataflow.gateway.Delivery;
@@ -22,21 +24,17 @@ import dev.tideline.dataflow.outlook.PendingRows;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import dev.tideline.dataflow.roster.ScanSplits;
-import dev.tideline.dataflow.seal.Seal;
-import dev.tideline.dataflow.seal.SealFactory;
 import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PlanFragment;
-import dev.tideline.plan.physical.ScanProgress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -47,6 +45,7 @@ final class WorkerStages {
     private final GatewayOperators gateway;
     private final Optional<PendingRows> pending;
     private final Replanning replanning;
+    private final PlanFrontiers frontiers;
 
     /** Every stage so far, each after those that feed it. */
     private final List<Stage> made = new ArrayList<>();
@@ -59,16 +58,18 @@ final class WorkerStages {
             TableSplits tables,
             GatewayOperators gateway,
             Optional<PendingRows> pending,
-            Replanning replanning) {
+            Replanning replanning,
+            PlanFrontiers frontiers) {
         this.pending = pending;
         this.query = query;
+        this.frontiers = frontiers;
         this.replanning = replanning;
         this.tables = tables;
         this.gateway = gateway;
     }
 
     /** The stages whose rows come to the gateway through this exchange. Their sink finishes when they all have. */
-    List<Stage> gather(PhysicalNode exchange, Sink sink, Optional<Consumer<int[]>> whenMerged) {
+    List<Stage> gather(PhysicalNode exchange, Sink sink) {
         Operation.Exchange how = (Operation.Exchange) exchange.operation();
         OutputSpec output = new OutputSpec(
                 how.form(),
@@ -79,12 +80,7 @@ final class WorkerStages {
         List<Stage> stages = stages(
                 pipelines,
                 output,
-                whenMerged.isPresent(),
-                pipeline -> new Delivery(
-                        query,
-                        analysis.receiving(pipeline.fragment(), each),
-                        analysis.receiving(pipeline.fragment(), whenMerged.orElse(_ -> {})),
-                        followed(pipeline)));
+                pipeline -> new Delivery(query, analysis.receiving(pipeline.fragment(), each), followed(pipeline)));
         if (how.form() instanceof OutputForm.Rows) {
             Turns.ifWide(query, stages);
         }
@@ -106,13 +102,7 @@ final class WorkerStages {
         OutputSpec.Route route = new OutputSpec.Route.Store(upload, (Operation.Write) node.operation());
         List<Pipeline> pipelines = pipelines(node.input());
         WrittenSegments written = new WrittenSegments(query, pipelines.size());
-        stages(pipelines, new OutputSpec(OutputForm.Rows.ALL, route), false, _ -> written);
-    }
-
-    Seal seal(PhysicalNode node) {
-        return SealFactory.of(
-                (Operation.Sealable) node.operation(),
-                ScanProgress.scansOf(node).stream().map(tables::scanned).toList());
+        stages(pipelines, new OutputSpec(OutputForm.Rows.ALL, route), _ -> written);
     }
 
     /** The fragment of a node that has neither unions nor exchanges beneath it. */
@@ -123,23 +113,24 @@ final class WorkerStages {
                 node.inputs().stream().map(WorkerStages::fragment).toList());
     }
 
-    /** @param followed whether a seal needs to hear of each scanned split once its rows have arrived */
     private List<Stage> stages(
-            List<Pipeline> pipelines,
-            OutputSpec output,
-            boolean followed,
-            Function<Pipeline, OutputConsumer> consumers) {
+            List<Pipeline> pipelines, OutputSpec output, Function<Pipeline, OutputConsumer> consumers) {
         List<Stage> stages = new ArrayList<>();
-        int splitsSoFar = 0;
         for (Pipeline pipeline : pipelines) {
-            stages.add(new Stage(query, pipeline, output, consumers.apply(pipeline)));
-            made.add(stages.getLast());
-            if (followed) {
-                stages.getLast().reportScannedSplits(splitsSoFar);
-                splitsSoFar += pipeline.scanSplits().size();
+            Stage stage = new Stage(query, pipeline, output, consumers.apply(pipeline));
+            stage.followBy(frontiers.ofStage(pipeline.fragment(), pipeline.scanSplits()));
+            if (pipeline.inputs().stream().allMatch(input -> !input.piecemeal() || isOnlyFollowed(input.id()))) {
+                stage.passOnlyAtStandstill();
             }
+            stages.add(stage);
         }
+        made.addAll(stages);
         return stages;
+    }
+
+    /** Whether a shuffle is taken in passes only to pass a frontier on. */
+    private boolean isOnlyFollowed(int exchange) {
+        return tables.plan().followed().contains(exchange);
     }
 
     private List<Pipeline> pipelines(PhysicalNode top) {
@@ -207,7 +198,7 @@ final class WorkerStages {
         Rounds rounds = new Rounds(query, how.step(), output);
         recursions.put(how.step().id(), rounds);
         int first = made.size();
-        stages(pipelines(node.input()), output, false, _ -> rounds.found());
+        stages(pipelines(node.input()), output, _ -> rounds.found());
         rounds.drive(List.copyOf(made.subList(first, made.size())));
         return rounds.found();
     }
@@ -236,15 +227,15 @@ final class WorkerStages {
         }
         if (exchange.input().operation() instanceof Operation.RunAhead(var recursion)) {
             GatewayBursts bursts = gateway.bursts(exchange.input());
-            Stage latestRows = gather(exchange.input().input(), bursts.latestRows(), Optional.empty())
-                    .getFirst();
+            Stage latestRows =
+                    gather(exchange.input().input(), bursts.latestRows()).getFirst();
             RunAhead runAhead = new RunAhead(query, latestRows, bursts);
             recursions.get(recursion.id()).use(runAhead);
             return runAhead.rows();
         }
         if (!(how.to() instanceof Distribution.Hashed hashed)) {
             GatewayRows rows = new GatewayRows(query, how.to() instanceof Distribution.Replicated);
-            gateway.connectToWorkers(exchange, rows.inlet());
+            gateway.connectToWorkers(exchange, rows);
             return rows;
         }
         List<Integer> keys = exchange.input().operation() instanceof Operation.Tile tiles && tiles.isMarked()
@@ -252,25 +243,29 @@ final class WorkerStages {
                 : hashed.partitioning().columns();
         OutputSpec output = new OutputSpec(how.form(), new OutputSpec.Route.Hold(keys));
         PhysicalNode reader = readers.isEmpty() ? null : readers.getFirst();
-        Optional<Seal> seal = reader != null
-                        && reader.operation() instanceof Operation.Sealable step
-                        && step.seal().isPresent()
-                ? Optional.of(seal(reader))
-                : Optional.empty();
+
         List<Pipeline> pipelines = pipelines(exchange.input());
-        Shuffle shuffle = new Shuffle(pipelines.size(), output, seal);
+        Shuffle shuffle = new Shuffle(pipelines.size(), output);
+        boolean isSealed = false;
+        if (reader != null
+                && reader.operation() instanceof Operation.Sealable step
+                && step.seal().isPresent()) {
+            shuffle.sealBy(query, new SettledSoFar(step, () -> frontiers.all(exchange.id())));
+            isSealed = true;
+        }
         if (reader != null
                 && reader.operation() instanceof Operation.Join join
                 && join.method() == Operation.Join.Method.INDEXED
                 && reader.inputs().getLast() == exchange) {
             shuffle.keptInPlace();
         }
-        List<Stage> stages = stages(pipelines, output, seal.isPresent(), _ -> shuffle);
+        List<Stage> stages = stages(pipelines, output, _ -> shuffle);
+        shuffle.fedBy(stages);
         // A seal closes only as all its scans advance.
-        if (seal.isEmpty()) {
+        if (!isSealed || isOnlyFollowed(exchange.id())) {
             Turns.ifWide(query, stages);
         }
-        if (reader != null && !how.eager() && suffersFromHotKey(reader, exchange)) {
+        if (reader != null && (!how.eager() || isOnlyFollowed(exchange.id())) && suffersFromHotKey(reader, exchange)) {
             shuffle.watch(new HotKeyWatch(query, () -> replanning.foundHotKey(reader)));
         }
         return shuffle;

@@ -5,13 +5,11 @@ import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.outlook.PendingRows;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import java.util.Optional;
-import java.util.function.Consumer;
 
-/** Carries a stage's pieces to the gateway's operators, and then tells their seals which splits those covered. */
-public record Delivery(Query query, Sink sink, Consumer<int[]> whenMerged, Optional<PendingRows.Merged> followed)
-        implements OutputConsumer {
+/** Carries a stage's pieces to the gateway's operators. */
+public record Delivery(Query query, Sink sink, Optional<PendingRows.Merged> followed) implements OutputConsumer {
     Delivery(Query query, Sink sink) {
-        this(query, sink, _ -> {}, Optional.empty());
+        this(query, sink, Optional.empty());
     }
 
     @Override
@@ -22,11 +20,6 @@ public record Delivery(Query query, Sink sink, Consumer<int[]> whenMerged, Optio
             sent.batches().forEach(rows -> sink.accept(Batches.trimmed(rows)));
             followed.ifPresent(merged -> merged.add(counted));
         });
-    }
-
-    @Override
-    public void merged(int[] scanSplits) {
-        query.later(() -> whenMerged.accept(scanSplits));
     }
 
     @Override

@@ -4,6 +4,8 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.frontier.Frontier;
+import dev.tideline.dataflow.frontier.LazyFrontier;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import java.util.ArrayList;
@@ -19,6 +21,11 @@ public final class GatewayRows extends Side {
     private final int copies;
     private final List<Batch> batches = new ArrayList<>();
 
+    private LazyFrontier pending = LazyFrontier.UNKNOWN;
+
+    /** The same, as the strand last told it. */
+    private Frontier expected = Frontier.UNKNOWN;
+
     public GatewayRows(Query query, boolean broadcast) {
         this.query = query;
         // The last of the pool is left to queries that have sent rows, which may be unable to start over.
@@ -33,6 +40,20 @@ public final class GatewayRows extends Side {
                     query.decide(() -> batches.add(batch));
                 },
                 () -> query.decide(this::markComplete));
+    }
+
+    /** Call on the strand, with the rows that can still follow those that the inlet has had. */
+    public void expect(Frontier rest) {
+        // The inlet's end is what says that there are none.
+        if (!rest.hasEnded() && !rest.equals(expected)) {
+            expected = rest;
+            query.decide(() -> pending = LazyFrontier.of(rest));
+        }
+    }
+
+    @Override
+    List<LazyFrontier> stillToCome() {
+        return List.of(pending);
     }
 
     /** For rows that are on the control thread already, and never end. */

@@ -211,7 +211,7 @@ public final class Pass {
             return;
         }
         stripes = Math.max(stripes, combiners.get().stripes());
-        Shuffle combined = new Shuffle(1, madeAs.get(input), Optional.empty());
+        Shuffle combined = new Shuffle(1, madeAs.get(input));
         Pass combining = new Pass(query, holdings, madeAs.get(input), combiners.get(), meter);
         combining.isOfRound = isOfRound;
         combining.run(combined::accept, () -> {

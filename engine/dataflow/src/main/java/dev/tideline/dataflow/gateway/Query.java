@@ -201,6 +201,11 @@ public final class Query {
         });
     }
 
+    /** Like {@link #decide}, after so long. */
+    public void decideAfter(long nanos, Runnable decision) {
+        host().controlAfter(nanos, () -> decide(decision));
+    }
+
     void add(Stage stage) {
         newStages.add(stage);
     }
@@ -305,7 +310,7 @@ public final class Query {
         return host().nanos() - progressedAt;
     }
 
-    long ageNanos() {
+    public long ageNanos() {
         return host().nanos() - startedAt;
     }
 

@@ -63,9 +63,7 @@ public final class RangedExchange {
         this.enough = ((OutputForm.Rows) how.form()).limit();
         this.bounds = new GatewayRows(query, true);
         this.shuffle = new Shuffle(
-                pipelines.size(),
-                new OutputSpec(OutputForm.Rows.ALL, new OutputSpec.Route.Hold(Buckets.MARKED)),
-                Optional.empty());
+                pipelines.size(), new OutputSpec(OutputForm.Rows.ALL, new OutputSpec.Route.Hold(Buckets.MARKED)));
         sample(pipelines);
         mark(pipelines);
         shuffle.whenComplete(() -> cuts = new RangeCuts(query, ranges, shuffle.rows(), shuffle.bytes()));

@@ -49,8 +49,8 @@ public final class Rounds {
     public Rounds(Query query, Plan.Recursion recursion, OutputSpec heldAs) {
         this.query = query;
         this.recursion = recursion;
-        this.found = new Shuffle(1, heldAs, Optional.empty()).keptInPlace();
-        this.patience = new Patience(query);
+        this.found = new Shuffle(1, heldAs).keptInPlace();
+        this.patience = new Patience(query, false);
         withinCircle.add(found);
         found.whenUnwanted(() -> {
             stopped = true;

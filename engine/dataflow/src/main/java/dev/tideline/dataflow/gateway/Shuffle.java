@@ -1,33 +1,35 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.dataflow.frontier.LazyFrontier;
+import dev.tideline.dataflow.frontier.SettledSoFar;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.TaskOutput;
-import dev.tideline.dataflow.seal.Seal;
 import dev.tideline.plan.Expression;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** The accepted pieces that workers hold, in buckets, for the next stage's reducers to fetch. */
 public final class Shuffle extends Side implements OutputConsumer {
-    /** The end of an entry: how many holdings there were by then, which groups they settled, and by which new splits. */
-    private record Mark(int holdings, Expression settled, int[] scanSplits) {}
+    /** The end of an entry: how many holdings there were by then, which groups they settled, and which rows they lacked. */
+    private record Mark(int holdings, Expression settled, List<LazyFrontier> lacking) {}
 
     private final List<MapOutput> holdings = new ArrayList<>();
-    private final List<Mark> marks = new ArrayList<>(List.of(new Mark(0, Expression.FALSE, new int[0])));
+    private final List<Mark> marks =
+            new ArrayList<>(List.of(new Mark(0, Expression.FALSE, List.of(LazyFrontier.UNKNOWN))));
 
     /** By where each range begins and ends. Passes share these, so that a lost piece is not made again for each. */
     private final Map<Integer, TreeMap<Integer, List<MapOutput>>> joined = new HashMap<>();
 
     private final List<Consumer<TaskOutput.Held>> watchers = new ArrayList<>();
     private final OutputSpec output;
-    private final Optional<Seal> seal;
-    private IntStream.Builder mergedSinceMark = IntStream.builder();
+    private List<Stage> producers = List.of();
+
+    /** Null unless it is sealed. */
+    private SealedShuffle seal;
 
     /** How many entries have been given to some pass. */
     private int taken;
@@ -38,14 +40,19 @@ public final class Shuffle extends Side implements OutputConsumer {
     private boolean inPlace;
     private long enough = Long.MAX_VALUE;
 
-    /**
-     * @param seal without one, each piece that has rows is an entry. With one, an entry
-     *     ends wherever more groups may have settled, and even an empty piece can cause that.
-     */
-    public Shuffle(int stages, OutputSpec output, Optional<Seal> seal) {
+    public Shuffle(int stages, OutputSpec output) {
         this.output = output;
         this.openStages = stages;
-        this.seal = seal;
+    }
+
+    /** Call while wiring, so that its readers can be told which rows it still lacks. */
+    public void fedBy(List<Stage> stages) {
+        producers = stages;
+    }
+
+    /** Call while wiring. An entry is then no longer one piece, but ends wherever more groups may have settled. */
+    public void sealBy(Query query, SettledSoFar conditions) {
+        seal = new SealedShuffle(query, conditions);
     }
 
     /** Call while wiring, if a recursion reads it in round after round. Each bucket is then read on its home node, and if its rows stay in their buckets, made there. */
@@ -70,21 +77,43 @@ public final class Shuffle extends Side implements OutputConsumer {
             watchers.forEach(watcher -> watcher.accept(holding.held()));
         });
         if (!isSealed() && holdings.size() > entries()) {
-            mark(Expression.FALSE);
+            mark(holdings.size(), Expression.FALSE, List.of());
         }
     }
 
     @Override
-    public void merged(int[] scanSplits) {
-        IntStream.of(scanSplits).forEach(mergedSinceMark);
-        seal.orElseThrow().after(scanSplits).ifPresent(this::mark);
+    List<LazyFrontier> stillToCome() {
+        if (isSealed()) {
+            return marks.getLast().lacking();
+        }
+        return producers.isEmpty() ? super.stillToCome() : unaccepted();
+    }
+
+    @Override
+    void catchUp(Runnable then) {
+        if (!isSealed() || isComplete()) {
+            then.run();
+            return;
+        }
+        int held = holdings.size();
+        List<LazyFrontier> lacking = unaccepted();
+        seal.look(lacking, settled -> {
+            if (!isComplete()) {
+                settled.ifPresent(condition -> mark(held, condition, lacking));
+                then.run();
+            }
+        });
+    }
+
+    private List<LazyFrontier> unaccepted() {
+        return producers.stream().map(Stage::pending).toList();
     }
 
     @Override
     public void finish() {
         if (--openStages == 0) {
             if (isSealed()) {
-                mark(Expression.TRUE);
+                mark(holdings.size(), Expression.TRUE, List.of());
             }
             markComplete();
         }
@@ -123,14 +152,7 @@ public final class Shuffle extends Side implements OutputConsumer {
     }
 
     boolean isSealed() {
-        return seal.isPresent();
-    }
-
-    /** The scanned splits that these entries complete. */
-    int[] scanSplits(int from, int to) {
-        return marks.subList(from + 1, to + 1).stream()
-                .flatMapToInt(mark -> IntStream.of(mark.scanSplits()))
-                .toArray();
+        return seal != null;
     }
 
     Expression settledBy(int entries) {
@@ -169,8 +191,7 @@ public final class Shuffle extends Side implements OutputConsumer {
         return all;
     }
 
-    private void mark(Expression settled) {
-        marks.add(new Mark(holdings.size(), settled, mergedSinceMark.build().toArray()));
-        mergedSinceMark = IntStream.builder();
+    private void mark(int held, Expression settled, List<LazyFrontier> lacking) {
+        marks.add(new Mark(held, settled, lacking));
     }
 }

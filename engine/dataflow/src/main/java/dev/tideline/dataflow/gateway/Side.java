@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.dataflow.frontier.LazyFrontier;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,6 +12,20 @@ public abstract sealed class Side permits GatewayRows, Shuffle, CutShuffle {
     private boolean complete;
 
     abstract int entries();
+
+    /** The rows that its entries lack. */
+    final List<LazyFrontier> pending() {
+        return complete ? List.of(LazyFrontier.ENDED) : stillToCome();
+    }
+
+    List<LazyFrontier> stillToCome() {
+        return List.of(LazyFrontier.UNKNOWN);
+    }
+
+    /** Makes an entry of what has come since the last, if that takes some thought, and then goes on. */
+    void catchUp(Runnable then) {
+        then.run();
+    }
 
     boolean isComplete() {
         return complete;

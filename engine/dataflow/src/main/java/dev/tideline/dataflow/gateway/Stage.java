@@ -1,13 +1,18 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.dataflow.frontier.Frontier;
+import dev.tideline.dataflow.frontier.LazyFrontier;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -27,7 +32,8 @@ public final class Stage {
     /** For each input, how many entries earlier passes have covered. */
     private int[] covered;
 
-    private final Patience patience;
+    private Patience patience;
+    private final StageFrontier frontier;
     private final Sharding sharding;
     private final List<Runnable> idleWatchers = new ArrayList<>();
     private boolean driven;
@@ -36,19 +42,14 @@ public final class Stage {
     private boolean rollCall;
     private Turns turns;
 
-    /** The number by which seals know the first of this stage's scanned splits, or -1 if none follows them. */
-    private int firstScanSplit = -1;
-
-    /** How many entries of a sealed source have had their scanned splits reported. */
-    private int reported;
-
     public Stage(Query query, Pipeline pipeline, OutputSpec output, OutputConsumer outputConsumer) {
         this.query = query;
         this.pipeline = pipeline;
         this.output = output;
         this.outputConsumer = outputConsumer;
         this.covered = new int[pipeline.inputs().size()];
-        this.patience = new Patience(query);
+        this.patience = new Patience(query, false);
+        this.frontier = new StageFrontier(pipeline);
         this.sharding = new Sharding(query, pipeline);
         sides().forEach(side -> side.whenComplete(this::launchIfComplete));
         sides().forEach(side -> side.whenGrown(this::launchIfIdle));
@@ -63,9 +64,19 @@ public final class Stage {
         turns = shared;
     }
 
-    /** Call while wiring, if a seal follows the scan beneath this stage. */
-    public void reportScannedSplits(int firstNumber) {
-        firstScanSplit = firstNumber;
+    /** Call while wiring, with how {@link PlanFrontiers#ofStage} maps its frontier. */
+    public void followBy(BiFunction<BitSet, Map<Integer, Frontier>, Frontier> transfer) {
+        frontier.mapBy(transfer);
+    }
+
+    /** Call while wiring, if an early pass is worth only the time of nodes that would otherwise be idle. */
+    public void passOnlyAtStandstill() {
+        patience = new Patience(query, true);
+    }
+
+    /** The rows that it can give after those that its consumer has accepted. */
+    public LazyFrontier pending() {
+        return isFinished() ? LazyFrontier.ENDED : driven ? LazyFrontier.UNKNOWN : frontier.now();
     }
 
     /** No more of this stage's rows are needed. */
@@ -152,7 +163,11 @@ public final class Stage {
             return;
         }
         if (canStartEarly() && patience.hasRunOut()) {
-            launch();
+            pipeline.inputs().getFirst().side().catchUp(() -> {
+                if (!allLaunched) {
+                    launch();
+                }
+            });
         }
         query.host().controlAfter(Patience.WATCH_INTERVAL, () -> query.decide(this::watch));
     }
@@ -196,6 +211,10 @@ public final class Stage {
             launchUnlessEmpty(new int[inputs.size()], to);
         }
         covered = present;
+        frontier.launched();
+        if (running.isEmpty()) {
+            frontier.idle();
+        }
     }
 
     private void launchUnlessEmpty(int[] from, int[] to) {
@@ -212,6 +231,7 @@ public final class Stage {
         boolean atHomes = Stream.concat(sides(), Stream.of(outputConsumer))
                 .anyMatch(side -> side instanceof Shuffle shuffle && shuffle.isInPlace());
         Pass pass = new Pass(query, pipeline, output, from, to, atHomes, sharding);
+        frontier.began(pass);
         query.progressed();
         if (running.isEmpty() || !crowdsReducers()) {
             start(pass);
@@ -235,15 +255,15 @@ public final class Stage {
         running.add(pass);
         Runnable start = () -> pass.start(this::accept, rollCall, () -> {
             running.remove(pass);
+            frontier.ended(pass);
             if (turns != null) {
                 turns.giveBack();
             }
             if (running.isEmpty() && !waiting.isEmpty()) {
                 start(waiting.remove());
             }
-            if (running.isEmpty() && firstScanSplit >= 0 && !pipeline.scansTable()) {
-                outputConsumer.merged(((Shuffle) pipeline.inputs().getFirst().side()).scanSplits(reported, covered[0]));
-                reported = covered[0];
+            if (running.isEmpty()) {
+                frontier.idle();
             }
             finishIfDone();
         });
@@ -257,10 +277,7 @@ public final class Stage {
 
     private void accept(Pass pass, TaskOutput piece, int[] counted) {
         outputConsumer.accept(pass, piece, counted);
-        if (firstScanSplit >= 0 && pipeline.scansTable()) {
-            outputConsumer.merged(
-                    IntStream.of(counted).map(split -> firstScanSplit + split).toArray());
-        }
+        frontier.counted(pass, counted);
     }
 
     private void finishIfDone() {

@@ -53,7 +53,8 @@ public enum Tactic {
                 when exchange.to() instanceof Distribution.Ranged -> tactics.add(RANGES);
                 case Operation.Join join when join.method().isCoLocated() -> tactics.add(CO_PARTITIONED_JOIN);
                 case Operation.Scan scan when scan.cut() instanceof Operation.Scan.KeyRanges -> tactics.add(KEY_RANGES);
-                case Operation.Sealable step when step.seal().isPresent() -> tactics.add(SEAL);
+                case Operation.Sealable step
+                when step.seal().filter(seal -> seal.prospect().exists()).isPresent() -> tactics.add(SEAL);
                 case Operation.Narrow _ -> tactics.add(BRACKETS);
                 case Operation.Write _ -> tactics.add(WRITE);
                 case Operation.Lookup _ -> tactics.add(LOOKUP);

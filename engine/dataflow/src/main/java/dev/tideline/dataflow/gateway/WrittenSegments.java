@@ -30,11 +30,6 @@ public final class WrittenSegments implements OutputConsumer {
         }
     }
 
-    @Override
-    public void merged(int[] scanSplits) {
-        throw new IllegalStateException("No seal follows a write");
-    }
-
     /** Compaction merges neighbours, so they go in the order of their rows, and not in that in which tasks ended. */
     @Override
     public void finish() {

@@ -1,7 +1,6 @@
 package dev.tideline.dataflow.roster;
 
 import dev.tideline.columns.table.ColumnStatistics;
-import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitListing;
@@ -80,10 +79,9 @@ public final class ScanSplits extends AbstractList<Split> {
         return splits;
     }
 
-    public List<Segment> segmentOfEachSplit() {
-        List<Segment> segments = new ArrayList<>(size);
-        bundles.forEach(splitRange -> segments.addAll(splitRange.segmentOfEachSplit()));
-        return segments;
+    /** Which segments each split reads, if they were made {@link #byMorsel}. */
+    public List<SegmentRun> runs() {
+        return bundles.stream().map(SplitRange::run).toList();
     }
 
     /** Is told of some stored rows: their table's columns' statistics, by ordinal, and how many they are. */

@@ -122,6 +122,11 @@ final class SplitRange {
         }
     }
 
+    /** For row ranges of stored segments. */
+    SegmentRun run() {
+        return new SegmentRun(slice, first, size, splitRows);
+    }
+
     SplitListing.Entry listed(boolean spelled) {
         if (divided != null && !spelled) {
             return new SplitListing.Divided(first, divided.number(), size, divided.pages());

@@ -15,12 +15,12 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
@@ -80,7 +80,11 @@ record ShuffledInputs(
         Expression due = Expressions.and(List.of(
                 Expressions.test(Function.IS_TRUE, settled.now()),
                 Expressions.test(Function.NOT, Expressions.test(Function.IS_TRUE, settled.before()))));
-        Sink in = operator(node, out).input(0);
+        Operation.Local unsealed = (Operation.Local) ((Operation.Sealable) node.operation()).sealedBy(Optional.empty());
+        if (unsealed instanceof Operation.Aggregate grouping) {
+            due = Expressions.remap(due, grouping.inputKeys()::get);
+        }
+        Sink in = Operators.of(unsealed, budget, out).input(0);
         feedAll(
                 node.input(),
                 gauges.taking(
@@ -111,13 +115,13 @@ record ShuffledInputs(
         Sink in = gauges.taking(node, operator.input(last));
         earlier(input).forEach(in::accept);
         if (increment instanceof Job.Increment.Settled settled) {
-            operator.seal(settled.before());
+            operator.seal(0, settled.before());
         }
         operator.flush();
         caughtUp.set(true);
         rows(input).forEach(in::accept);
         if (increment instanceof Job.Increment.Settled settled) {
-            operator.seal(settled.now());
+            operator.seal(0, settled.now());
             finish.accept(out);
         } else {
             finish.accept(in);
@@ -140,9 +144,6 @@ record ShuffledInputs(
     }
 
     private static boolean isSealedByKey(PlanFragment node) {
-        Release seal = ((Operation.Sealable) node.operation()).seal().orElseThrow();
-        return seal instanceof Release.ByPartition
-                || seal instanceof Release.ByRange
-                || seal instanceof Release.ByRanges;
+        return ((Operation.Sealable) node.operation()).seal().orElseThrow().readsOnlyKeys();
     }
 }

@@ -7,7 +7,9 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certificate.Prospect;
 import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Release.ByFrontier;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.rewrite.Rewriter;
@@ -55,12 +57,12 @@ class ArrivalOrdersTest {
                 .flatMap(seed -> tryEveryOrder(seed, (plans, _) -> plans.settledScan()).stream())
                 .collect(Collectors.groupingBy(ArrivalOrdersTest::seals, Collectors.counting()));
         assertThat(List.of(
-                        "Having ByMargin",
-                        "Having ByBounds",
-                        "Window ByRange",
-                        "Window ByPartition, Window ByPartition",
-                        "Window ByPartition, Aggregate ByPartition",
-                        "Aggregate ByPartition, Window ByPartition"))
+                        "Having with a threshold",
+                        "Having by bounds",
+                        "Window by RANGES",
+                        "Window by PARTITIONS, Window by PARTITIONS",
+                        "Window by PARTITIONS, Aggregate by PARTITIONS",
+                        "Aggregate by PARTITIONS, Window by PARTITIONS"))
                 .allSatisfy(seals -> assertThat(leftEarly.getOrDefault(seals, 0L))
                         .as("%s in %s", seals, leftEarly)
                         .isGreaterThan(SEEDS / 1000));
@@ -92,11 +94,11 @@ class ArrivalOrdersTest {
                 .map(ArrivalOrdersTest::seals)
                 .toList();
         assertThat(List.of(
-                        "Aggregate ByRanges",
-                        "Aggregate ByRanges, Join MatchesFirst",
-                        "Aggregate ByRanges, Join AfterRight",
-                        "Aggregate ByBounds",
-                        "Aggregate ByBounds, Join MatchesFirst"))
+                        "Aggregate by RANGES",
+                        "Aggregate by RANGES, LEFT join",
+                        "Aggregate by RANGES, ANTI join",
+                        "Aggregate by bounds",
+                        "Aggregate by bounds, LEFT join"))
                 .allSatisfy(seals -> assertThat(Collections.frequency(leftEarly, seals))
                         .as(seals)
                         .isGreaterThan(SEEDS / 2000));
@@ -109,9 +111,19 @@ class ArrivalOrdersTest {
                         step -> !step.inputs().isEmpty(),
                         step -> step.inputs().getFirst())
                 .filter(step -> !(step.release() instanceof Release.AtOnce))
-                .map(step -> step.plan().getClass().getSimpleName() + " "
-                        + step.release().getClass().getSimpleName())
+                .map(ArrivalOrdersTest::seal)
                 .collect(Collectors.joining(", "));
+    }
+
+    private static String seal(Certificate step) {
+        if (step.plan() instanceof Plan.Join join) {
+            return join.kind() + " join";
+        }
+        Prospect.Kind kind = step.release().prospect().kind();
+        return step.plan().getClass().getSimpleName()
+                + (kind != Prospect.Kind.VALUES
+                        ? " by " + kind
+                        : ((ByFrontier) step.release()).byBounds() ? " by bounds" : " with a threshold");
     }
 
     /** Returns the plan's certificate if some of its rows left before the last partition came. */

@@ -174,8 +174,7 @@ class CautionTest {
                 : step.plan().getClass().getSimpleName();
         Stream<String> own = switch (step.delay()) {
             case STREAMS -> Stream.empty();
-            case SEALED ->
-                Stream.of(name + " sealed " + step.release().getClass().getSimpleName());
+            case SEALED -> Stream.of(name + " sealed (" + step.reason() + ")");
             case BARRIER -> Stream.of(name + " barrier (" + step.reason() + ")");
         };
         return Stream.concat(step.inputs().stream().flatMap(CautionTest::waits), own);

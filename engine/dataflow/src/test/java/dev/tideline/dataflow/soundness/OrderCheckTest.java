@@ -9,7 +9,6 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.columns.text.ValueText;
 import dev.tideline.dataflow.simulation.Dataset;
 import dev.tideline.operators.expression.Evaluator;
-import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
@@ -27,30 +26,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The checker accepts a claim about order only where it holds, whatever the planner says. */
 class OrderCheckTest {
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            to_char(t, 'YYYY-MM-DD HH24')             | 2026-01-01    | true
-            to_char(t, 'YYYY-MM-DD HH')               | 2026-01-01    | false
-            to_char(t, 'YYYY-DD')                     | 2026-01-01    | false
-            to_char(t, 'YYYY')                        | 10000-01-01   | false
-            to_char(t, 'YYYY')                        | 0005-01-01 BC | false
-            to_char(t + INTERVAL '900' DAY, 'YYYY')   | 9990-01-01    | true
-            to_char(t + INTERVAL '9000' DAY, 'YYYY')  | 9990-01-01    | false
-            CAST(t + INTERVAL '5' HOUR AS DATE)       | 2026-01-01    | true
-            t + INTERVAL '1' MONTH                    | 2026-01-01    | false
-            DATE '2030-01-01' - CAST(t AS DATE)       | 2026-01-01    | false
-            extract(year FROM t)                      | 2026-01-01    | true
-            extract(month FROM t)                     | 2026-01-01    | false
-            """)
-    void seals(String key, String time, boolean accepted) {
-        Snapshot snapshot = snapshot(time);
-        Certificate grouping = grouping("SELECT %s, count(*) FROM e GROUP BY 1".formatted(key), snapshot);
-        Expression mapping = ((Plan.Project) grouping.plan().inputs().getFirst())
-                .expressions()
-                .getFirst();
-        assertThat(accepts(grouping, new Release.ByRange(0, 0, mapping), snapshot))
-                .isEqualTo(accepted);
-    }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

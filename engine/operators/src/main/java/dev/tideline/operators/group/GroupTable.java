@@ -101,15 +101,7 @@ final class GroupTable implements SpillableTable {
     /** @param onlyKeys whether the test needs no aggregate's value */
     void closeWhere(Evaluator test, boolean onlyKeys) {
         closeGroups((chosen, count) ->
-                keep(test, onlyKeys ? groups.keys(chosen, count) : groups.results(chosen, count), chosen));
-    }
-
-    /** Closes those of the given groups whose values pass a test. A group may be given more than once. */
-    void closeAmong(int[] groupOfRow, int count, Evaluator test) {
-        int open = listOpen(groupOfRow, count);
-        if (open > 0) {
-            close(touched, keep(test, groups.results(touched, open), touched));
-        }
+                keep(test, onlyKeys ? groups.keys(chosen, count) : groups.compared(chosen, count), chosen));
     }
 
     /** Sends the keys of those of the given groups that meet the condition now. An error leaves its group undecided. */

@@ -31,9 +31,6 @@ public final class Grouping {
     /** Null unless some aggregate cannot be merged. Such a grouping takes only rows, and gives groups only at the end. */
     private final OrderedFolds folds;
 
-    /** Null unless groups are {@linkplain #releaseOnSight released on sight}. */
-    private Evaluator settledOnSight;
-
     /** @param atOnce whether the plan is certified as a DISTINCT or a Having whose condition stays true */
     public Grouping(Plan.Grouped plan, boolean atOnce, MemoryBudget budget, Sink out) {
         this.out = out;
@@ -59,8 +56,15 @@ public final class Grouping {
         added(groups.current().addPartials(partials), partials.size());
     }
 
-    /** Finalizes the groups that meet a condition, over their keys and values so far, which says that they are certain. */
+    /**
+     * Finalizes the groups that meet a condition which says that they are certain. It is over their keys and then their
+     * values so far, with the compared argument in place of an ARG_MIN or ARG_MAX.
+     */
     public void release(Expression settled) {
+        if (settled.equals(Expression.FALSE)) {
+            flush();
+            return;
+        }
         Evaluator test = Evaluator.of(settled);
         // A value that is not looked at must not be finalized, since it may overflow for now.
         boolean onlyKeys = Expressions.readsOnly(settled, 0, keyColumns);
@@ -68,11 +72,6 @@ public final class Grouping {
             sendHeldBack(table);
             table.closeWhere(test, onlyKeys);
         });
-    }
-
-    /** From now on a group leaves as soon as its values meet this condition, after which no row may change them. */
-    public void releaseOnSight(Expression settled) {
-        settledOnSight = Evaluator.of(settled);
     }
 
     /** Gives the groups that would have left by now, had none been spilled. */
@@ -123,8 +122,9 @@ public final class Grouping {
         groups.spillIfFull();
     }
 
-    private boolean holdsBack() {
-        return groups.hasSpilled() && (streamsNewKeys || streamsPassingKeys || settledOnSight != null);
+    /** Whether keys that the rows so far prove are waiting on disk. */
+    public boolean holdsBack() {
+        return groups.hasSpilled() && (streamsNewKeys || streamsPassingKeys);
     }
 
     private void sendHeldBack(GroupTable table) {
@@ -138,8 +138,6 @@ public final class Grouping {
             table.closeAll();
         } else if (streamsPassingKeys) {
             table.sendPassingAmong(changed, count);
-        } else if (settledOnSight != null) {
-            table.closeAmong(changed, count, settledOnSight);
         }
     }
 

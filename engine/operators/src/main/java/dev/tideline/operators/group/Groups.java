@@ -177,6 +177,16 @@ final class Groups {
         return new Batch(count, columns);
     }
 
+    /** Keys, then what a row must beat to change each extreme, and the results of other aggregates. */
+    Batch compared(int[] groups, int count) {
+        List<Vector> columns = table.keys(groups, count);
+        for (Accumulator accumulator : accumulators) {
+            Cancellation.check();
+            columns.add(accumulator.compared(groups, count));
+        }
+        return new Batch(count, columns);
+    }
+
     long retainedBytes() {
         long bytes = table.retainedBytes();
         for (Accumulator accumulator : accumulators) {

@@ -4,12 +4,14 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Vector;
+import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.JoinKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
 
 /** The rows of one input that later rows of the other may match, chained by the group of their key. */
 final class BuildSide {
@@ -187,6 +189,23 @@ final class BuildSide {
 
     /** Emits the rows that have had no match, now that the other input is complete. */
     void emitUnmatched(JoinOutput out, Sightings other) {
+        forEachUnmatched((rows, count) -> out.unmatched(gather(rows, count), other));
+    }
+
+    /** Emits those of them that pass a test which shows that they never will. They then count as matched, and so leave once. */
+    void emitUnmatched(JoinOutput out, Sightings other, Evaluator settled) {
+        forEachUnmatched((rows, count) -> {
+            Batch unmatched = gather(rows, count);
+            int[] chosen = new int[count];
+            int due = settled.select(unmatched, chosen);
+            for (int i = 0; i < due; i++) {
+                matched[rows[chosen[i]]] = true;
+            }
+            out.unmatched(unmatched.gather(chosen, due), other);
+        });
+    }
+
+    private void forEachUnmatched(ObjIntConsumer<int[]> action) {
         int[] rows = new int[Math.min(Batch.USUAL_ROWS, size)];
         for (int row = 0; row < size; ) {
             int count = 0;
@@ -195,7 +214,9 @@ final class BuildSide {
                     rows[count++] = row;
                 }
             }
-            out.unmatched(gather(rows, count), other);
+            if (count > 0) {
+                action.accept(rows, count);
+            }
         }
     }
 

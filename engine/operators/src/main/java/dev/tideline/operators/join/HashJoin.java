@@ -5,6 +5,7 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.Sink;
 import dev.tideline.operators.state.Reservation;
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import java.util.Optional;
 
@@ -58,6 +59,17 @@ public final class HashJoin {
     /** The values so far, other than NULL, of a key that is held in a long. Empty if they have been spilled. */
     public Optional<long[]> keys(int keyIndex) {
         return Optional.ofNullable(inMemory).map(table -> JoinTable.keys(table.keys(), keyIndex));
+    }
+
+    /** Gives an input's rows that have had no match, and meet a condition which says that they never will, unless it has spilled. */
+    public void releaseUnmatched(int input, Expression settled) {
+        if (!hasSpilled()) {
+            inMemory.releaseUnmatched(input == 0, settled);
+        }
+    }
+
+    public boolean hasSpilled() {
+        return inMemory == null;
     }
 
     private void spillIfFull() {

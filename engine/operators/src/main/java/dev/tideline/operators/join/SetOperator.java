@@ -3,7 +3,9 @@ package dev.tideline.operators.join;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.spill.SpillingTable;
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import java.util.function.Supplier;
 
@@ -39,6 +41,17 @@ public final class SetOperator {
         if (surplus.hasSpilled()) {
             surplus.visit(right.finished ? this::emitLeftovers : _ -> {});
         }
+    }
+
+    /** Gives the leftovers of an EXCEPT that meet a condition which says that nothing can cancel them, unless it has spilled. */
+    public void release(Expression settled) {
+        if (!intersects && !right.finished && !hasSpilled() && !settled.equals(Expression.FALSE)) {
+            surplus.current().emitLeftCopies(Evaluator.of(settled));
+        }
+    }
+
+    public boolean hasSpilled() {
+        return surplus.hasSpilled();
     }
 
     private void emitLeftovers(Surplus table) {

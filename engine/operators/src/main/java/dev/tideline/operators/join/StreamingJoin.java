@@ -3,9 +3,11 @@ package dev.tideline.operators.join;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.operators.state.Room;
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
@@ -48,6 +50,14 @@ public final class StreamingJoin {
 
     public Sink right() {
         return right;
+    }
+
+    /** Gives the rows of one input that have had no match, and meet a condition which says that they never will. */
+    void releaseUnmatched(boolean isLeft, Expression settled) {
+        Side side = isLeft ? left : right;
+        if (side.kept != null && side.input.emitsUnmatched() && !settled.equals(Expression.FALSE)) {
+            side.kept.emitUnmatched(side.unmatchedOut, side.other().sightings, Evaluator.of(settled));
+        }
     }
 
     Sightings sightings(boolean isLeft) {

@@ -8,6 +8,7 @@ import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
+import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.operators.spill.SpillableTable;
 import dev.tideline.operators.state.Room;
@@ -51,11 +52,24 @@ final class Surplus implements SpillableTable {
     }
 
     void emitLeftCopies() {
-        emit(size(), group -> group, group -> {
-            long left = Math.max(0, copies[group]);
-            copies[group] -= left;
-            return left;
-        });
+        emit(size(), group -> group, this::takeLeftCopies);
+    }
+
+    /** Only those of the rows that pass a test. */
+    void emitLeftCopies(Evaluator test) {
+        for (int from = 0; from < size(); from += Batch.USUAL_ROWS) {
+            int count = Math.min(Batch.USUAL_ROWS, size() - from);
+            int[] some = Room.sequence(from, count);
+            int[] chosen = new int[count];
+            int passed = test.select(new Batch(count, table.keys(some, count)), chosen);
+            emit(passed, entry -> some[chosen[entry]], entry -> takeLeftCopies(some[chosen[entry]]));
+        }
+    }
+
+    private long takeLeftCopies(int group) {
+        long left = Math.max(0, copies[group]);
+        copies[group] -= left;
+        return left;
     }
 
     @Override

@@ -33,7 +33,7 @@ public final class Fixpoint {
     private final Deque<Batch> ahead = new ArrayDeque<>();
 
     private long aheadBytes;
-    private Frontier frontier;
+    private Worklist worklist;
     private Sink found;
     private long derivedRows;
 
@@ -41,7 +41,7 @@ public final class Fixpoint {
         this.out = out;
         memory = new Reservation(budget);
         this.recursion = recursion;
-        frontier = emptyFrontier();
+        worklist = emptyFrontier();
     }
 
     /** Where the seed's rows go. Only queues them. */
@@ -61,7 +61,7 @@ public final class Fixpoint {
 
     /** Pushes one batch of queued rows to the result and through the step. Returns false if there was none. */
     public boolean advance() {
-        Batch batch = ahead.isEmpty() ? frontier.poll() : ahead.remove();
+        Batch batch = ahead.isEmpty() ? worklist.poll() : ahead.remove();
         if (batch == null) {
             return false;
         }
@@ -76,7 +76,7 @@ public final class Fixpoint {
     public Collection<Batch> queued() {
         takeQueued().forEach(ahead::add);
         aheadBytes = ahead.stream().mapToLong(Batches::bytes).sum();
-        memory.resizeTable(frontier.retainedBytes() + aheadBytes);
+        memory.resizeTable(worklist.retainedBytes() + aheadBytes);
         return Collections.unmodifiableCollection(ahead);
     }
 
@@ -88,10 +88,10 @@ public final class Fixpoint {
         if (found != null) {
             found.finish();
         }
-        if (frontier.poll() != null) {
+        if (worklist.poll() != null) {
             throw new IllegalStateException("The recursion's step held rows back until its input ended");
         }
-        frontier = null;
+        worklist = null;
         memory.resize(0);
         out.finish();
     }
@@ -104,7 +104,7 @@ public final class Fixpoint {
     /** Takes out the rows that are queued, and forgets all that has been found. */
     public List<Batch> handOver() {
         List<Batch> queued = takeQueued().toList();
-        frontier = emptyFrontier();
+        worklist = emptyFrontier();
         memory.resize(0);
         return queued;
     }
@@ -117,19 +117,19 @@ public final class Fixpoint {
     }
 
     private Stream<Batch> takeQueued() {
-        return Stream.generate(frontier::poll).takeWhile(Objects::nonNull);
+        return Stream.generate(worklist::poll).takeWhile(Objects::nonNull);
     }
 
-    private Frontier emptyFrontier() {
+    private Worklist emptyFrontier() {
         return recursion.best().isPresent()
-                ? new Frontier.BetterRows(recursion.types(), recursion.best().get())
-                : recursion.distinct() ? newRows(recursion.types()) : new Frontier.AllRows();
+                ? new Worklist.BetterRows(recursion.types(), recursion.best().get())
+                : recursion.distinct() ? newRows(recursion.types()) : new Worklist.AllRows();
     }
 
-    private static Frontier newRows(List<Type> types) {
+    private static Worklist newRows(List<Type> types) {
         return types.size() == 1 && types.getFirst().layout() == Type.Layout.LONG
                 ? new NewNumbers(types.getFirst())
-                : new Frontier.NewRows(types);
+                : new Worklist.NewRows(types);
     }
 
     private final class Entrance implements Sink {
@@ -148,8 +148,8 @@ public final class Fixpoint {
             if (!recursion.distinct() && derivedRows > MAX_DERIVED_ROWS) {
                 throw tooManyRows(MAX_DERIVED_ROWS);
             }
-            frontier.add(batch);
-            memory.resizeTable(frontier.retainedBytes() + (ahead.isEmpty() ? 0 : aheadBytes));
+            worklist.add(batch);
+            memory.resizeTable(worklist.retainedBytes() + (ahead.isEmpty() ? 0 : aheadBytes));
         }
 
         /** The step ends only after the loop does, so the end of an input says nothing here. */

@@ -10,7 +10,7 @@ import java.util.List;
  * For UNION over one column of whole numbers. Once many have been found and they lie close together,
  * a bit for each number in their range takes over from the table, which keeps only the others.
  */
-final class NewNumbers implements Frontier {
+final class NewNumbers implements Worklist {
     private static final int FEWEST_FOR_BITS = 1 << 17;
 
     /** At this density the bits cost what the table already does. */

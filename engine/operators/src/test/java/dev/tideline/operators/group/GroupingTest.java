@@ -126,22 +126,19 @@ class GroupingTest {
         Expression often = above(number(keyCount), random.below(4));
         AggregateCall joined = new AggregateCall(
                 BuiltIn.STRING_AGG, List.of(keyCount, keyCount, keyCount), new Column("s", Type.TEXT, true));
-        int mode = random.below(4);
+        int mode = random.below(3);
         Plan.Grouped plan = switch (mode) {
             case 0 -> new Plan.Aggregate(input, keys, List.of());
             case 1 -> new Plan.Aggregate(input, keys, List.of(COUNT, joined));
             default -> new Plan.Having(input, keys, List.of(COUNT), often);
         };
-        boolean atOnce = mode != 1 && mode != 3 && random.below(4) > 0;
+        boolean atOnce = mode != 1 && random.below(4) > 0;
         FakeDisk disk = new FakeDisk();
         MemoryBudget small = disk.anyBudget(random);
         Recording expected = new Recording();
         Recording out = new Recording();
         List<Grouping> both =
                 List.of(new Grouping(plan, atOnce, budget, expected), new Grouping(plan, atOnce, small, out));
-        if (mode == 3) {
-            both.forEach(grouping -> grouping.releaseOnSight(often));
-        }
 
         List<Batch> batches = random.batches(types, random.any(types, 300, 2000));
         for (Batch batch : batches) {

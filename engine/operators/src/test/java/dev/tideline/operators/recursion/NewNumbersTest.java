@@ -20,8 +20,8 @@ class NewNumbersTest {
     @CsvSource({"0, 1, true", "-300000, 7, true", "9223372036854375707, 1, true", "0, 46116860184273, false"})
     void givesEachNumberOnce(long start, long step, boolean dense) {
         SplittableRandom random = new SplittableRandom(1);
-        NewNumbers frontier = new NewNumbers(Type.BIGINT);
-        Frontier plain = new Frontier.NewRows(List.of(Type.BIGINT));
+        NewNumbers worklist = new NewNumbers(Type.BIGINT);
+        Worklist plain = new Worklist.NewRows(List.of(Type.BIGINT));
         Set<Object> offered = new HashSet<>();
         List<Object> given = new ArrayList<>();
         for (int turn = 0; turn < 300; turn++) {
@@ -31,23 +31,23 @@ class NewNumbersTest {
             }
             offered.addAll(numbers);
             Batch batch = new Batch(numbers.size(), List.of(Vector.of(Type.BIGINT, numbers)));
-            frontier.add(batch);
+            worklist.add(batch);
             plain.add(batch);
             if (turn % 3 == 0) {
-                take(frontier, given);
+                take(worklist, given);
             }
         }
-        while (take(frontier, given)) {
+        while (take(worklist, given)) {
             // Until none is left.
         }
 
         assertThat(given.size()).isEqualTo(offered.size());
         assertThat(new HashSet<>(given).equals(offered)).isTrue();
-        assertThat(frontier.retainedBytes() < plain.retainedBytes()).isEqualTo(dense);
+        assertThat(worklist.retainedBytes() < plain.retainedBytes()).isEqualTo(dense);
     }
 
-    private static boolean take(Frontier frontier, List<Object> given) {
-        Batch batch = frontier.poll();
+    private static boolean take(Worklist worklist, List<Object> given) {
+        Batch batch = worklist.poll();
         for (int row = 0; batch != null && row < batch.size(); row++) {
             given.add(batch.column(0).get(row));
         }

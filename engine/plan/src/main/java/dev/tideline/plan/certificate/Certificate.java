@@ -20,10 +20,13 @@ public record Certificate(
         return longest;
     }
 
-    /** Whether that very step is this one or beneath it, and is sealed by partition. */
-    public boolean sealsByPartition(Plan step) {
-        return step == plan && release instanceof Release.ByPartition
-                || inputs.stream().anyMatch(input -> input.sealsByPartition(step));
+    /** Whether it is a join or an EXCEPT that gives no row for a right one, but only as its right input ends. */
+    public boolean needsRightFirst() {
+        return release instanceof Release.AfterRight
+                || release instanceof Release.ByFrontier
+                        && (plan instanceof Plan.SetOperation
+                                || plan instanceof Plan.Join join
+                                        && !join.kind().keepsRightColumns());
     }
 
     /** How many steps, from here down, wait for all partitions of some input. */

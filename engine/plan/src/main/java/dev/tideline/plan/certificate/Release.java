@@ -2,16 +2,13 @@ package dev.tideline.plan.certificate;
 
 import dev.tideline.plan.Expression;
 import java.util.List;
+import java.util.Optional;
 
 /** When a step lets a row go. Execution obeys this, and EXPLAIN reports it. */
 public sealed interface Release {
-    /** Whether a row waits only for the part of the input that could affect it. */
-    default boolean isSealed() {
-        return this instanceof ByPartition
-                || this instanceof ByRange
-                || this instanceof ByRanges
-                || this instanceof ByBounds
-                || this instanceof ByMargin;
+    /** What statistics promise of a release by frontier. */
+    default Prospect prospect() {
+        return Prospect.NONE;
     }
 
     /** As soon as the rows received so far prove it. */
@@ -33,61 +30,43 @@ public sealed interface Release {
     record MatchesFirst() implements Release {}
 
     /**
-     * A grouping whose keys hold the partition key: a group leaves once its partition is merged.
-     * Between it and the scan are only filters, projections, unions, the left inputs of joins and steps of this same kind. So
-     * too for a window, whose keys are its PARTITION BY. A join beneath it may have this seal as well: a left row is joined
-     * once its own partition of the right is in. The group also waits for the whole right input of any other join.
+     * A row leaves once nothing in the frontier, which covers all the input that can still arrive, could affect it. That
+     * is so of a group or a window whose keys the frontier does not admit, of a sorted row that precedes all of it, and
+     * of a row without a match, in a join or an EXCEPT, whose key the other input's frontier does not admit. An outer
+     * join's matches leave at once.
      *
-     * @param keys for each column of the partition key, its position among the grouping's keys, or a join's left columns
+     * @param keys the positions, among a grouping's keys or a window's PARTITION BY, that are looked at
+     * @param byBounds rows with admitted keys may leave too: a group, all of whose aggregates are extremes, that nothing
+     *     can beat, and a row of a window, none of whose calls looks ahead, that nothing can precede
+     * @param threshold by which the key of a Having may leave too
      */
-    record ByPartition(List<Integer> keys) implements Release {}
+    record ByFrontier(List<Integer> keys, boolean byBounds, Optional<Threshold> threshold, Prospect prospect)
+            implements Release {
+        /**
+         * A condition that implies a Having's, and stays true once it holds with each of these sums at its worst: as if
+         * all the rows of the frontier were in the one group.
+         */
+        public record Threshold(Expression condition, List<Sum> sums) {}
 
-    /**
-     * A group, or a window, leaves once no unmerged segment's statistics admit its key. Between the step and the
-     * scan are only filters and projections, and perhaps a DISTINCT that keeps the key.
-     *
-     * @param key a position among the step's keys
-     * @param ordinal the table column that the key is computed from
-     * @param mapping the key as a never-decreasing function of that column, as reference 0
-     */
-    record ByRange(int key, int ordinal, Expression mapping) implements Release {}
-
-    /**
-     * As {@link ByRange}, for a grouping that reads unions and joins too. Every row takes its key from one of some
-     * scans, through the left inputs of the joins, and a group also waits for the whole of their right inputs.
-     *
-     * @param scans how the one key is computed from each of those scans, from left to right
-     */
-    record ByRanges(List<ByRange> scans) implements Release {}
-
-    /**
-     * A row leaves once no unmerged segment's bounds could beat it: a group whose aggregates are all extremes, or
-     * the next row of a sort. Between the step and the scan are only filters and projections, and beneath a sort
-     * perhaps a grouping that is sealed by the range of the sort's first key. Truths alone need no statistics, so
-     * any steps may lie beneath them.
-     *
-     * @param ordinals the table column that each aggregate reads, or that the sort begins with in each scan
-     */
-    record ByBounds(List<Integer> ordinals) implements Release {
-        /** In place of a column, for BOOL_OR and BOOL_AND: nothing is beyond TRUE and FALSE. */
-        public static final int TRUTH = -1;
-
-        public boolean areTruths() {
-            return ordinals.stream().allMatch(ordinal -> ordinal == TRUTH);
-        }
-    }
-
-    /**
-     * A key leaves once its condition would hold even if every unmerged row did its worst to the sums. Between the
-     * step and the scan are only filters and projections.
-     */
-    record ByMargin(List<Sum> sums) implements Release {
         /**
          * A SUM of a stored column that has both signs.
          *
          * @param call its position among the aggregates
-         * @param least whether the condition is tried on the least that it could still become, or on the greatest
+         * @param least whether its worst case is the least that it could still become, or the greatest
          */
-        public record Sum(int call, int ordinal, boolean least) {}
+        public record Sum(int call, boolean least) {}
+
+        public static ByFrontier byKeys(List<Integer> keys, Prospect prospect) {
+            return new ByFrontier(keys, false, Optional.empty(), prospect);
+        }
+
+        /** Whether a row's keys alone say when it leaves. */
+        public boolean readsOnlyKeys() {
+            return !byBounds && threshold.isEmpty();
+        }
+
+        public ByFrontier with(Prospect other) {
+            return new ByFrontier(keys, byBounds, threshold, other);
+        }
     }
 }

@@ -7,7 +7,6 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.EdgeType;
-import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.check.Checker;
 import java.util.ArrayList;
@@ -55,15 +54,8 @@ public final class Certifier {
         }
         EdgeType type = EdgeTypes.of(plan, snapshot);
         Verdict verdict = Rules.judge(plan, inputs, type, snapshot);
-        if (verdict.release() instanceof Release.ByPartition) {
-            // A seal needs the joins beneath it to give a partition's rows without waiting for the others.
-            inputs.set(
-                    0,
-                    JoinedPartitions.of(inputs.getFirst())
-                            .map(JoinedPartitions::certificate)
-                            .orElse(inputs.getFirst()));
-        }
-        List<Certificate> awaited = awaitsOnlyRight(plan, verdict.release()) ? inputs.subList(1, 2) : inputs;
+
+        List<Certificate> awaited = awaitsOnlyRight(plan) ? inputs.subList(1, 2) : inputs;
         if (verdict.delay() == Wait.BARRIER && awaited.stream().noneMatch(Certifier::readsTable)) {
             verdict = new Verdict(verdict.release(), Wait.STREAMS, "only for constants, and for no partition");
         } else if (verdict.delay() == Wait.BARRIER && awaited.stream().allMatch(Certifier::endsWithBarrier)) {
@@ -79,13 +71,14 @@ public final class Certifier {
     /** Whether every partition beneath has already been waited for by the time the step's rows are out. */
     private static boolean endsWithBarrier(Certificate step) {
         if (step.delay() == Wait.BARRIER) {
-            return !awaitsOnlyRight(step.plan(), step.release())
+            return !awaitsOnlyRight(step.plan())
                     || endsWithBarrier(step.inputs().getFirst());
         }
         return !step.inputs().isEmpty() && step.inputs().stream().allMatch(Certifier::endsWithBarrier);
     }
 
-    private static boolean awaitsOnlyRight(Plan plan, Release release) {
-        return release instanceof Release.AfterRight || plan instanceof Plan.Join join && join.kind() == JoinKind.LEFT;
+    /** Of a step that waits at all. */
+    private static boolean awaitsOnlyRight(Plan plan) {
+        return plan instanceof Plan.SetOperation || plan instanceof Plan.Join join && join.kind() != JoinKind.FULL;
     }
 }

@@ -8,6 +8,7 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Release.ByFrontier;
 import dev.tideline.plan.check.RuleTable.Step;
 import dev.tideline.plan.check.RuleTable.Timing;
 import java.util.Map;
@@ -30,17 +31,16 @@ public final class Checker {
         }
         Step step = step(plan);
         Timing timing = timing(certificate.release());
-        boolean allowed = switch (RuleTable.rule(step, timing)) {
-            case ALWAYS -> true;
-            case IF_THRESHOLD ->
-                ThresholdCheck.holds((Plan.Having) plan, certificate.type().motions(), Map.of(), snapshot);
-            case IF_CONFINED -> new SealCheck(snapshot).holds(certificate);
-            case IF_BOUNDED ->
-                certificate.release() instanceof Release.ByPending
-                        ? DistanceCheck.holds(certificate, snapshot)
-                        : BoundsCheck.holds(certificate, snapshot);
-            case NEVER -> false;
-        };
+        boolean allowed = certificate.release() instanceof ByFrontier release
+                ? FrontierCheck.holds(certificate, release, snapshot)
+                : switch (RuleTable.rule(step, timing)) {
+                    case ALWAYS -> true;
+                    case IF_THRESHOLD ->
+                        ThresholdCheck.holds(
+                                (Plan.Having) plan, certificate.type().motions(), Map.of(), snapshot);
+                    case IF_BOUNDED -> DistanceCheck.holds(certificate, snapshot);
+                    case IF_CONFINED, NEVER -> false;
+                };
         if (!allowed) {
             return Optional.of(step + " may not release " + timing + " here");
         }
@@ -94,9 +94,9 @@ public final class Checker {
         return switch (release) {
             case Release.AtOnce _ -> Timing.AT_ONCE;
             case Release.AfterRight _ -> Timing.AFTER_RIGHT;
-            case Release.ByPartition _, Release.ByRange _, Release.ByRanges _ -> Timing.BY_SEAL;
+            case Release.ByFrontier _ -> Timing.BY_SEAL;
             case Release.MatchesFirst _ -> Timing.MATCHES_FIRST;
-            case Release.ByBounds _, Release.ByMargin _, Release.ByPending _ -> Timing.BY_BOUNDS;
+            case Release.ByPending _ -> Timing.BY_BOUNDS;
             case Release.AtEnd _ -> Timing.AT_END;
         };
     }

@@ -36,8 +36,14 @@ record LabelCheck(LocationCheck locations) {
             when grouping.seal().isPresent() && !hasValues(grouping.step()) -> Wait.STREAMS;
             // Its last row leaves only when all the others have.
             case Operation.Sort _, Operation.Barrier _ -> forAllOf(node);
-            case Operation.Sealable step -> step.seal().isPresent() ? Wait.SEALED : holding(node, node);
+            case Operation.Sealable step ->
+                step.seal().isPresent() && readsTable(node) ? Wait.SEALED : holding(node, node);
             case Operation.Join(var join, var _) when join.kind() == JoinKind.FULL -> holding(node, node);
+            // On the gateway, it goes by its right input's frontier.
+            case Operation.Join(var join, var method)
+            when method == Operation.Join.Method.ON_GATEWAY
+                    && (join.kind() == JoinKind.LEFT || join.kind() == JoinKind.ANTI) ->
+                readsTable(node.inputs().getLast()) ? Wait.SEALED : Wait.STREAMS;
             case Operation.Join(var join, var _)
             when join.kind() != JoinKind.INNER && join.kind() != JoinKind.SEMI ->
                 holding(node, node.inputs().getLast());

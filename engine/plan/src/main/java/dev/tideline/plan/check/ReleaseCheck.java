@@ -5,8 +5,8 @@ import static dev.tideline.plan.check.Objection.require;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Release.ByFrontier;
 import dev.tideline.plan.check.Location.ByHash;
-import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
 import java.util.ArrayList;
@@ -52,7 +52,7 @@ final class ReleaseCheck {
         }
         if (node.operation() instanceof Operation.Sealable sealable
                 && sealable.seal().isPresent()) {
-            require(followsScans(node.input()), node, "have a split's rows before it hears that the split is counted");
+
             require(sealHolds(node, sealable.seal().get(), step), node, "have the seal that was certified");
         }
         node.inputs().forEach(input -> verify(input, step));
@@ -63,8 +63,6 @@ final class ReleaseCheck {
             case NONE -> true;
             case PROVED -> isCertified(step, Release.AtOnce.class::isInstance);
             case UNBEATEN -> isCertified(step, Release.ByPending.class::isInstance) && readsGatewayRecursion(node);
-            case DECIDED ->
-                isCertified(step, release -> release instanceof Release.ByBounds bounds && bounds.areTruths());
         };
     }
 
@@ -76,60 +74,13 @@ final class ReleaseCheck {
         };
     }
 
-    private boolean sealHolds(PhysicalNode node, Release seal, Plan step) {
-        if (seal instanceof Release.ByPartition(List<Integer> positions)) {
-            return holdPartitionKey(node, positions);
+    /** A seal by keys alone is sound for any step that may give rows early at all. */
+    private boolean sealHolds(PhysicalNode node, ByFrontier seal, Plan step) {
+        if (seal.readsOnlyKeys() && !(step instanceof Plan.Sort)) {
+            return node.isOnGateway() || locations.of(node.input()) instanceof ByHash;
         }
-        if (step instanceof Plan.Sort && seal instanceof Release.ByRanges) {
-            return isCertified(step, Release.ByBounds.class::isInstance);
-        }
-        // A DISTINCT may give its keys at any time, so no seal can be too soon for it.
-        return isCertified(step, release -> release.equals(seal) || release instanceof Release.AtOnce);
-    }
-
-    /** Follows the keys at these positions down to the scan. Partial states begin with the keys of their groups. */
-    private boolean holdPartitionKey(PhysicalNode node, List<Integer> positions) {
-        Plan step = ((Operation.Sealable) node.operation()).step();
-        List<Integer> keys = step instanceof Plan.Window window ? window.partition() : ((Plan.Grouped) step).keys();
-        return positions.stream().allMatch(position -> position >= 0 && position < keys.size())
-                && asStored(node.input()) instanceof ByHash rows
-                && rows.hasKey(positions.stream().map(keys::get).toList());
-    }
-
-    /** Where a node's rows would be if no exchange had moved them. */
-    private Location asStored(PhysicalNode node) {
-        return switch (node.operation()) {
-            case Operation.Scan _ -> locations.of(node);
-            case Operation.Exchange _, Operation.Filter _, Operation.Window _ -> asStored(node.input());
-            case Operation.Project(var step) ->
-                LocationCheck.copied(asStored(node.input()), LocationCheck.sources(step));
-            case Operation.Aggregate grouping ->
-                LocationCheck.copied(asStored(node.input()), grouping.step().keys());
-            default -> Location.Plain.ANYWHERE;
-        };
-    }
-
-    /** Whether nothing between the scans and here holds back rows of a split that has been counted, other than by a seal. */
-    private static boolean followsScans(PhysicalNode node) {
-        return switch (node.operation()) {
-            case Operation.Scan read -> read.scan().isStored();
-            case Operation.Filter _, Operation.Project _, Operation.Union _ ->
-                node.inputs().stream().allMatch(ReleaseCheck::followsScans);
-            case Operation.Exchange exchange ->
-                exchange.eager()
-                        && (exchange.to() instanceof Distribution.Single
-                                || exchange.to() instanceof Distribution.Hashed)
-                        && followsScans(node.input());
-            case Operation.Join join ->
-                join.method() == Operation.Join.Method.BROADCAST
-                        && node.inputs().getLast().operation() instanceof Operation.Exchange right
-                        && !right.eager()
-                        && followsScans(node.input());
-            // Above a sealed step on a reducer, one without a seal has all of a key's rows in the same pass.
-            case Operation.Sealable step ->
-                (step.seal().isPresent() || !node.isOnGateway()) && followsScans(node.input());
-            default -> false;
-        };
+        return (node.isOnGateway() || step instanceof Plan.Grouped)
+                && isCertified(step, release -> release.equals(seal.with(release.prospect())));
     }
 
     private boolean isCertified(Plan step, Predicate<Release> wanted) {

@@ -65,6 +65,9 @@ public record Bounds(Snapshot snapshot) {
     }
 
     private boolean neverFails(AggregateCall call, Plan input) {
+        if (call.function() == BuiltIn.AVG) {
+            return input.types().get(call.arguments().getFirst()).isInteger();
+        }
         if (call.function() != BuiltIn.SUM) {
             return NEVER_FAIL.contains(call.function());
         }

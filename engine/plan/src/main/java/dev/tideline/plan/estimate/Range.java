@@ -67,6 +67,29 @@ public record Range(Object low, Object high, boolean hasValues, boolean nullable
                 least, greatest, hasValues || other.hasValues, nullable || other.nullable, mayFail || other.mayFail);
     }
 
+    /** What is in both. Nothing fails in a row that exists, so this forgets that computing it may. */
+    public Range intersection(Range other) {
+        Object least = low == null || other.low != null && Values.compare(other.low, low) > 0 ? other.low : low;
+        Object greatest =
+                high == null || other.high != null && Values.compare(other.high, high) < 0 ? other.high : high;
+        return mayEqual(other)
+                ? new Range(least, greatest, true, nullable && other.nullable, false)
+                : NULL.withNullable(nullable && other.nullable);
+    }
+
+    /** Whether it can be neither a value nor NULL, so that there is no such row. */
+    public boolean isEmpty() {
+        return !hasValues && !nullable;
+    }
+
+    /** Whether it can be all that the other can. */
+    public boolean covers(Range other) {
+        boolean hasItsValues = hasValues
+                && (low == null || other.low != null && Values.compare(low, other.low) <= 0)
+                && (high == null || other.high != null && Values.compare(high, other.high) >= 0);
+        return (nullable || !other.nullable) && (hasItsValues || !other.hasValues);
+    }
+
     public Range withNullable(boolean canBeNull) {
         return new Range(low, high, hasValues, canBeNull, mayFail);
     }

@@ -20,6 +20,12 @@ public final class Ranges {
     /** Dates within this many days of 1970 are all valid timestamps. */
     static final long SAFE_DAYS = 700_000;
 
+    /** The texts of dates sort as the dates do while their years have four digits. */
+    public static final Range FOUR_DIGIT_DAYS = new Range(
+            LocalDate.of(1000, 1, 1).toEpochDay(), LocalDate.of(9999, 12, 31).toEpochDay(), true, true, false);
+
+    public static final Range FOUR_DIGIT_TIMES = map(FOUR_DIGIT_DAYS, day -> (Long) day * MICROSECONDS_PER_DAY);
+
     private Ranges() {}
 
     public static Range of(Expression expression, IntFunction<Range> columns) {

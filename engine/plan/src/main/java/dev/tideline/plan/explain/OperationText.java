@@ -1,6 +1,7 @@
 package dev.tideline.plan.explain;
 
 import dev.tideline.plan.Expressions;
+import dev.tideline.plan.certificate.Prospect;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.physical.Operation;
 
@@ -16,7 +17,6 @@ final class OperationText {
                         + switch (grouping.onSight()) {
                             case NONE -> "";
                             case PROVED -> ", giving each key once it is seen to qualify";
-                            case DECIDED -> ", giving each group once it is decided";
                             case UNBEATEN -> ", giving each group once no pending row can beat it";
                         }
                         + seal(grouping);
@@ -73,12 +73,15 @@ final class OperationText {
                         : "");
     }
 
+    /** A seal without a prospect is not shown: nearly every step on the gateway has one. */
     private static String seal(Operation.Sealable step) {
-        return switch (step.seal().orElse(null)) {
-            case null -> "";
-            case Release.ByPartition _ -> ", sealed by partition";
-            case Release.ByMargin _ -> ", sealed by what the unread rows could add";
-            default -> ", sealed by the unread segments' bounds";
+        return switch (step.seal().map(Release::prospect).orElse(Prospect.NONE).kind()) {
+            case NONE -> "";
+            case PARTITIONS -> ", sealed by partition";
+            case RANGES, VALUES ->
+                step.seal().get().threshold().isPresent()
+                        ? ", sealed by what the unread rows could add"
+                        : ", sealed by the unread segments' bounds";
         };
     }
 }

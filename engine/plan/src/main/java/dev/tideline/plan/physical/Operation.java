@@ -8,7 +8,7 @@ import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.SortKey;
-import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Release.ByFrontier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,9 +33,17 @@ public sealed interface Operation {
     /** An operation that only turns rows into rows, and so runs the same on the gateway and on workers. */
     sealed interface Local extends Operation {}
 
-    /** An operation whose rows may leave once the splits that are still unmerged can no longer change them. */
+    /** An operation whose rows may leave once its frontier shows that nothing can change them. */
     sealed interface Sealable extends OfStep {
-        Optional<Release> seal();
+        Optional<ByFrontier> seal();
+
+        default Sealable sealedBy(Optional<ByFrontier> other) {
+            return switch (this) {
+                case Aggregate grouping -> new Aggregate(grouping.step, grouping.mergesStates, grouping.onSight, other);
+                case Window window -> new Window(window.step, other, window.inOrder);
+                case Sort sort -> new Sort(sort.step, other);
+            };
+        }
     }
 
     /**
@@ -87,15 +95,13 @@ public sealed interface Operation {
     record Union(List<Column> columns) implements Operation {}
 
     /** @param mergesStates its input is {@link OutputForm.Partials}, not rows */
-    record Aggregate(Plan.Grouped step, boolean mergesStates, OnSight onSight, Optional<Release> seal)
+    record Aggregate(Plan.Grouped step, boolean mergesStates, OnSight onSight, Optional<ByFrontier> seal)
             implements Sealable, Local {
         /** Which groups leave as soon as the rows so far show them, with no need of a seal. */
         public enum OnSight {
             NONE,
             /** The new keys of a DISTINCT, or those that pass a threshold. */
             PROVED,
-            /** Those whose BOOL_OR and BOOL_AND no further row can change. */
-            DECIDED,
             /** Those whose minimum no pending row of the recursion beneath can beat. */
             UNBEATEN
         }
@@ -113,10 +119,10 @@ public sealed interface Operation {
     record KeysSoFar(Plan.Having step) implements OfStep {}
 
     /** @param inOrder its input has each partition's rows together and in order already, so it need not sort them */
-    record Window(Plan.Window step, Optional<Release> seal, boolean inOrder) implements Sealable, Local {}
+    record Window(Plan.Window step, Optional<ByFrontier> seal, boolean inOrder) implements Sealable, Local {}
 
     /** Its order is total, so that doing it again gives the same rows in the same places. */
-    record Sort(Plan.Sort step, Optional<Release> seal) implements Sealable {}
+    record Sort(Plan.Sort step, Optional<ByFrontier> seal) implements Sealable {}
 
     /** On workers it lies just above a sort by ranges, and each split is told which of its rows are wanted. */
     record Limit(Plan.Limit step) implements OfStep {}

@@ -5,13 +5,17 @@ import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.source.ScanInput;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * How a query runs: which operations, where, and how rows move between them. Its exchanges cut it into stages.
  *
  * @param scans what each scan reads, by its node's id. Statistics prove that the rest holds no wanted row.
+ * @param followed the ids of the gateway's joins and EXCEPTs that release rows by their frontiers, and of the shuffles
+ *     that are taken in passes only to pass a frontier on, and so only when the query stands still
  */
-public record PhysicalPlan(PhysicalNode root, Map<Integer, ScanInput> scans, Optional<Overruling> overruling) {
+public record PhysicalPlan(
+        PhysicalNode root, Map<Integer, ScanInput> scans, Optional<Overruling> overruling, Set<Integer> followed) {
     /** Why the checker has put this plan, or this label, in place of the planner's. */
     public record Overruling(Wait waits, String reason) {}
 
@@ -23,26 +27,30 @@ public record PhysicalPlan(PhysicalNode root, Map<Integer, ScanInput> scans, Opt
         if (overruling.isPresent()) {
             return overruling.get().waits();
         }
-        if (root.subtree().stream().anyMatch(node -> missesSeal(node, certificate))) {
+        Wait certified = certificate.waits();
+        if (certified == Wait.SEALED && missesSeal(certificate)) {
             return Wait.BARRIER;
         }
-        Wait certified = certificate.waits();
         boolean readsPartitionsFirst = root.subtree().stream()
                 .anyMatch(node -> node.operation() instanceof Operation.Scan read
                         && read.cut() instanceof Operation.Scan.KeyRanges);
         return readsPartitionsFirst ? certified.orLonger(Wait.SEALED) : certified;
     }
 
-    /** A seal through joins or unions holds only in place. A table that is broadcast or shuffled beneath it is waited for whole. */
-    private static boolean missesSeal(PhysicalNode node, Certificate certificate) {
-        return node.operation() instanceof Operation.Sealable
-                && node.origin().step().filter(certificate::sealsByPartition).isPresent()
-                && node.subtree().stream().anyMatch(below -> below.inputs().size() > 1)
-                && node.subtree().stream().anyMatch(PhysicalPlan::bringsStoredRows);
+    /** Whether any step follows a frontier. */
+    public boolean hasSeals() {
+        return !followed.isEmpty()
+                || root.subtree().stream()
+                        .anyMatch(node -> node.operation() instanceof Operation.Sealable step
+                                && step.seal().isPresent());
     }
 
-    private static boolean bringsStoredRows(PhysicalNode node) {
-        return node.operation() instanceof Operation.Exchange
-                && node.subtree().stream().anyMatch(below -> below.operation() instanceof Operation.Scan);
+    /** Whether a sealed step, or one beneath it, was put where it waits for a whole table. */
+    private boolean missesSeal(Certificate step) {
+        return step.delay() == Wait.SEALED
+                        && root.subtree().stream()
+                                .filter(node -> node.origin().step().orElse(null) == step.plan())
+                                .anyMatch(node -> !ScanProgress.shows(node, followed))
+                || step.inputs().stream().anyMatch(this::missesSeal);
     }
 }

@@ -1,37 +1,51 @@
 package dev.tideline.plan.physical;
 
-import java.util.List;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.physical.Operation.Aggregate.OnSight;
+import java.util.Set;
 
-/**
- * Finds the scans whose progress shows at a node. Once a split of such a scan has been counted, every row that it
- * adds has reached the node, so a seal there can go by the statistics of the splits that are left.
- */
+/** Says whether a node's frontier shrinks as the splits beneath it are counted, or stays as it is until some input ends. */
 public final class ScanProgress {
     private ScanProgress() {}
 
-    /** The scans beneath a node's rows, from left to right. Empty if some of its rows could come at any time. */
-    public static List<PhysicalNode> scansOf(PhysicalNode node) {
+    /** Whether it does for every table beneath, so that no step on the way waits for a whole one. */
+    public static boolean shows(PhysicalNode node, Set<Integer> followed) {
+        return !readsTable(node)
+                || passesOn(node, followed) && node.inputs().stream().allMatch(input -> shows(input, followed));
+    }
+
+    /** Whether it does once the right inputs of its joins are whole. */
+    public static boolean mayShow(PhysicalNode node, Set<Integer> followed) {
+        return node.operation() instanceof Operation.Join
+                ? mayShow(node.input(), followed)
+                : passesOn(node, followed) && node.inputs().stream().allMatch(input -> mayShow(input, followed));
+    }
+
+    private static boolean passesOn(PhysicalNode node, Set<Integer> followed) {
         return switch (node.operation()) {
-            case Operation.Scan scan ->
-                !scan.scan().isStored() || scan.cut() instanceof Operation.Scan.ByKey ? List.of() : List.of(node);
-            case Operation.Filter _, Operation.Project _ -> scansOf(node.input());
-            case Operation.Union _
-            when !node.isOnGateway() -> {
-                List<List<PhysicalNode>> each =
-                        node.inputs().stream().map(ScanProgress::scansOf).toList();
-                yield each.contains(List.of())
-                        ? List.of()
-                        : each.stream().flatMap(List::stream).toList();
-            }
-            // With its right side whole, a broadcast join gives all of a split's rows in one pass.
-            case Operation.Join join
-            when join.method() == Operation.Join.Method.BROADCAST
-                    && node.inputs().getLast().operation() instanceof Operation.Exchange right
-                    && !right.eager() -> scansOf(node.input());
-            case Operation.Exchange exchange
-            when exchange.eager() && !Distributions.leavesGateway(exchange) -> scansOf(node.input());
-            case Operation.Sealable step when step.seal().isPresent() -> scansOf(node.input());
-            default -> List.of();
+            case Operation.Scan scan -> scan.scan().isStored();
+            case Operation.Values _,
+                    Operation.Filter _,
+                    Operation.Project _,
+                    Operation.Union _,
+                    Operation.CoLocatedUnion _ -> true;
+            case Operation.Exchange exchange -> exchange.eager() || node.isOnGateway() && !node.isSorted();
+            case Operation.Join(var join, var method) ->
+                join.kind() == JoinKind.INNER
+                        || join.kind() == JoinKind.SEMI
+                        || method.isCoLocated()
+                        || followed.contains(node.id())
+                        || join.kind() != JoinKind.FULL
+                                && !readsTable(node.inputs().getLast());
+            case Operation.Aggregate grouping when grouping.onSight() == OnSight.PROVED -> true;
+            // On workers, a step without a seal ends with each split.
+            case Operation.Sealable step -> step.seal().isPresent() || !node.isOnGateway();
+            default -> false;
         };
+    }
+
+    private static boolean readsTable(PhysicalNode node) {
+        return node.operation() instanceof Operation.Scan
+                || node.inputs().stream().anyMatch(ScanProgress::readsTable);
     }
 }

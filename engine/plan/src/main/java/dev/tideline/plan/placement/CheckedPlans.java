@@ -44,6 +44,7 @@ final class CheckedPlans {
 
     private static PhysicalPlan overruled(PhysicalPlan plan, Wait waits, String reason) {
         LOG.error("The checker overruled the planner: {}. This is a bug in the planner.", reason);
-        return new PhysicalPlan(plan.root(), plan.scans(), Optional.of(new PhysicalPlan.Overruling(waits, reason)));
+        return new PhysicalPlan(
+                plan.root(), plan.scans(), Optional.of(new PhysicalPlan.Overruling(waits, reason)), plan.followed());
     }
 }

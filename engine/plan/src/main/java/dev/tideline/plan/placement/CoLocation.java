@@ -33,7 +33,7 @@ record CoLocation(PhysicalPlanner planner, boolean mayDivide) {
      * The step's rows then leave as their splits end. A client that is waiting for them sees that, so it must be certified.
      */
     Optional<PhysicalNode> together(Step step, PhysicalNode input, List<Integer> keys) {
-        if (planner.cautious || input.isOnGateway() || step.early() && !step.mayLeaveByPartition(input)) {
+        if (planner.cautious || input.isOnGateway() || step.early() && !step.mayLeaveByPartition()) {
             return Optional.empty();
         }
         Distribution need = Distribution.together(keys);

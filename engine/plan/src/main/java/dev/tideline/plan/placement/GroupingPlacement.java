@@ -3,18 +3,16 @@ package dev.tideline.plan.placement;
 import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.certificate.Prospect;
 import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Release.ByFrontier;
 import dev.tideline.plan.certificate.Wait;
-import dev.tideline.plan.certify.OverDistinct;
-import dev.tideline.plan.certify.OverGroups;
 import dev.tideline.plan.certify.PartitionKeys;
-import dev.tideline.plan.certify.StoredColumns;
 import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.Operation.Aggregate.OnSight;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PhysicalNode;
-import dev.tideline.plan.physical.ScanProgress;
 import java.util.List;
 import java.util.Optional;
 
@@ -41,7 +39,9 @@ final class GroupingPlacement {
         if (grouped.unmergeable().isPresent()) {
             return ofRawRows();
         }
-        boolean waitsThoughWanted = step.early() && step.release() instanceof Release.AtEnd;
+        boolean waitsThoughWanted = step.early()
+                && !(step.release() instanceof Release.AtOnce)
+                && !step.prospect().exists();
         if (PartitionKeys.of(grouped).isPresent() && !waitsThoughWanted && !planner.cautious) {
             PartitionChain chain = new PartitionChain(planner, step);
             return step.early() ? chain.place() : chain.placeAround(this::asUsual);
@@ -53,9 +53,7 @@ final class GroupingPlacement {
         if (PercentileStep.of(grouped).isPresent()) {
             return new PercentilePlacement(planner, step).place();
         }
-        if (step.decidesTruths() && hasFewGroups()) {
-            return onGateway(planner.place(step.input()), OnSight.DECIDED, Optional.empty());
-        }
+
         if (step.release() instanceof Release.ByPending) {
             // In rounds, the gateway sees none of the rows that are pending.
             PhysicalNode input = planner.place(step.input());
@@ -66,12 +64,12 @@ final class GroupingPlacement {
         if (step.release() instanceof Release.AtOnce) {
             return atOnce();
         }
-        // A seal by partition comes here only over joins. It is honoured in place or not at all.
-        boolean tracked = step.release().isSealed() && !(step.release() instanceof Release.ByPartition);
-        return tracked ? sealed() : atEnd(planner.place(step.input()));
+        return step.prospect().exists() && Plans.scanBeneath(grouped.input()).isPresent()
+                ? sealed()
+                : atEnd(planner.place(step.input()));
     }
 
-    boolean hasFewGroups() {
+    private boolean hasFewGroups() {
         return grouped.keys().isEmpty()
                 || !isLarge()
                         && planner.estimates.distinct(grouped.input(), grouped.keys())
@@ -137,71 +135,30 @@ final class GroupingPlacement {
                 planner.nodes.shuffle(soFar, partials(distinct), keys, true));
     }
 
+    /** Over one scan, whose order can be chosen, groups settle all along. That is worth passes while the scan runs. */
     private PhysicalNode sealed() {
-        Release seal = step.release();
-        boolean overOneScan = StoredColumns.scanBeneath(grouped.input()).isPresent();
-        if (overOneScan) {
-            PhysicalNode input = inOrderOf(seal, planner.scans.chain(grouped.input()));
-            // Start a truly sealed grouping on the gateway even if it may be large: its first groups then leave
-            // without waiting for a shuffle.
-            boolean startsSmall =
-                    hasFewGroups() || !isLarge() && step.certificate().waits() != Wait.BARRIER;
-            return startsSmall
-                    ? onGateway(input, OnSight.NONE, Optional.of(seal))
-                    : onReducers(input, OnSight.NONE, Optional.of(seal));
+        ByFrontier seal = (ByFrontier) step.release();
+        PhysicalNode input = planner.scans.chain(grouped.input());
+        // Start a truly sealed grouping on the gateway even if it may be large: its first groups then leave
+        // without waiting for a shuffle.
+        if (hasFewGroups() || !isLarge() && step.certificate().waits() != Wait.BARRIER) {
+            return onGateway(input, OnSight.NONE, Optional.of(seal));
         }
-        if (seal instanceof Release.ByRange range && hasFewGroups()) {
-            return onGateway(distinctByRange(range), OnSight.NONE, Optional.of(seal));
-        }
-        PhysicalNode input = planner.place(step.input().wanted(false));
-        return seal instanceof Release.ByRanges && hasFewGroups() && showsProgressOfKeys(input)
-                ? onGateway(input, OnSight.NONE, Optional.of(seal))
-                : atEnd(input);
+        // A pass that goes by values must merge all the earlier states again, and one that goes by keys only skips
+        // them.
+        boolean byValues = seal.prospect().kind() == Prospect.Kind.VALUES;
+        return onReducers(
+                input, OnSight.NONE, Optional.of(byValues ? seal : ByFrontier.byKeys(seal.keys(), seal.prospect())));
     }
 
-    /** Reducers give the distinct rows of one stretch of keys at a time, and each stretch's groups can then leave. */
-    private PhysicalNode distinctByRange(Release.ByRange range) {
-        OverDistinct nested = OverDistinct.of(grouped.input(), grouped.keys().get(range.key()))
-                .orElseThrow();
-        Plan.Aggregate distinct = nested.distinct();
-        Release seal = new Release.ByRange(nested.key(), range.ordinal(), range.mapping());
-        PhysicalNode states = planner.nodes.shuffle(
-                inOrderOf(seal, planner.scans.chain(distinct.input())),
-                partials(distinct),
-                Plans.positions(0, distinct.keys().size()),
-                true);
-        PhysicalNode rows = planner.nodes.of(
-                distinct,
-                new Operation.Aggregate(Plans.detached(distinct), true, OnSight.NONE, Optional.of(seal)),
-                states);
-        for (Plan between : nested.between()) {
-            rows = planner.nodes.rowByRow(between, rows);
-        }
-        return rows;
-    }
-
-    /** The seal takes the unions and joins beneath it as they were placed, so that it slows none of them down. */
-    private boolean showsProgressOfKeys(PhysicalNode input) {
-        return ScanProgress.scansOf(input).stream()
-                .map(scan -> ((Operation.Scan) scan.operation()).scan())
-                .toList()
-                .equals(OverGroups.scansOfKeys(grouped.input()));
-    }
-
-    private static PhysicalNode inOrderOf(Release seal, PhysicalNode scan) {
-        return seal instanceof Release.ByRange range
-                ? ScanPlacement.recut(scan, new Operation.Scan.LowestFirst(range.ordinal()))
-                : scan;
-    }
-
-    private PhysicalNode onGateway(PhysicalNode input, OnSight onSight, Optional<Release> seal) {
+    private PhysicalNode onGateway(PhysicalNode input, OnSight onSight, Optional<ByFrontier> seal) {
         PhysicalNode gathered =
                 planner.nodes.gather(input, partials(grouped), onSight != OnSight.NONE || seal.isPresent());
         return aggregate(gathered, !input.isOnGateway(), onSight, seal);
     }
 
     /** If groups can leave early, reducers make passes while states still arrive, each giving the groups that are new. */
-    private PhysicalNode onReducers(PhysicalNode input, OnSight onSight, Optional<Release> seal) {
+    private PhysicalNode onReducers(PhysicalNode input, OnSight onSight, Optional<ByFrontier> seal) {
         List<Integer> keys = Plans.positions(0, grouped.keys().size());
         return aggregate(
                 planner.nodes.shuffle(input, partials(grouped), keys, onSight != OnSight.NONE || seal.isPresent()),
@@ -210,7 +167,8 @@ final class GroupingPlacement {
                 seal);
     }
 
-    private PhysicalNode aggregate(PhysicalNode input, boolean mergesStates, OnSight onSight, Optional<Release> seal) {
+    private PhysicalNode aggregate(
+            PhysicalNode input, boolean mergesStates, OnSight onSight, Optional<ByFrontier> seal) {
         PhysicalNode node = planner.nodes.of(
                 grouped, new Operation.Aggregate(Plans.detached(grouped), mergesStates, onSight, seal), input);
         return node.isOnGateway() && !grouped.keys().isEmpty() ? node.thinkingSmall(List.of(grouped)) : node;

@@ -7,7 +7,9 @@ import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certificate.Prospect;
 import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Release.ByFrontier;
 import dev.tideline.plan.certify.PartitionKeys;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.Operation.Aggregate.OnSight;
@@ -157,8 +159,8 @@ final class PartitionChain {
         return node;
     }
 
-    private static Optional<Release> seal(boolean sealed, List<Integer> keys) {
-        return sealed ? Optional.of(new Release.ByPartition(keys)) : Optional.empty();
+    private static Optional<ByFrontier> seal(boolean sealed, List<Integer> keys) {
+        return sealed ? Optional.of(ByFrontier.byKeys(keys, Prospect.PARTITIONS)) : Optional.empty();
     }
 
     /** The states of a few groups cost little to gather, and then splits can be row ranges, which any replica can share. */

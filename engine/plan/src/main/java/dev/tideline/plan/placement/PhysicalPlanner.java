@@ -16,6 +16,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -86,11 +87,12 @@ public final class PhysicalPlanner {
 
     PhysicalPlan planOf(Certificate root, boolean allBarriers) {
         PhysicalNode result = gather(new Step(root, !allBarriers));
-        return withScans(allBarriers ? nodes.barrier(result) : result);
+        PhysicalPlan plan = withScans(allBarriers ? nodes.barrier(result) : result);
+        return allBarriers || cautious ? plan : Following.addedTo(plan, root);
     }
 
     private PhysicalPlan withScans(PhysicalNode root) {
-        return new PhysicalPlan(root, scans.inputs(), Optional.empty());
+        return new PhysicalPlan(root, scans.inputs(), Optional.empty(), Set.of());
     }
 
     PhysicalNode gather(Step step) {

@@ -5,7 +5,6 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certify.PartitionKeys;
-import dev.tideline.plan.certify.StoredColumns;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
 import java.util.ArrayList;
@@ -85,7 +84,7 @@ final class RecursionPlacement {
             return Optional.empty();
         }
         List<Plan> tables = branches(join.right()).toList();
-        if (!tables.stream().allMatch(table -> StoredColumns.scanBeneath(table).isPresent())) {
+        if (!tables.stream().allMatch(table -> Plans.scanBeneath(table).isPresent())) {
             return Optional.empty();
         }
         List<PhysicalNode> edges = tables.stream().map(planner.scans::chain).toList();

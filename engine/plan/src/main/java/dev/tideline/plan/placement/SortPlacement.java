@@ -3,12 +3,9 @@ package dev.tideline.plan.placement;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.SortKey;
-import dev.tideline.plan.certificate.Release;
-import dev.tideline.plan.certify.OverGroups;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PhysicalNode;
-import dev.tideline.plan.physical.ScanProgress;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -33,23 +30,14 @@ final class SortPlacement {
 
     PhysicalNode place() {
         boolean large = mayMove() && planner.large.contains(step.plan());
-        if (!large && step.release() instanceof Release.ByBounds bounds) {
-            SortKey first = sort.keys().getFirst();
-            Optional<OverGroups> groups = OverGroups.of(step.input().certificate(), first.column());
-            if (groups.isEmpty()) {
-                return ofRows(bounds, first);
-            }
-            // Many groups belong on reducers, where they do not leave in the order of their keys.
-            if (new GroupingPlacement(planner, new Step(groups.get().grouping(), true)).hasFewGroups()) {
-                return ofGroups(groups.get(), first);
-            }
-        }
+        boolean settlesEarly = step.prospect().exists()
+                && Plans.scanBeneath(step.input().plan()).isPresent();
         PhysicalNode input = planner.place(step.input());
         if (input.isOnGateway()) {
-            return node(input, Optional.empty());
+            return node(input);
         }
-        if (!large && !planner.isWorthRanges(planner.estimates.rows(step.plan()))) {
-            return hopefully(input, Optional.empty());
+        if (!large && (settlesEarly || !planner.isWorthRanges(planner.estimates.rows(step.plan())))) {
+            return hopefully(input);
         }
         PhysicalNode sorted = planner.nodes.of(
                 step.plan(),
@@ -63,32 +51,13 @@ final class SortPlacement {
                         List.of(sorted));
     }
 
-    private PhysicalNode ofRows(Release.ByBounds bounds, SortKey first) {
-        PhysicalNode rows = planner.scans.chain(step.input().plan());
-        PhysicalNode inOrder = first.descending()
-                ? rows
-                : ScanPlacement.recut(
-                        rows, new Operation.Scan.LowestFirst(bounds.ordinals().getFirst()));
-        return hopefully(inOrder, Optional.of(bounds));
-    }
-
-    private PhysicalNode ofGroups(OverGroups groups, SortKey first) {
-        PhysicalNode rows = planner.place(step.input().wanted(true));
-        if (ScanProgress.scansOf(rows).isEmpty()) {
-            return node(planner.nodes.gather(rows, form, false), Optional.empty());
-        }
-        return node(
-                first.descending() ? ScanPlacement.recut(rows, new Operation.Scan.RowRanges()) : rows,
-                Optional.of(new Release.ByRanges(groups.scans())));
-    }
-
-    private PhysicalNode node(PhysicalNode input, Optional<Release> seal) {
-        return planner.nodes.of(step.plan(), new Operation.Sort(sort, seal), input);
+    private PhysicalNode node(PhysicalNode input) {
+        return planner.nodes.of(step.plan(), new Operation.Sort(sort, Optional.empty()), input);
     }
 
     /** On the gateway, until it proves too large for that. */
-    private PhysicalNode hopefully(PhysicalNode rows, Optional<Release> seal) {
-        return node(planner.nodes.gather(rows, form, seal.isPresent()), seal)
+    private PhysicalNode hopefully(PhysicalNode rows) {
+        return node(planner.nodes.gather(rows, form, false))
                 .thinkingSmall(mayMove() ? List.of(step.plan()) : List.of());
     }
 

@@ -1,10 +1,10 @@
 package dev.tideline.plan.placement;
 
+import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certificate.Prospect;
 import dev.tideline.plan.certificate.Release;
-import dev.tideline.plan.physical.Operation;
-import dev.tideline.plan.physical.PhysicalNode;
 
 /**
  * A certified step, on its way to being placed.
@@ -31,30 +31,27 @@ record Step(Certificate certificate, boolean early) {
             case Plan.Grouped _ -> release() instanceof Release.AtOnce || decidesTruths();
             case Plan.Sort _, Plan.Window _ -> false;
             case Plan.Join _, Plan.SetOperation _ ->
-                index == 0 || release() instanceof Release.AtOnce || release() instanceof Release.MatchesFirst;
+                index == 0 || !(release() instanceof Release.AtEnd || certificate.needsRightFirst());
             default -> true;
         };
         return new Step(certificate.inputs().get(index), early && passesOn);
     }
 
-    /** Whether it is a grouping of BOOL_OR and BOOL_AND alone, whose groups can leave as soon as they are decided. */
-    boolean decidesTruths() {
-        return release() instanceof Release.ByBounds bounds && bounds.areTruths();
+    /** Why its rows are expected to leave early, if anyone gains by that. */
+    Prospect prospect() {
+        return release().prospect();
     }
 
-    /**
-     * Whether a grouping or a window over these rows may give each partition's result when that partition ends. A seal
-     * waits for the whole right input of a join that is not sealed itself, which a join within partitions would not do.
-     */
-    boolean mayLeaveByPartition(PhysicalNode input) {
-        if (!(release() instanceof Release.ByPartition)) {
-            return release() instanceof Release.AtOnce;
-        }
-        return input.subtree().stream()
-                .filter(node -> node.operation() instanceof Operation.Join join
-                        && join.method().isCoLocated())
-                .allMatch(join ->
-                        certificate.sealsByPartition(join.origin().step().orElseThrow()));
+    /** Whether it is a grouping of BOOL_OR and BOOL_AND alone, whose groups can leave as soon as they are decided. */
+    boolean decidesTruths() {
+        return prospect().kind() == Prospect.Kind.VALUES
+                && plan() instanceof Plan.Grouped grouped
+                && grouped.calls().stream().allMatch(AggregateCall::isTruth);
+    }
+
+    /** Whether a grouping or a window may give each partition's result when that partition ends. */
+    boolean mayLeaveByPartition() {
+        return release() instanceof Release.AtOnce || release() instanceof Release.ByFrontier;
     }
 
     Step wanted(boolean wantedEarly) {

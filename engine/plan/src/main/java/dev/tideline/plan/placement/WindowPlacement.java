@@ -9,7 +9,8 @@ import dev.tideline.plan.Plans;
 import dev.tideline.plan.RankLimit;
 import dev.tideline.plan.SortKey;
 import dev.tideline.plan.WindowCall;
-import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Prospect;
+import dev.tideline.plan.certificate.Release.ByFrontier;
 import dev.tideline.plan.certify.PartitionKeys;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
@@ -45,7 +46,7 @@ final class WindowPlacement {
         return window.isRepeatable() ? Plans.detached(window) : withoutTies(window, window.calls());
     }
 
-    static Operation.Window operation(Plan.Window detached, Optional<Release> seal, PhysicalNode input) {
+    static Operation.Window operation(Plan.Window detached, Optional<ByFrontier> seal, PhysicalNode input) {
         boolean inOrder = seal.isEmpty()
                 && !input.isOnGateway()
                 && detached.tieBreakers().isEmpty()
@@ -88,7 +89,7 @@ final class WindowPlacement {
 
     PhysicalNode place() {
         if (!planner.cautious
-                && step.certificate().release() instanceof Release.ByPartition
+                && step.certificate().release().prospect().kind() == Prospect.Kind.PARTITIONS
                 && PartitionKeys.of(window).isPresent()) {
             PartitionChain chain = new PartitionChain(planner, step);
             return step.early() || !chain.hasHotPartition() ? chain.place() : chain.placeAround(this::asUsual);
@@ -97,8 +98,10 @@ final class WindowPlacement {
     }
 
     private PhysicalNode asUsual() {
-        if (step.release() instanceof Release.ByRange range) {
-            return sealed(range);
+        if (step.prospect().kind() == Prospect.Kind.RANGES
+                && Plans.scanBeneath(window.input()).isPresent()) {
+            return sealed(
+                    ByFrontier.byKeys(Plans.positions(0, window.partition().size()), step.prospect()));
         }
         PhysicalNode input = planner.place(step.input());
         boolean keyed = !window.partition().isEmpty();
@@ -181,13 +184,12 @@ final class WindowPlacement {
     }
 
     /** The gateway keeps only the rows that are not settled yet, so it starts there however many there are in all. */
-    private PhysicalNode sealed(Release.ByRange range) {
-        PhysicalNode input = ScanPlacement.recut(
-                planner.scans.chain(window.input()), new Operation.Scan.LowestFirst(range.ordinal()));
+    private PhysicalNode sealed(ByFrontier seal) {
+        PhysicalNode input = planner.scans.chain(window.input());
         return node(
                 repeatable(window),
                 planner.large.contains(window) ? shuffle(input, true) : gather(input, true),
-                Optional.of(range));
+                Optional.of(seal));
     }
 
     private PhysicalNode gather(PhysicalNode input, boolean eager) {
@@ -198,7 +200,7 @@ final class WindowPlacement {
         return planner.nodes.shuffle(input, OutputForm.Rows.ALL, window.partition(), eager);
     }
 
-    private PhysicalNode node(Plan.Window detached, PhysicalNode input, Optional<Release> seal) {
+    private PhysicalNode node(Plan.Window detached, PhysicalNode input, Optional<ByFrontier> seal) {
         PhysicalNode node = planner.nodes.of(window, operation(detached, seal, input), input);
         return node.isOnGateway() && !window.partition().isEmpty() ? node.thinkingSmall(List.of(window)) : node;
     }

@@ -9,7 +9,6 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.Witness;
-import dev.tideline.plan.certify.StoredColumns;
 import dev.tideline.plan.estimate.Estimates;
 import dev.tideline.plan.estimate.Partitioning;
 import java.util.ArrayList;
@@ -60,7 +59,7 @@ record BroadcastSmallSide(Estimates estimates) {
         }
         boolean readsManyTwice = join.kind().keepsRightColumns();
         boolean cheap = LEAST_SCAN_RATIO * storedRows(join.left()) <= storedRows(join.right())
-                && (!readsManyTwice || StoredColumns.scanBeneath(join.right()).isPresent());
+                && (!readsManyTwice || Plans.scanBeneath(join.right()).isPresent());
         // Without keys the many cannot even be shuffled.
         return (join.keys().isEmpty() || cheap && !isCoLocated(join))
                 && hasOneAnswer(join.left())

@@ -72,7 +72,8 @@ record SemiJoinReduction(Snapshot snapshot, Estimates estimates) {
 
     /** A join beneath a grouping would break its seal. */
     private boolean waitsAnyway(Plan.Grouped grouped) {
-        return Certifier.certify(grouped, snapshot, false).release() instanceof Release.AtEnd;
+        Release release = Certifier.certify(grouped, snapshot, false).release();
+        return !(release instanceof Release.AtOnce) && !release.prospect().exists();
     }
 
     /** Filtered tables, each cut down to one column that has every value, other than NULL, of this one. */

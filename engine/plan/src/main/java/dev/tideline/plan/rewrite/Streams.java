@@ -22,8 +22,8 @@ public final class Streams {
     private static boolean flows(Certificate step) {
         return switch (step.release()) {
             case Release.AtEnd _, Release.ByPending _ -> false;
-            case Release.AfterRight _ -> flows(step.inputs().getFirst());
-            case Release release when release.isSealed() && step.delay() == Wait.BARRIER -> false;
+            case Release _ when step.needsRightFirst() -> flows(step.inputs().getFirst());
+            case Release.ByFrontier _ when step.plan() instanceof Plan.Unary && step.delay() != Wait.SEALED -> false;
             default ->
                 step.plan() instanceof Plan.Scan || step.inputs().stream().anyMatch(Streams::flows);
         };

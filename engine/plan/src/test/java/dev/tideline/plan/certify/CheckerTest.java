@@ -20,14 +20,18 @@ import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Frame;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.SortKey;
+import dev.tideline.plan.WindowCall;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.EdgeType;
+import dev.tideline.plan.certificate.Prospect;
 import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Release.ByFrontier;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.check.Checker;
 import dev.tideline.plan.explain.Explain;
@@ -91,111 +95,37 @@ class CheckerTest {
     }
 
     @Test
-    void boundsMustBeThoseOfWhatIsCompared() {
-        Release byAmount = new Release.ByBounds(List.of(AMOUNT));
-        assertAccepted(new Plan.Sort(SCAN, List.of(new SortKey(AMOUNT, false, false)), 3), byAmount);
-        assertRejected(new Plan.Sort(SCAN, List.of(new SortKey(DAY, false, false)), 3), byAmount);
+    void onlyExtremesMayLeaveByBounds() {
+        Release byBounds = new ByFrontier(List.of(0), true, Optional.empty(), Prospect.NONE);
+        AggregateCall greatest = aggregate(BuiltIn.MAX, AMOUNT);
+        assertAccepted(new Plan.Aggregate(SCAN, List.of(DAY), List.of(greatest)), byBounds);
         assertRejected(
-                new Plan.Sort(
-                        withFirstColumn(call(Function.NEGATE, column(AMOUNT))),
-                        List.of(new SortKey(0, false, false)),
-                        3),
-                byAmount);
-        assertRejected(new Plan.Sort(join(JoinKind.INNER), List.of(new SortKey(AMOUNT, false, false)), 3), byAmount);
-        assertRejected(totals(SCAN, DAY), byAmount);
-        Plan greatest = new Plan.Aggregate(
-                SCAN,
-                List.of(DAY),
-                List.of(new AggregateCall(
-                        BuiltIn.MAX, List.of(AMOUNT), SCAN.columns().getLast())));
-        assertAccepted(greatest, byAmount);
-        assertRejected(greatest, new Release.ByBounds(List.of(Release.ByBounds.TRUTH)));
+                new Plan.Aggregate(SCAN, List.of(DAY), List.of(greatest, aggregate(BuiltIn.SUM, AMOUNT))), byBounds);
+        assertAccepted(totals(SCAN, DAY), ByFrontier.byKeys(List.of(0), Prospect.NONE));
+        assertRejected(totals(SCAN, DAY), ByFrontier.byKeys(List.of(1), Prospect.NONE));
     }
 
     @Test
-    void sortedGroupsMustBeSealedByTheFirstKey() {
-        Release byDay = new Release.ByBounds(List.of(DAY));
-        Certificate sealed = claiming(totals(SCAN, DAY), new Release.ByRange(0, DAY, column(0)));
-        assertThat(objectionToSorting(sealed, 0, byDay)).isEmpty();
-        assertThat(objectionToSorting(sealed, 1, byDay)).isPresent();
-        assertThat(objectionToSorting(sealed, 0, new Release.ByBounds(List.of(AMOUNT))))
-                .isPresent();
-        assertThat(objectionToSorting(claiming(sealed.plan(), new Release.AtEnd()), 0, byDay))
-                .isPresent();
-        assertThat(objectionToSorting(claiming(totals(SCAN, AMOUNT), sealed.release()), 0, byDay))
-                .isPresent();
-    }
-
-    private static Optional<String> objectionToSorting(Certificate input, int column, Release release) {
-        Plan sort = new Plan.Sort(input.plan(), List.of(new SortKey(column, false, false)), Plan.Sort.ALL);
-        return Checker.objection(
-                new Certificate(sort, List.of(input), release, Wait.BARRIER, EdgeType.OPAQUE, ""), SNAPSHOT);
-    }
-
-    @Test
-    void onlyTruthsAreBoundedOverAJoin() {
-        Release truth = new Release.ByBounds(List.of(Release.ByBounds.TRUTH));
-        Plan flags = new Plan.Project(
-                join(JoinKind.INNER),
-                List.of(Expressions.test(Function.LESS, column(AMOUNT), number(0))),
-                List.of(new Column("flag", Type.BOOLEAN, true)));
-        AggregateCall any =
-                new AggregateCall(BuiltIn.BOOL_OR, List.of(0), flags.columns().getFirst());
-        assertAccepted(new Plan.Aggregate(flags, List.of(), List.of(any)), truth);
-        assertRejected(new Plan.Aggregate(flags, List.of(), List.of(any, aggregate(BuiltIn.COUNT, 0))), truth);
-        Plan greatest = new Plan.Aggregate(join(JoinKind.INNER), List.of(), List.of(aggregate(BuiltIn.MAX, AMOUNT)));
-        assertRejected(greatest, truth);
-        assertRejected(greatest, new Release.ByBounds(List.of(AMOUNT)));
-    }
-
-    @Test
-    void rangesMustCoverEveryScanThatGivesKeys() {
-        Release.ByRange byDay = new Release.ByRange(0, DAY, column(0));
-        Release.ByRange byKey = new Release.ByRange(0, KEY, column(0));
-        Plan union = totals(new Plan.Union(List.of(SCAN, withFirstColumn(column(DAY))), SCAN.columns()), 0);
-        assertAccepted(union, new Release.ByRanges(List.of(byKey, byDay)));
-        assertRejected(union, new Release.ByRanges(List.of(byKey)));
-        assertRejected(union, new Release.ByRanges(List.of(byKey, byKey)));
-        assertRejected(union, new Release.ByRanges(List.of(byKey, byDay, byDay)));
-
-        Certificate sealed = claiming(union, new Release.ByRanges(List.of(byKey, byDay)));
-        assertThat(objectionToSorting(sealed, 0, new Release.ByBounds(List.of(KEY, DAY))))
-                .isEmpty();
-        assertThat(objectionToSorting(sealed, 0, new Release.ByBounds(List.of(KEY))))
-                .isPresent();
-        assertThat(objectionToSorting(sealed, 1, new Release.ByBounds(List.of(KEY, DAY))))
-                .isPresent();
-
-        Release one = new Release.ByRanges(List.of(byDay));
-        assertAccepted(totals(join(JoinKind.INNER), DAY), one);
-        assertAccepted(totals(join(JoinKind.LEFT), DAY), one);
-        assertRejected(totals(join(JoinKind.FULL), DAY), one);
-        assertRejected(totals(join(JoinKind.INNER), SCAN.columns().size() + DAY), one);
-        assertRejected(totals(new Plan.Limit(SCAN, 0, 5), DAY), one);
-    }
-
-    @Test
-    void aMarginMustBeTheSummedColumnsAndOnTheSideThatMatters() {
+    void aMarginMustBeOfASumAndOnTheSideThatMatters() {
         Plan above = having(BuiltIn.SUM, AMOUNT, Function.GREATER, column(1));
-        Release.ByMargin.Sum least = new Release.ByMargin.Sum(0, AMOUNT, true);
-        Release.ByMargin.Sum greatest = new Release.ByMargin.Sum(0, AMOUNT, false);
-
-        assertAccepted(above, margin(least));
-        assertRejected(above, margin(greatest));
-        assertRejected(above, margin());
-        assertRejected(above, margin(least, greatest));
-        assertRejected(above, margin(new Release.ByMargin.Sum(0, DAY, true)));
-        assertAccepted(having(BuiltIn.SUM, AMOUNT, Function.LESS, column(1)), margin(greatest));
-        assertRejected(having(BuiltIn.SUM, AMOUNT, Function.EQUAL, column(1)), margin(least));
-        assertRejected(having(BuiltIn.MIN, AMOUNT, Function.GREATER, column(1)), margin(least));
-        assertRejected(totals(SCAN, DAY), margin(least));
-        assertRejected(Plans.withInputs(above, List.of(join(JoinKind.INNER))), margin(least));
-        assertRejected(
-                Plans.withInputs(above, List.of(new Plan.Union(List.of(SCAN, SCAN), SCAN.columns()))), margin(least));
+        Plan below = having(BuiltIn.SUM, AMOUNT, Function.LESS, column(1));
+        ByFrontier.Sum least = new ByFrontier.Sum(0, true);
+        ByFrontier.Sum greatest = new ByFrontier.Sum(0, false);
+        assertAccepted(above, margin(above, least));
+        assertRejected(above, margin(above, greatest));
+        assertRejected(above, margin(above));
+        assertRejected(above, margin(above, least, greatest));
+        assertAccepted(below, margin(below, greatest));
+        assertRejected(above, margin(below, greatest));
+        Plan equal = having(BuiltIn.SUM, AMOUNT, Function.EQUAL, column(1));
+        assertRejected(equal, margin(equal, least));
+        assertRejected(having(BuiltIn.MIN, AMOUNT, Function.GREATER, column(1)), margin(above, least));
+        assertRejected(totals(SCAN, DAY), margin(above, least));
     }
 
-    private static Release margin(Release.ByMargin.Sum... sums) {
-        return new Release.ByMargin(List.of(sums));
+    private static Release margin(Plan having, ByFrontier.Sum... sums) {
+        ByFrontier.Threshold threshold = new ByFrontier.Threshold(((Plan.Having) having).condition(), List.of(sums));
+        return new ByFrontier(List.of(0), false, Optional.of(threshold), Prospect.NONE);
     }
 
     @Test
@@ -242,75 +172,22 @@ class CheckerTest {
     }
 
     @Test
-    void aPartitionSealNeedsThePartitionKeyItself() {
-        Release seal = new Release.ByPartition(List.of(0));
-        assertAccepted(totals(SCAN, KEY), seal);
-        assertRejected(totals(SCAN, DAY), seal);
-        assertRejected(totals(withFirstColumn(call(Function.DIVIDE, column(KEY), number(2))), 0), seal);
-        assertRejected(totals(join(JoinKind.FULL), KEY), seal);
-        assertRejected(totals(new Plan.Limit(SCAN, 0, 5), KEY), seal);
+    void theStartOfAWindowMayLeaveOnlyIfNoCallLooksAhead() {
+        Release byBounds = new ByFrontier(List.of(), true, Optional.empty(), Prospect.NONE);
+        Frame.Edge next = new Frame.Edge.Rows(1);
+        assertAccepted(runningTotal(Frame.THROUGH_PEERS), byBounds);
+        assertRejected(runningTotal(Frame.WHOLE), byBounds);
+        assertRejected(runningTotal(new Frame(next, next)), byBounds);
+        assertRejected(runningTotal(Frame.THROUGH_PEERS), AT_ONCE);
     }
 
-    @Test
-    void soDoesTheSealOfAWindow() {
-        Release seal = new Release.ByPartition(List.of(0));
-        assertAccepted(window(SCAN, KEY, DAY), seal);
-        assertRejected(window(SCAN, DAY, KEY), seal);
-        assertRejected(window(SCAN), seal);
-        assertRejected(window(join(JoinKind.FULL), KEY), seal);
-        assertRejected(window(withFirstColumn(call(Function.DIVIDE, column(KEY), number(2))), 0), seal);
-        assertRejected(window(SCAN, KEY), AT_ONCE);
-        assertRejected(totals(window(SCAN, DAY), KEY), seal);
-        assertAccepted(totals(window(SCAN, KEY), KEY), seal);
-        assertAccepted(window(totals(SCAN, KEY), 0), seal);
-        assertRejected(window(totals(SCAN, KEY), 1), seal);
-        assertAccepted(window(SCAN, DAY), new Release.ByRange(0, DAY, column(0)));
-        assertRejected(window(SCAN, AMOUNT), new Release.ByRange(0, DAY, column(0)));
-    }
-
-    @Test
-    void aPartitionSealPassesThroughAJoinByAKeyThatIsNeverPadded() {
-        Release seal = new Release.ByPartition(List.of(0));
-        int rightKey = SCAN.columns().size() + KEY;
-        for (JoinKind kind : List.of(JoinKind.INNER, JoinKind.LEFT, JoinKind.SEMI, JoinKind.ANTI)) {
-            assertAccepted(totals(join(kind), KEY), seal);
-            assertRejected(totals(join(kind), DAY), seal);
-        }
-        assertAccepted(totals(join(JoinKind.INNER), rightKey), seal);
-        assertRejected(totals(join(JoinKind.LEFT), rightKey), seal);
-        assertRejected(totals(join(JoinKind.INNER, SCAN, DAY, KEY), rightKey), seal);
-    }
-
-    @Test
-    void aJoinIsSealedOnlyIfItsMatchesLieInOnePartition() {
-        Release seal = new Release.ByPartition(List.of(KEY));
-        Plan finer = new Plan.Scan(new Table(2, "finer", TABLE.columns(), List.of(KEY), 3), List.of(0, 1, 2));
-        Plan byTwo = new Plan.Scan(new Table(3, "two", TABLE.columns(), List.of(KEY, DAY), 2), List.of(0, 1, 2));
-        for (JoinKind kind : List.of(JoinKind.INNER, JoinKind.LEFT, JoinKind.SEMI, JoinKind.ANTI)) {
-            assertAccepted(join(kind), seal);
-            assertRejected(join(kind, SCAN, KEY, DAY), seal);
-            assertRejected(join(kind, SCAN, DAY, KEY), seal);
-            assertRejected(join(kind, finer, KEY, KEY), seal);
-            assertRejected(join(kind, byTwo, KEY, KEY), seal);
-            assertRejected(join(kind, new Plan.Limit(SCAN, 0, 5), KEY, KEY), seal);
-        }
-        assertRejected(join(JoinKind.NOT_IN), seal);
-        assertRejected(join(JoinKind.FULL), seal);
-        assertRejected(join(JoinKind.ANTI), new Release.ByRange(0, DAY, column(0)));
-    }
-
-    @Test
-    void aPartitionSealPassesThroughAUnionOfInputsThatArePartitionedAlike() {
-        Release seal = new Release.ByPartition(List.of(0));
-        Plan finer = new Plan.Scan(new Table(2, "finer", TABLE.columns(), List.of(KEY), 3), List.of(0, 1, 2));
-        assertAccepted(totals(new Plan.Union(List.of(SCAN, SCAN), SCAN.columns()), KEY), seal);
-        for (Plan other : List.of(finer, withFirstColumn(column(DAY)))) {
-            assertRejected(totals(new Plan.Union(List.of(SCAN, SCAN, other), SCAN.columns()), KEY), seal);
-        }
-    }
-
-    private static Plan window(Plan input, Integer... partition) {
-        return new Plan.Window(input, List.of(partition), List.of(), List.of(), List.of());
+    private static Plan runningTotal(Frame frame) {
+        return new Plan.Window(
+                SCAN,
+                List.of(),
+                List.of(new SortKey(DAY, false, false)),
+                List.of(),
+                List.of(new WindowCall.Total(aggregate(BuiltIn.SUM, AMOUNT), frame)));
     }
 
     @Test
@@ -332,20 +209,6 @@ class CheckerTest {
         assertThat(PartitionKeys.of(Plans.distinct(totals(SCAN, KEY)))).isPresent();
         assertThat(PartitionKeys.of(Plans.distinct(new Plan.Aggregate(SCAN, List.of(KEY), List.of(unproved)))))
                 .isEmpty();
-    }
-
-    @Test
-    void aRangeSealNeedsTheKeyToRiseWithItsColumn() {
-        Expression week = call(Function.DIVIDE, column(0), number(7));
-        Expression weekday = call(Function.MODULO, column(0), number(7));
-        Expression backwards = call(Function.DIVIDE, column(0), number(-7));
-        assertAccepted(totals(withFirstColumn(week), 0), new Release.ByRange(0, 0, week));
-        assertRejected(totals(withFirstColumn(week), 0), new Release.ByRange(0, DAY, week));
-        assertAccepted(totals(Plans.distinct(withFirstColumn(week)), 0), new Release.ByRange(0, 0, week));
-        assertRejected(totals(Plans.distinct(withFirstColumn(week)), DAY), new Release.ByRange(0, 0, week));
-        assertRejected(totals(withFirstColumn(week), 0), new Release.ByRange(0, 0, column(0)));
-        assertRejected(totals(withFirstColumn(weekday), 0), new Release.ByRange(0, 0, weekday));
-        assertRejected(totals(withFirstColumn(backwards), 0), new Release.ByRange(0, 0, backwards));
     }
 
     @Test
@@ -436,6 +299,9 @@ class CheckerTest {
                         "Function",
                         "JoinKind",
                         "SortKey",
+                        "Frame",
+                        "WindowCall",
+                        "Prospect",
                         "AggregateCall",
                         "Certificate",
                         "Release",
@@ -481,10 +347,6 @@ class CheckerTest {
                 List.of(DAY),
                 List.of(aggregate(function, argument)),
                 Expressions.test(comparison, value, number(8)));
-    }
-
-    private static Plan withFirstColumn(Expression first) {
-        return new Plan.Project(SCAN, List.of(first, column(DAY), column(AMOUNT)), SCAN.columns());
     }
 
     private static AggregateCall aggregate(BuiltIn function, int argument) {

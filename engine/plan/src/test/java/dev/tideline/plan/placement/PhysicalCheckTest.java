@@ -13,7 +13,9 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.EdgeType;
+import dev.tideline.plan.certificate.Prospect;
 import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Release.ByFrontier;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.check.PhysicalCheck;
 import dev.tideline.plan.explain.Explain;
@@ -27,6 +29,7 @@ import dev.tideline.plan.physical.PhysicalPlan;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Each plan that is refused would give a wrong answer, and stands beside its nearest neighbour that is right. */
@@ -143,10 +146,9 @@ class PhysicalCheckTest {
     }
 
     @Test
-    void aSealByPartitionNeedsTheKeyAndRowsThatArePassedOnAtOnce() {
-        assertThat(objection(sealedTotals(0, true))).isEmpty();
-        assertThat(objection(sealedTotals(1, true))).isPresent();
-        assertThat(objection(sealedTotals(0, false))).isPresent();
+    void aSealGoesByMoreThanKeysOnlyIfThatWasCertified() {
+        assertThat(objection(sealedTotals(false))).isEmpty();
+        assertThat(objection(sealedTotals(true))).isPresent();
     }
 
     @Test
@@ -202,7 +204,7 @@ class PhysicalCheckTest {
     }
 
     private PhysicalPlan plan(PhysicalNode top) {
-        return new PhysicalPlan(gather(top), Map.of(), Optional.empty());
+        return new PhysicalPlan(gather(top), Map.of(), Optional.empty(), Set.of());
     }
 
     private boolean isAccepted(PhysicalNode top) {
@@ -222,11 +224,11 @@ class PhysicalCheckTest {
                 ROWS, List.of(key), List.of(new AggregateCall(BuiltIn.MAX, List.of(1), COLUMNS.get(1))));
     }
 
-    private PhysicalNode sealedTotals(int key, boolean eager) {
+    private PhysicalNode sealedTotals(boolean byBounds) {
+        ByFrontier seal = new ByFrontier(List.of(0), byBounds, Optional.empty(), Prospect.NONE);
         return node(
-                new Operation.Aggregate(
-                        totals(key), false, OnSight.NONE, Optional.of(new Release.ByPartition(List.of(0)))),
-                exchange(Distribution.SINGLE, eager, scan(8, new Operation.Scan.RowRanges())));
+                new Operation.Aggregate(totals(0), false, OnSight.NONE, Optional.of(seal)),
+                gather(scan(8, new Operation.Scan.RowRanges())));
     }
 
     private PhysicalNode keyRanges(int count) {

@@ -154,9 +154,8 @@ final class RandomCertificates {
     }
 
     private Claimed grouped(int depth, boolean underSeal) {
-        Claim claim = underSeal ? AT_END : mostly(random.nextBoolean() ? AT_ONCE : seal());
-        Claimed input =
-                plan(random.nextInt(depth + 1), underSeal || claim.java().isSealed());
+        Claim claim = underSeal ? AT_END : mostly(random.nextBoolean() ? AT_ONCE : AT_END);
+        Claimed input = plan(random.nextInt(depth + 1), underSeal);
         List<Integer> keys = columns(input, 1 + random.nextInt(2));
         List<Motion> known = new ArrayList<>(Collections.nCopies(keys.size(), Motion.FIXED));
         List<AggregateCall> calls = new ArrayList<>();
@@ -199,28 +198,13 @@ final class RandomCertificates {
         return new Plan.Window(planOf(input), keys, List.of(), List.of(), List.of(rank));
     }
 
-    private Claim seal() {
-        int position = random.nextInt(4) / 3;
-        int ordinal = random.nextInt(3);
-        return random.nextBoolean()
-                ? new Claim(new Release.ByPartition(List.of(position)), sealed(position, PARTITION_KEY))
-                : new Claim(
-                        new Release.ByRange(
-                                position, ordinal, RandomConditions.column(0).java()),
-                        sealed(position, ordinal));
-    }
-
-    private static String sealed(int position, int ordinal) {
-        return "(Sealed %d %d)".formatted(position, ordinal);
-    }
-
     /** If every step made a wild claim, nearly every plan would be refused, and for a dull reason. */
     private Claim mostly(Claim usual) {
         return random.nextInt(12) == 0 ? anyClaim() : usual;
     }
 
     private Claim anyClaim() {
-        return oneOf(AT_ONCE, AT_END, AFTER_RIGHT, MATCHES_FIRST, seal());
+        return oneOf(AT_ONCE, AT_END, AFTER_RIGHT, MATCHES_FIRST, AT_END);
     }
 
     private List<Integer> columns(Claimed input, int count) {

@@ -14,7 +14,7 @@ import java.util.Deque;
 import java.util.List;
 
 /** The rows that a recursion has found but not yet followed. */
-sealed interface Frontier permits Frontier.NewRows, NewNumbers, Frontier.BetterRows, Frontier.AllRows {
+sealed interface Worklist permits Worklist.NewRows, NewNumbers, Worklist.BetterRows, Worklist.AllRows {
     void add(Batch batch);
 
     /** The oldest rows, or null if there are none. */
@@ -23,7 +23,7 @@ sealed interface Frontier permits Frontier.NewRows, NewNumbers, Frontier.BetterR
     long retainedBytes();
 
     /** For UNION. Rows are numbered as they first appear, so the queue is just the highest numbers. */
-    final class NewRows implements Frontier {
+    final class NewRows implements Worklist {
         private final GroupHashTable seen;
         private int[] groups = Room.NO_INTS;
         private int followed;
@@ -65,7 +65,7 @@ sealed interface Frontier permits Frontier.NewRows, NewNumbers, Frontier.BetterR
     }
 
     /** For USING KEY. A key is queued when its value improves, and is followed with its best value by then. */
-    final class BetterRows implements Frontier {
+    final class BetterRows implements Worklist {
         /** A cycle of negative cost improves for ever. */
         private static final long MAX_IMPROVEMENTS = 20_000_000;
 
@@ -136,7 +136,7 @@ sealed interface Frontier permits Frontier.NewRows, NewNumbers, Frontier.BetterR
     }
 
     /** For UNION ALL. */
-    final class AllRows implements Frontier {
+    final class AllRows implements Worklist {
         private record Queued(Batch batch, long bytes) {}
 
         private final Deque<Queued> queue = new ArrayDeque<>();

@@ -1,0 +1,186 @@
+package dev.tideline.dataflow.frontier;
+
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.SegmentList.Slice;
+import dev.tideline.columns.table.SegmentPage;
+import dev.tideline.columns.table.Table;
+import dev.tideline.dataflow.roster.SegmentRun;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.estimate.Range;
+import dev.tideline.plan.physical.Operation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Where frontiers begin: at the catalog's entries for the splits of a scan that have not been counted. While many are
+ * left, a box stands for a page of segments, or for neighbouring pages, and a page that no split has touched is not even
+ * unpacked. Boxes are always merged along the same tree, so they only ever shrink. Lives on the strand.
+ */
+final class ScanFrontier {
+    private static final int MOST_BOXES = 64;
+
+    /** A segment's position in its page, and the rows of each of its splits that are left. */
+    private record Part(int position, List<Long> splitRows) {}
+
+    /** What is left of a run of splits, which is kept until more of them are counted. */
+    private record Rest(BitSet splits, Box box) {}
+
+    private final Operation.Scan read;
+    private final List<SegmentRun> runs;
+    private final Rest[] rests;
+
+    /** The partition key, or nothing if the scan lacks a part of it. */
+    private final List<Expression> key;
+
+    ScanFrontier(Operation.Scan read, List<SegmentRun> runs) {
+        this.read = read;
+        this.runs = runs;
+        this.rests = new Rest[runs.size()];
+        Plan.Scan scan = read.scan();
+        List<Expression> columns = Expressions.references(scan.columns());
+        List<Expression> parts = scan.table().partitionKey().stream()
+                .filter(scan.ordinals()::contains)
+                .map(ordinal -> columns.get(scan.ordinals().indexOf(ordinal)))
+                .filter(column -> !column.type().equals(Type.INTERVAL))
+                .toList();
+        boolean isWhole = parts.size() == scan.table().partitionKey().size();
+        this.key = isWhole && scan.table().partitions() > 1 ? parts : List.of();
+    }
+
+    /** Before anything has been read. */
+    static Frontier ofAll(Operation.Scan read, List<Slice> slices) {
+        BitSet first = new BitSet();
+        first.set(0);
+        return new ScanFrontier(
+                        read,
+                        slices.stream()
+                                .map(slice -> new SegmentRun(slice, 0, 1, 0))
+                                .toList())
+                .of(first);
+    }
+
+    /** @param uncounted the numbers of the splits that are left */
+    Frontier of(BitSet uncounted) {
+        int[] open = IntStream.range(0, runs.size())
+                .filter(run -> !runs.get(run).among(uncounted).isEmpty())
+                .toArray();
+        Stream<Box> boxes = hasFewSegments(open, uncounted)
+                ? Arrays.stream(open).mapToObj(runs::get).flatMap(run -> ofSegments(run, run.among(uncounted)))
+                : ofPages(open, uncounted);
+        return Frontier.of(boxes)
+                .map(box -> RowSteps.filtered(box, read.condition()))
+                .map(box -> box.rearranged(read.kept()));
+    }
+
+    private boolean hasFewSegments(int[] open, BitSet uncounted) {
+        int segments = 0;
+        for (int index = 0; index < open.length && segments <= MOST_BOXES; index++) {
+            SegmentRun run = runs.get(open[index]);
+            segments += parts(run, run.among(uncounted)).size();
+        }
+        return segments <= MOST_BOXES;
+    }
+
+    private Stream<Box> ofPages(int[] open, BitSet uncounted) {
+        int level = 0;
+        while (subtrees(open, level) > MOST_BOXES) {
+            level++;
+        }
+        Map<Integer, Box> merged = new TreeMap<>();
+        for (int run : open) {
+            merged.merge(run >> level, ofRun(run, runs.get(run).among(uncounted)), Box::hull);
+        }
+        return merged.values().stream();
+    }
+
+    private static long subtrees(int[] open, int level) {
+        return IntStream.range(0, open.length)
+                .filter(index -> index == 0 || open[index] >> level != open[index - 1] >> level)
+                .count();
+    }
+
+    private Box ofRun(int index, BitSet splits) {
+        if (rests[index] == null || !rests[index].splits.equals(splits)) {
+            SegmentRun run = runs.get(index);
+            boolean isUntouched = splits.cardinality() == run.splits();
+            rests[index] = new Rest(
+                    splits,
+                    isUntouched
+                            ? ofPage(run)
+                            : ofSegments(run, splits).reduce(Box::hull).orElseThrow());
+        }
+        return rests[index].box;
+    }
+
+    private Box ofPage(SegmentRun run) {
+        SegmentPage page = run.slice().page();
+        Box box = box(page, column -> page.statistics(ordinal(column)), List.of());
+        return new Box(
+                box.ranges(), box.hashes(), Collections.nCopies(box.ranges().size(), (double)
+                        run.slice().rows()));
+    }
+
+    private Stream<Box> ofSegments(SegmentRun run, BitSet splits) {
+        SegmentPage page = run.slice().page();
+        List<ColumnStatistics[]> columns =
+                read.scan().ordinals().stream().map(page::keptColumn).toList();
+        return parts(run, splits).stream()
+                .map(part -> box(page, column -> columns.get(column)[part.position], part.splitRows));
+    }
+
+    private static List<Part> parts(SegmentRun run, BitSet splits) {
+        BitSet chosen = run.slice().chosen();
+        List<Part> parts = new ArrayList<>();
+        int position = -1;
+        int split = 0;
+        for (int rows : run.slice().rowCounts().toArray()) {
+            position = chosen == null ? position + 1 : chosen.nextSetBit(position + 1);
+            List<Long> left = new ArrayList<>(run.isCutByRows() ? List.of() : List.of((long) rows));
+            for (long from = 0; run.isCutByRows() && from < rows; from += run.splitRows()) {
+                if (splits.get(split++)) {
+                    left.add(Math.min(run.splitRows(), rows - from));
+                }
+            }
+            if (!left.isEmpty()) {
+                parts.add(new Part(position, left));
+            }
+        }
+        return parts;
+    }
+
+    /** Counts are added up split by split, so that counting a split takes off at least what it really had. */
+    private Box box(SegmentPage page, IntFunction<ColumnStatistics> statistics, List<Long> splitRows) {
+        Table table = read.scan().table();
+        List<Range> ranges = new ArrayList<>();
+        List<Double> counts = new ArrayList<>();
+        for (int column = 0; column < read.scan().ordinals().size(); column++) {
+            ColumnStatistics known = statistics.apply(column);
+            ranges.add(BoxValue.ordered(
+                    Range.of(known), table.column(ordinal(column)).type()));
+            counts.add(splitRows.stream()
+                    .mapToDouble(rows -> Math.min(rows, known.rows() - known.nulls()))
+                    .sum());
+        }
+        BitSet partition = new BitSet();
+        partition.set(page.partition());
+        return new Box(
+                ranges,
+                key.isEmpty() ? List.of() : List.of(new InPartitions(key, table.partitions(), partition)),
+                counts);
+    }
+
+    private int ordinal(int column) {
+        return read.scan().ordinals().get(column);
+    }
+}

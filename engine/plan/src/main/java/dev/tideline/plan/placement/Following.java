@@ -1,0 +1,170 @@
+package dev.tideline.plan.placement;
+
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certificate.Prospect;
+import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Release.ByFrontier;
+import dev.tideline.plan.physical.Distribution;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.Operation.Aggregate.OnSight;
+import dev.tideline.plan.physical.PhysicalNode;
+import dev.tideline.plan.physical.PhysicalPlan;
+import dev.tideline.plan.physical.ScanProgress;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Goes down a placed plan from its result, and has each step that holds rows back follow its frontier, for as far as a
+ * row that left early would get through to the client. It moves no step, so the final answer comes as it would have.
+ *
+ * <p>On the gateway that costs nothing until the query stands still, so every step follows. Where statistics promise
+ * early rows, workers also send their pieces more often, and reducers make an extra pass at a standstill.
+ */
+final class Following {
+    /**
+     * What the steps above want of some rows.
+     *
+     * @param areResult no step above holds them back
+     * @param prospect that of the step above whose early rows are expected to reach the client
+     */
+    private record Interest(boolean areResult, Prospect prospect) {
+        Interest beneath(Release holder) {
+            return new Interest(false, areResult ? holder.prospect() : prospect);
+        }
+
+        Interest inAnyOrder() {
+            return new Interest(areResult, new Prospect(prospect.kind(), Prospect.ANY_ORDER));
+        }
+
+        boolean expectsKeys() {
+            return prospect.kind() == Prospect.Kind.PARTITIONS || prospect.kind() == Prospect.Kind.RANGES;
+        }
+    }
+
+    private final Map<Plan, Release> releases = new IdentityHashMap<>();
+    private final Set<Integer> followed = new HashSet<>();
+
+    private Following(Certificate root) {
+        note(root);
+    }
+
+    static PhysicalPlan addedTo(PhysicalPlan plan, Certificate certificate) {
+        Following following = new Following(certificate);
+        PhysicalNode root = following.follow(plan.root(), new Interest(true, Prospect.NONE));
+        return new PhysicalPlan(root, plan.scans(), plan.overruling(), Set.copyOf(following.followed));
+    }
+
+    private void note(Certificate step) {
+        releases.put(step.plan(), step.release());
+        step.inputs().forEach(this::note);
+    }
+
+    private PhysicalNode follow(PhysicalNode node, Interest interest) {
+        return switch (node.operation()) {
+            case Operation.Scan scan
+            when scan.cut() instanceof Operation.Scan.RowRanges && interest.prospect.ordinal() != Prospect.ANY_ORDER ->
+                ScanPlacement.recut(node, new Operation.Scan.LowestFirst(interest.prospect.ordinal()));
+            case Operation.Filter _, Operation.Project _, Operation.Limit _, Operation.Best _ -> inputs(node, interest);
+            case Operation.Union _ -> inputs(node, interest.inAnyOrder());
+            case Operation.Exchange exchange when exchange.eager() -> inputs(node, interest);
+            case Operation.Exchange _
+            when node.isOnGateway() && !node.isSorted() ->
+                inputs(interest.prospect.exists() ? eager(node) : node, interest);
+            case Operation.Join _, Operation.SetOperation _ -> pair(node, interest.inAnyOrder());
+            case Operation.Aggregate grouping when grouping.onSight() == OnSight.PROVED -> inputs(node, interest);
+            case Operation.Sealable step -> holder(node, step, interest);
+            default -> node;
+        };
+    }
+
+    private PhysicalNode pair(PhysicalNode node, Interest interest) {
+        Release release = releaseOf(node);
+        if (node.isOnGateway() && release instanceof ByFrontier) {
+            followed.add(node.id());
+        }
+        boolean takesPasses = interest.expectsKeys()
+                && release instanceof Release.AtOnce
+                && node.operation() instanceof Operation.Join join
+                && join.method() == Operation.Join.Method.SHUFFLED
+                && !join.step().keys().isEmpty();
+        return takesPasses
+                ? node.withInputs(node.inputs().stream()
+                        .map(shuffle -> inPasses(shuffle, interest))
+                        .toList())
+                : inputs(node, interest);
+    }
+
+    private PhysicalNode holder(PhysicalNode node, Operation.Sealable step, Interest above) {
+        Release release = releaseOf(node);
+        Interest interest = above.beneath(release);
+        if (!(release instanceof ByFrontier || release instanceof Release.AtOnce)) {
+            return node;
+        }
+        // A DISTINCT, or a threshold, that was placed so as to end soon can still give the keys that are settled.
+        ByFrontier seal = release instanceof ByFrontier certified
+                ? certified
+                : ByFrontier.byKeys(
+                        Plans.positions(0, ((Plan.Grouped) step.step()).keys().size()), Prospect.NONE);
+        if (node.isOnGateway()) {
+            Prospect prospect = interest.prospect.exists()
+                    ? interest.prospect
+                    : step.seal().map(Release::prospect).orElse(Prospect.NONE);
+            return inputs(sealed(node, seal.with(prospect), node.input()), interest);
+        }
+        if (step.seal().isPresent() || !interest.expectsKeys() || !isPlainShuffle(node.input())) {
+            return inputs(node, interest);
+        }
+        Set<Integer> before = Set.copyOf(followed);
+        PhysicalNode shuffle = inPasses(node.input(), interest.inAnyOrder());
+        if (ScanProgress.mayShow(shuffle, followed)) {
+            return sealed(node, ByFrontier.byKeys(seal.keys(), interest.prospect), shuffle);
+        }
+        followed.retainAll(before);
+        return node;
+    }
+
+    private static boolean isPlainShuffle(PhysicalNode node) {
+        return node.operation() instanceof Operation.Exchange exchange
+                && exchange.to() instanceof Distribution.Hashed
+                && !exchange.eager();
+    }
+
+    private PhysicalNode inPasses(PhysicalNode shuffle, Interest interest) {
+        if (isPlainShuffle(shuffle)) {
+            followed.add(shuffle.id());
+        }
+        return inputs(eager(shuffle), interest);
+    }
+
+    private PhysicalNode inputs(PhysicalNode node, Interest interest) {
+        return node.withInputs(
+                node.inputs().stream().map(input -> follow(input, interest)).toList());
+    }
+
+    private Release releaseOf(PhysicalNode node) {
+        return node.origin().step().map(releases::get).orElse(new Release.AtEnd());
+    }
+
+    private static PhysicalNode eager(PhysicalNode node) {
+        Operation.Exchange how = (Operation.Exchange) node.operation();
+        Distribution to = how.to() instanceof Distribution.Hashed hashed
+                ? new Distribution.Hashed(hashed.partitioning(), true)
+                : how.to();
+        return PhysicalNode.of(
+                node.id(), new Operation.Exchange(to, how.form(), true, how.columns()), node.inputs(), node.origin());
+    }
+
+    private static PhysicalNode sealed(PhysicalNode node, ByFrontier seal, PhysicalNode input) {
+        // The start of a window is worked out again as it grows, and must come out the same.
+        Operation operation = node.operation() instanceof Operation.Window window
+                ? new Operation.Window(WindowPlacement.repeatable(window.step()), Optional.of(seal), false)
+                : ((Operation.Sealable) node.operation()).sealedBy(Optional.of(seal));
+        return PhysicalNode.of(node.id(), operation, List.of(input), node.origin());
+    }
+}
