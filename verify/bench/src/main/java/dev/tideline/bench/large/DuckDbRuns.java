@@ -17,6 +17,8 @@ import java.util.Map;
 
 /** DuckDB as the judge of answers, and as a rival with the nodes' processors and all their memory. */
 final class DuckDbRuns {
+    private static final long IDLE_MEGABYTES = 2048;
+
     private final Reference reference;
     private final Testbed testbed;
     private final Map<String, Digest> answers = new HashMap<>();
@@ -30,13 +32,19 @@ final class DuckDbRuns {
         reference.add(workload);
     }
 
-    /** Untimed, so it may have every processor, and half of the machine's memory. */
+    /**
+     * Untimed, so it may have every processor, and half of the memory that the nodes leave. It gives that back, or on a
+     * small machine Linux would have none for the nodes' files.
+     */
     Digest answer(Template.Instance query) throws SQLException {
         if (!answers.containsKey(query.sql())) {
             long memory = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
                     .getTotalMemorySize();
-            allow(Cpus.ALL.numbers().size(), memory >> 21);
+            long spare =
+                    (memory >> 20) - testbed.layout().nodes() * testbed.layout().megabytes();
+            allow(Cpus.ALL.numbers().size(), Math.max(IDLE_MEGABYTES, spare / 2));
             runExactly(query);
+            allow(Cpus.ALL.numbers().size(), IDLE_MEGABYTES);
         }
         return answers.get(query.sql());
     }
