@@ -34,6 +34,12 @@ class AwkwardValuesTest {
         playAll(queries("/clinic-combined.sql"), nodes, partitions, seedsPerQuery);
     }
 
+    @ParameterizedTest
+    @CsvSource({"6, 12, 12", "96, 120, 2"})
+    void norWhenAnyStepFollowsItsFrontier(int nodes, int partitions, int seedsPerQuery) throws IOException {
+        playAll(queries("/clinic-frontiers.sql"), nodes, partitions, seedsPerQuery);
+    }
+
     private static void playAll(List<String> queries, int nodes, int partitions, int seedsPerQuery) {
         Clinic clinic = new Clinic(partitions);
         var failures = new ConcurrentLinkedQueue<String>();

@@ -55,11 +55,9 @@ record Box(List<Range> ranges, List<InPartitions> hashes, List<Double> counts) {
     /** Only the rows that also hash like this. */
     Box narrowed(InPartitions hash) {
         List<InPartitions> more = new ArrayList<>(hashes);
-        Optional<InPartitions> known = find(hash);
-        if (known.isPresent()) {
-            more.set(hashes.indexOf(known.get()), hash.and(known.get()));
-        } else if (more.size() < MOST_HASHES) {
-            more.add(hash);
+        more.replaceAll(known -> known.meeting(hash));
+        if (find(hash).isEmpty() && more.size() < MOST_HASHES) {
+            more.add(hashes.stream().reduce(hash, InPartitions::meeting));
         }
         return new Box(ranges, more, counts);
     }

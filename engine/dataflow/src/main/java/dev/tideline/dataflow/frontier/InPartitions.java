@@ -22,10 +22,20 @@ record InPartitions(List<Expression> key, int count, BitSet partitions) {
         return new InPartitions(other, count, partitions);
     }
 
-    InPartitions and(InPartitions other) {
-        BitSet both = (BitSet) partitions.clone();
-        both.and(other.partitions);
-        return new InPartitions(key, count, both);
+    /**
+     * Only the partitions that can share a key with one of the other's. Whatever their number, the partitions of a table cut
+     * the one range of hashes into equal stretches.
+     */
+    InPartitions meeting(InPartitions other) {
+        if (!key.equals(other.key)) {
+            return this;
+        }
+        BitSet met = new BitSet();
+        other.partitions.stream()
+                .forEach(theirs -> met.set((int) ((long) theirs * count / other.count), (int)
+                        Math.ceilDiv((theirs + 1L) * count, other.count)));
+        met.and(partitions);
+        return new InPartitions(key, count, met);
     }
 
     InPartitions or(InPartitions other) {

@@ -104,6 +104,23 @@ class ArrivalOrdersTest {
                         .isGreaterThan(SEEDS / 2000));
     }
 
+    @Test
+    void soDoStepsThatHoldRowsBackOnTopOfEachOther() {
+        List<String> leftEarly = IntStream.range(0, SEEDS / 3)
+                .parallel()
+                .boxed()
+                .flatMap(seed -> tryEveryOrder(seed, (plans, _) -> plans.holdersOnHolders()).stream())
+                .map(ArrivalOrdersTest::seals)
+                .toList();
+        for (String steps : List.of(
+                "Window by NONE", "Sort by NONE, Window", "Sort by NONE, Aggregate", "FULL join", "SetOperation")) {
+            assertThat(leftEarly)
+                    .as(steps)
+                    .filteredOn(seals -> seals.contains(steps))
+                    .hasSizeGreaterThan(SEEDS / 1000);
+        }
+    }
+
     /** The steps of a chain that do not release at once, from the top down. */
     private static String seals(Certificate top) {
         return Stream.iterate(

@@ -86,7 +86,7 @@ final class CertainRows {
         return certain.subList(0, same);
     }
 
-    private static boolean isSorted(Plan step) {
+    static boolean isSorted(Plan step) {
         return step instanceof Plan.Sort
                 || (step instanceof Plan.Project || step instanceof Plan.Limit)
                         && isSorted(step.inputs().getFirst());

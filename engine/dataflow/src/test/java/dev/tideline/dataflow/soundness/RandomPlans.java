@@ -112,6 +112,45 @@ final class RandomPlans {
         return top(totalByKey(Plans.select(input, List.of(DAY, Plans.width(input) - 1))));
     }
 
+    /** Steps that hold rows back, on top of each other and of anything else, so that each must trust the last one's frontier. */
+    Plan holdersOnHolders() {
+        Plan plan = random.nextBoolean() ? combination(random.nextInt(2)) : plan(1);
+        for (int steps = 1 + random.nextInt(3); steps > 0; steps--) {
+            plan = switch (random.nextInt(7)) {
+                case 0, 1 -> runningWindow(plan);
+                case 2 -> grouping(plan, 1);
+                case 3 -> project(plan, 3);
+                case 4 -> random.nextBoolean() ? join(plan, scan()) : join(scan(), plan);
+                case 5 -> setOperation(project(plan, 2), project(scan(), 2));
+                default -> having(plan);
+            };
+        }
+        return random.nextBoolean() ? top(plan) : plan;
+    }
+
+    private Plan runningWindow(Plan input) {
+        int width = Plans.width(input);
+        List<SortKey> order = IntStream.of(Math.min(DAY, width - 1), random.nextInt(width))
+                .skip(random.nextInt(4) / 3)
+                .limit(1 + random.nextInt(2))
+                .distinct()
+                .mapToObj(column -> new SortKey(column, random.nextBoolean(), random.nextInt(4) == 0))
+                .toList();
+        Column result = columns(1).getFirst();
+        WindowCall call = random.nextBoolean()
+                ? new WindowCall.Position(WindowCall.Position.Kind.RANK, result)
+                : new WindowCall.Total(
+                        new AggregateCall(
+                                expressions.oneOf(BuiltIn.COUNT, BuiltIn.MAX), List.of(random.nextInt(width)), result),
+                        random.nextInt(5) == 0 ? Frame.WHOLE : Frame.THROUGH_PEERS);
+        return new Plan.Window(
+                input,
+                random.nextBoolean() ? List.of() : List.of(random.nextInt(width)),
+                order,
+                List.of(),
+                List.of(call));
+    }
+
     private Plan combination(int depth) {
         if (depth == 0) {
             return random.nextInt(3) == 0 ? filter(scan()) : scan();

@@ -27,10 +27,12 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Pruning and filter pushdown rest on range analysis, so it is tried against the real evaluator, on awkward values. */
-class RangesTest {
+public class RangesTest {
     private static final Type MONEY = Type.decimal(5, 2);
     private static final Type WIDE = Type.decimal(38, 2);
-    static final Map<Type, List<String>> VALUES = Map.of(
+    public static final List<Type> TYPES =
+            List.of(Type.SMALLINT, Type.BIGINT, MONEY, WIDE, Type.DOUBLE, Type.DATE, Type.TIMESTAMP, Type.TEXT);
+    public static final Map<Type, List<String>> VALUES = Map.of(
             Type.SMALLINT,
             List.of("-32768", "-3", "0", "1", "200", "32767"),
             Type.BIGINT,
@@ -103,16 +105,19 @@ class RangesTest {
     @Test
     void noValueOrErrorFallsOutsideItsRange() {
         Random random = new Random(1);
-        for (Type type :
-                List.of(Type.SMALLINT, Type.BIGINT, MONEY, WIDE, Type.DOUBLE, Type.DATE, Type.TIMESTAMP, Type.TEXT)) {
-            boolean time = type.equals(Type.DATE) || type.equals(Type.TIMESTAMP);
-            for (String sql : time ? TIME : type.equals(Type.TEXT) ? TEXT : NUMERIC) {
+        for (Type type : TYPES) {
+            for (String sql : expressions(type)) {
                 Expression expression = bind(sql, type);
                 for (int trial = 0; trial < 200; trial++) {
                     check(sql, expression, type, List.of(someValues(type, random), someValues(type, random)));
                 }
             }
         }
+    }
+
+    /** Of columns a and b of this type. */
+    public static List<String> expressions(Type type) {
+        return type.isNumber() ? NUMERIC : type.equals(Type.TEXT) ? TEXT : TIME;
     }
 
     private static void check(String sql, Expression expression, Type type, List<List<Object>> columns) {
@@ -148,7 +153,7 @@ class RangesTest {
     }
 
     /** The expression over a scan of columns a and b. */
-    static Expression bind(String sql, Type type) {
+    public static Expression bind(String sql, Type type) {
         Table table =
                 new Table(0, "t", List.of(new Column("a", type, true), new Column("b", type, true)), List.of(), 1);
         Planner.Context context = new Planner.Context(_ -> Optional.of(table), List.of(), Instant.EPOCH);

@@ -8,6 +8,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Frame;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
@@ -99,7 +100,7 @@ final class SingleNode {
         };
     }
 
-    /** Only totals over a whole partition. Frames and ranks are compared with PostgreSQL instead. */
+    /** Only ranks, and totals over a whole partition or up to a row's peers. Other frames are compared with PostgreSQL instead. */
     private static List<List<Object>> totals(Plan.Window window, List<List<Object>> rows) {
         Map<List<Object>, List<List<Object>>> partitions =
                 rows.stream().collect(Collectors.groupingBy(row -> pick(row, window.partition())));
@@ -107,11 +108,28 @@ final class SingleNode {
                 .map(row -> joined(
                         row,
                         window.calls().stream()
-                                .map(call -> aggregate(
-                                        ((WindowCall.Total) call).call(),
-                                        partitions.get(pick(row, window.partition()))))
+                                .map(call -> windowValue(
+                                        call,
+                                        row,
+                                        partitions.get(pick(row, window.partition())),
+                                        order(window.order())))
                                 .toList()))
                 .toList();
+    }
+
+    private static Object windowValue(
+            WindowCall call, List<Object> row, List<List<Object>> partition, Comparator<List<Object>> order) {
+        if (!(call instanceof WindowCall.Total(AggregateCall total, Frame frame))) {
+            return 1
+                    + partition.stream()
+                            .filter(other -> order.compare(other, row) < 0)
+                            .count();
+        }
+        return aggregate(
+                total,
+                partition.stream()
+                        .filter(other -> frame.equals(Frame.WHOLE) || order.compare(other, row) <= 0)
+                        .toList());
     }
 
     private List<List<Object>> closure(Plan.Recursion recursion) {
