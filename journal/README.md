@@ -21,6 +21,8 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [A seal is a condition](a-seal-is-a-condition.md): one device for ranges, extremes and sums of both signs, on the gateway and on reducers.
 - [Seals through other steps](seals-through-other-steps.md): sorted groups, and groups over unions and joins.
 - [Witnesses, and a measure of caution](witnesses-and-caution.md): one search shows why a barrier is needed, and counts the certain rows that wait.
+- [Bounds while a total waits](bounds-while-waiting.md): certain bounds from row counts and zone maps, and two that were sound but useless.
+- [Distances before the fixpoint](distances-before-the-fixpoint.md): a watermark from the queue and the missing edges, and three more thresholds.
 - [Rewriting without new errors](rewriting-without-new-errors.md): an expression moves only if the data's bounds show that it cannot fail.
 - [`CREATE AGGREGATE`](create-aggregate.md): proving an analyst's merge while they wait, in exact fractions.
 

@@ -57,7 +57,7 @@ class BoundsOfEveryTypeTest {
                 .flatMap(type -> {
                     String values =
                             type.equals("INTEGER") ? "-9 -7 -3 -1 0 1 3 7 9" : "-9.3 -7.1 -0.3 -0.1 0 0.1 0.2 7.1 9.3";
-                    return Stream.of("sum(v) > 0", "sum(v) <= 0 AND count(*) > 1")
+                    return Stream.of("sum(v) > 0", "sum(v) <= 0 AND count(*) > 1", "max(v) - min(v) > 0.2")
                             .map(condition ->
                                     Arguments.of(type, values, "SELECT k % 3 FROM t GROUP BY 1 HAVING " + condition));
                 });
@@ -84,6 +84,9 @@ class BoundsOfEveryTypeTest {
                                 "GROUP BY k HAVING round(max(v)) >= 0",
                                 "GROUP BY k HAVING 32 + 1.8 * max(v) > 32 OR floor(min(v) / 2) < 0",
                                 "GROUP BY k HAVING coalesce(max(v), -1) >= 0 AND count(*) / -2 <= -1",
+                                "GROUP BY k HAVING greatest(max(v), -1) >= 0 OR least(min(v), 1) < -1",
+                                "GROUP BY k HAVING count(DISTINCT v) > 1 OR count(DISTINCT v > 0) > 1",
+                                "HAVING count(DISTINCT v) + count(DISTINCT k) > 3",
                                 "HAVING count(*) / 10.0 >= 0.3 AND ceil(max(v)) >= 0")
                         .map(rest -> Arguments.of(
                                 type,

@@ -58,7 +58,10 @@ record Motions(List<Motion> columns, boolean finite, boolean neverNull) {
             return !slope.reverses() ? all : isQuantity(call.type()) ? opposite(all) : Motion.UNKNOWN;
         }
         if (call.function() == Function.LEAST || call.function() == Function.GREATEST) {
-            return neverNull ? all : Motion.UNKNOWN;
+            // They skip NULLs, so a first value can only raise a GREATEST. But it might replace a fixed infinity.
+            Motion byFirstValue = call.function() == Function.GREATEST ? Motion.RISING : Motion.FALLING;
+            boolean mustStayFinite = finite && call.type().layout() == Type.Layout.DOUBLE;
+            return neverNull || all == byFirstValue && !mustStayFinite ? all : Motion.UNKNOWN;
         }
         if (!isQuantity(call.type()) || !isQuantity(call.arguments().getFirst().type())) {
             return Motion.UNKNOWN;

@@ -106,7 +106,7 @@ final class Rules {
 
         if (grouped instanceof Plan.Having having
                 && PercentileStep.of(grouped).isEmpty()
-                && Thresholds.staysTrue(having.condition(), type.motions())) {
+                && Thresholds.staysTrue(having, type.motions(), snapshot)) {
             return streams(Thresholds.describe(having, type.motions()) + ", so once true it stays true");
         }
         if (Distances.of(grouped, snapshot).orElse(null) instanceof Verdict unbeaten) {

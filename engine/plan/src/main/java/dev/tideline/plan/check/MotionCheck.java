@@ -60,7 +60,12 @@ record MotionCheck(List<Motion> claimed, boolean finite, boolean neverNull) {
             return slope == Motion.RISING ? variable : RuleTable.negate(variable);
         }
         if (call.function() == Function.LEAST || call.function() == Function.GREATEST) {
-            return neverNull ? arguments.stream().reduce(Motion.FIXED, RuleTable::add) : Motion.UNKNOWN;
+            // As in Greatest.v. A fixed argument may be infinite, and the result would then not be finite throughout.
+            boolean skipsNulls = !neverNull;
+            Motion allowed = call.function() == Function.LEAST ? Motion.FALLING : Motion.RISING;
+            return skipsNulls && finite && call.type().layout() == Type.Layout.DOUBLE
+                    ? Motion.UNKNOWN
+                    : arguments.stream().reduce(skipsNulls ? allowed : Motion.FIXED, RuleTable::add);
         }
         if (!onNumbers) {
             return Motion.UNKNOWN;

@@ -36,6 +36,22 @@ record SignCheck(Snapshot snapshot) {
         };
     }
 
+    /** Whether a copy of a stored column has no NaN and no infinity, whatever its signs. */
+    boolean isFinite(Plan plan, int column) {
+        return switch (plan) {
+            // Anything finite times zero is zero, and anything else NaN.
+            case Plan.Scan scan -> stored(scan, scan.ordinals().get(column), 0);
+            case Plan.Filter filter -> isFinite(filter.input(), column);
+            case Plan.Project project ->
+                project.expressions().get(column) instanceof Reference copy && isFinite(project.input(), copy.column());
+            case Plan.Join join -> {
+                int leftWidth = join.left().columns().size();
+                yield column < leftWidth ? isFinite(join.left(), column) : isFinite(join.right(), column - leftWidth);
+            }
+            default -> false;
+        };
+    }
+
     private boolean stored(Plan.Scan scan, int ordinal, int sign) {
         TableSnapshot table = snapshot.tables().get(scan.table().name());
         if (table == null || table.table().id() != scan.table().id()) {

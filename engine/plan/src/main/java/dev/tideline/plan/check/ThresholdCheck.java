@@ -1,7 +1,10 @@
 package dev.tideline.plan.check;
 
 import dev.tideline.algebra.Aggregate;
+import dev.tideline.algebra.AggregateFunction;
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.Motion;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Plan;
@@ -26,7 +29,20 @@ final class ThresholdCheck {
         }
         List<Motion> motions = new ArrayList<>(claimed);
         shown.forEach((call, motion) -> motions.set(keys + call, motion));
-        return new MotionCheck(motions, false, false).keeps(true, having.condition());
+        return new MotionCheck(motions, false, false).keeps(true, having.condition())
+                || having.calls().stream().allMatch(call -> staysFinite(call, having.input(), snapshot))
+                        && new MotionCheck(motions, true, false).keeps(true, having.condition());
+    }
+
+    /** A sum of finite values is finite, or an error. */
+    private static boolean staysFinite(AggregateCall call, Plan input, Snapshot snapshot) {
+        return switch (call.function()) {
+            case AggregateFunction _ when call.result().type().layout() != Type.Layout.DOUBLE -> true;
+            case BuiltIn function
+            when function == BuiltIn.MIN || function == BuiltIn.MAX || function == BuiltIn.SUM ->
+                new SignCheck(snapshot).isFinite(input, call.arguments().getFirst());
+            default -> false;
+        };
     }
 
     private static boolean movesAsClaimed(AggregateCall call, Plan input, Motion claim, Snapshot snapshot) {

@@ -11,7 +11,7 @@ import java.util.List;
 
 /**
  * Turns a literal translation of a query into a cheaper plan for the same rows. There is no search:
- * each rewrite runs once, in the order below. The one choice is whether to group before a join.
+ * each rewrite runs once, in the order below. The only choices are between a plan that streams and one that does not.
  *
  * <p>A rewrite may spare work, and with it an error in a value that the answer does not need. None
  * may raise an error that the original plan would not have raised.
@@ -34,7 +34,13 @@ public final class Rewriter {
             // Some input has shrunk, so another order may now be better.
             plan = new OrderJoins(estimates).apply(plan);
         }
-        return named(groupedEarlyUnlessItStreams(plan, snapshot, estimates), original.columns());
+        Plan usual = groupedEarlyUnlessItStreams(plan, snapshot, estimates);
+        Plan sideBySide = Plans.transformUp(plan, CountsSideBySide::apply);
+        if (!sideBySide.equals(plan)) {
+            Plan streaming = groupedEarlyUnlessItStreams(sideBySide, snapshot, estimates);
+            usual = Streams.areLost(streaming, usual, snapshot) ? streaming : usual;
+        }
+        return named(usual, original.columns());
     }
 
     /** A grouping beneath a join saves probes, but waits for all its input. Only sparing a shuffle is worth a stream. */
