@@ -16,6 +16,10 @@ One that is watched counts its batches and notes its merged splits. It looks onl
 rows still to give, which is sound, but makes "so far plus the rest" grow. So what was shown is remembered and intersected. That also keeps bounds from
 widening when a query starts over.
 
+**Beside the frontiers, not on them.** [Frontiers](../engine/dataflow/src/main/java/dev/tideline/dataflow/frontier) describe pending rows by boxes too, and the two share
+their analysis of expressions. But a frontier says only what *may* come, and may lag behind the operators. Bounds also need what *must* come, and that is true only if the
+merged splits are known at the very moment of the look. So the walk over the plan and the record of merged splits are still separate. They could be made one.
+
 **Notices, not rows.** They go as JSON in a notice, to a session that has set both `tideline.progress` and `tideline.bounds`.
 
 ## What the screen showed that the tests had not

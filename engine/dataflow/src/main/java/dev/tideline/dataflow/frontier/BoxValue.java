@@ -22,10 +22,15 @@ import java.util.stream.IntStream;
  *
  * @param expression the same for those rows, without the branches of CASE and COALESCE that none of them takes
  */
-record BoxValue(Expression expression, Range range) {
+public record BoxValue(Expression expression, Range range) {
     /** A field that wraps round keeps order within one of these. */
     private static final Map<String, String> CYCLES =
             Map.of("minute", "hour", "hour", "day", "day", "month", "doy", "year", "month", "year", "quarter", "year");
+
+    /** For rows of which only the ranges of their columns are known. */
+    public static Range rangeOf(Expression expression, List<Range> columns) {
+        return of(expression, new Box(columns)).range;
+    }
 
     static BoxValue of(Expression expression, Box box) {
         return switch (expression) {
@@ -41,7 +46,7 @@ record BoxValue(Expression expression, Range range) {
     }
 
     /** Equal intervals can be packed differently, so their bounds would mislead. */
-    static Range ordered(Range range, Type type) {
+    public static Range ordered(Range range, Type type) {
         return type.equals(Type.INTERVAL) ? new Range(null, null, range.hasValues(), range.nullable(), false) : range;
     }
 

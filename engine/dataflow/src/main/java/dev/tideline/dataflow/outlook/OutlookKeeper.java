@@ -70,8 +70,12 @@ public final class OutlookKeeper {
 
     private synchronized void show(List<RowBox> result) {
         List<RowBox> named = result.stream().filter(RowBox::isNamed).toList();
-        List<Row> rows =
-                named.stream().limit(Outlook.MOST_ROWS).map(this::narrowed).toList();
+        List<Row> rows = named.stream()
+                .limit(Outlook.MOST_ROWS)
+                .map(this::narrowed)
+                // Bounds that contradict each other show that a row which might have come will not.
+                .filter(row -> row.values().stream().noneMatch(Range::isEmpty))
+                .toList();
         latest = new Outlook(rows, named.size() - rows.size(), named.size() < result.size());
     }
 
@@ -86,8 +90,7 @@ public final class OutlookKeeper {
     private static Row intersection(Row before, Row now) {
         List<Range> values = new ArrayList<>();
         now.values()
-                .forEach(range ->
-                        values.add(RangeEvaluator.intersection(before.values().get(values.size()), range)));
+                .forEach(range -> values.add(range.intersection(before.values().get(values.size()))));
         Places had = before.places().orElse(new Places(1, Places.NO_LIMIT));
         return new Row(
                 now.name(),

@@ -4,6 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
+import dev.tideline.dataflow.frontier.BoxValue;
 import dev.tideline.dataflow.roster.ScanSplits;
 import dev.tideline.operators.Operator;
 import dev.tideline.plan.Expression;
@@ -150,7 +151,9 @@ public final class PendingRows {
         List<RowBox> boxes = new ArrayList<>();
         progress.splits.forEachUnread(progress.merged, (partition, statistics, rows) -> {
             List<Range> columns = ordinals.stream()
-                    .map(ordinal -> Range.of(statistics.apply(ordinal)))
+                    .map(ordinal -> BoxValue.ordered(
+                            Range.of(statistics.apply(ordinal)),
+                            table.column(ordinal).type()))
                     .toList();
             RowBox box = RowBox.of(columns, progress.someInPart ? 0 : rows, rows);
             boxes.add(box.in(scheme.map(how -> new RowBox.Partition(how, partition))));

@@ -75,6 +75,10 @@ record ValuesToCome(
         if (most == 0) {
             return Range.exactly(soFar);
         }
+        if (call.result().type().equals(Type.INTERVAL)) {
+            // Intervals are not packed in their order.
+            return Range.ANY;
+        }
         boolean nullable = soFar == null && least == 0 && (!getsRow || hull.nullable());
         return switch (call.function()) {
             case BuiltIn.COUNT -> {
@@ -93,9 +97,6 @@ record ValuesToCome(
             }
             case BuiltIn.SUM, BuiltIn.AVG -> {
                 Type type = call.result().type();
-                if (!type.isNumber()) {
-                    yield Range.ANY;
-                }
                 if (soFar instanceof Double number && !Double.isFinite(number)) {
                     // An infinity can become only NaN, which is the greatest of all.
                     boolean stays = number.isNaN()
