@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,6 +141,29 @@ class OutlookTest {
                 .flatMap(Outlook::rows)
                 .map(Outlook.Row::values)
                 .contains(List.of(between(6, 6), between(45, 180), between(30, 40), between(3, 6)));
+    }
+
+    /** While thousands of splits are left, pages stand for their segments. A large segment is several splits. */
+    @Test
+    void boundsHoldOfPagesAndOfPartsOfSegments() {
+        Table table = table(1, "t (v INTEGER)", 3);
+        Dataset dataset = new Dataset();
+        for (long segment = 0; segment < 4500; segment++) {
+            dataset.addSegment(table, (int) segment % 3, List.of(List.of(segment - 100), List.of(segment % 7)));
+        }
+        dataset.addSegment(
+                table,
+                2,
+                LongStream.range(0, 150_000).mapToObj(row -> List.of(row % 9)).toList());
+        Snapshot snapshot = dataset.place(segment -> List.of(segment.partition() + 1));
+        Certificate totals = certify("SELECT count(*), sum(v), min(v) FROM t", dataset, snapshot);
+        WatchedRun run = WatchedRun.of(totals, dataset, snapshot, List.of(3, 1, 2), Sizes.USUAL, 1);
+        assertThat(run.client().isFinal()).isTrue();
+        run.check(0, () -> "");
+        assertThat(run.narrowed()).isTrue();
+        assertThat(run.outlooks())
+                .flatMap(Outlook::rows)
+                .allMatch(row -> row.values().getFirst().isExact());
     }
 
     private static Range between(long low, long high) {
