@@ -36,12 +36,13 @@ Section Within.
   Lemma within_trans a b c : within a b -> within b c -> within a c.
   Proof. intros [x X] [y Y]; exists (x ++ y); now rewrite app_assoc, X. Qed.
 
-  Lemma within_antisym a b : within a b -> within b a -> Permutation a b.
+  Lemma within_length a b : within a b -> length b <= length a -> Permutation a b.
   Proof.
-    intros [x X] [y Y].
-    generalize (Permutation_length X) (Permutation_length Y); rewrite !app_length.
-    destruct x; simpl; [now rewrite app_nil_r in X | lia].
+    intros [x X]; rewrite <- (Permutation_length X), app_length; destruct x; simpl; [now rewrite app_nil_r in X | lia].
   Qed.
+
+  Lemma within_antisym a b : within a b -> within b a -> Permutation a b.
+  Proof. intros Within [y Y%Permutation_length]; rewrite app_length in Y; apply within_length; [easy | lia]. Qed.
 
   Lemma within_app a b c d : within a b -> within c d -> within (a ++ c) (b ++ d).
   Proof.
@@ -81,12 +82,13 @@ Qed.
 Lemma within_map {A B} (f : A -> B) a b : within a b -> within (map f a) (map f b).
 Proof. intros [rest Rest]; exists (map f rest); now rewrite <- map_app, Rest. Qed.
 
+Lemma filter_as_flat_map {A} (test : A -> bool) a : filter test a = flat_map (fun r => if test r then [r] else []) a.
+Proof. induction a as [|r a IH]; simpl; [|destruct (test r); rewrite IH]; easy. Qed.
+
 Lemma within_filter {A} (f g : A -> bool) a b :
   within a b -> (forall r, f r = true -> g r = true) -> within (filter f a) (filter g b).
 Proof.
-  assert (Unfold : forall h (l : list A), filter h l = flat_map (fun r => if h r then [r] else []) l).
-  { induction l as [|r l IH]; simpl; [|destruct (h r); rewrite IH]; easy. }
-  intros W Weaker; rewrite !Unfold; apply within_flat_map; [easy|].
+  intros W Weaker; rewrite !filter_as_flat_map; apply within_flat_map; [easy|].
   intros r _; destruct (f r) eqn:F; [rewrite (Weaker r F); apply within_refl | apply within_nil].
 Qed.
 
@@ -124,3 +126,20 @@ Qed.
 
 Lemma filter_splits {A} (test : A -> bool) a : Permutation (filter test a ++ filter (fun r => negb (test r)) a) a.
 Proof. induction a as [|r a IH]; simpl; [|destruct (test r); simpl; rewrite <- ?Permutation_middle]; auto. Qed.
+
+Definition always {A} (_ : A) : bool := true.
+
+Lemma filter_always {A} (a : list A) : filter always a = a.
+Proof. now apply (filter_constant _ true). Qed.
+
+Lemma same_existsb {A} (test : A -> bool) a b : Permutation (filter test a) (filter test b) -> existsb test a = existsb test b.
+Proof.
+  intros Same; apply eq_true_iff_eq; rewrite !existsb_exists.
+  split; intros [y Y%filter_In]; exists y; apply filter_In; [now rewrite <- Same | now rewrite Same].
+Qed.
+
+Lemma copies_by_filter x rows : copies x rows = length (filter (row_eqb x) rows).
+Proof.
+  induction rows as [|y rows IH]; simpl; [easy|]; unfold row_eqb at 1.
+  destruct (row_eq_dec y x), (row_eq_dec x y); simpl; congruence.
+Qed.

@@ -1,161 +1,143 @@
-(** Releasing by bounds on the rows still to come: what the theorem for whole plans needs, and three ways to have it. *)
-From Coq Require Import Sorting.Sorted.
-From Tideline Require Export Seals.
-
-Section Stored.
-  Variable content : nat -> bag.
-
-  Lemma released_is_stored (now : moment content) p :
-    row_by_row p -> well_typed content p -> Permutation (released (run now p)) (stored content p (heard now)).
-  Proof.
-    induction p as [when pieces|when op input IH| | |]; try easy; destruct when; try easy;
-      intros Plain [_ Typed]; simpl; rewrite orb_true_r.
-    - now apply scanned_once.
-    - apply unary_same, IH; now destruct op.
-  Qed.
-
-  Lemma stored_splits p some more :
-    row_by_row p -> among some more ->
-    Permutation (stored content p more) (stored content p (between some more) ++ stored content p some).
-  Proof.
-    intros Plain Among; induction p as [when pieces|when op input IH| | |]; try easy; simpl.
-    - clear Plain; induction pieces as [|piece pieces IH]; [easy|]; unfold between at 1; simpl.
-      destruct (some piece) eqn:Heard; [rewrite (Among _ Heard)|destruct (more piece)]; simpl; rewrite IH;
-        [apply Permutation_app_swap_app | now rewrite app_assoc | easy].
-    - destruct when, op; try easy; simpl; [rewrite <- filter_app | rewrite <- map_app];
-        auto using same_filter, Permutation_map.
-  Qed.
-
-  Lemma stored_grows p some more : row_by_row p -> among some more -> incl (stored content p some) (stored content p more).
-  Proof. intros Plain Among r R; rewrite (stored_splits p some more Plain Among); auto with datatypes. Qed.
-End Stored.
-
-Section Groups.
-  Variables (content : nat -> bag) (g : grouping) (input : plan).
-  Hypothesis plain : row_by_row input.
-
-  (** Extremes: a group is settled once no unheard row could change its state. *)
-  Theorem extremes_are_bounded (settled : (nat -> bool) -> row -> bool) :
-    let a := aggregates g in
-    grouping_step g <> WINDOW ->
-    (forall some more r, among some more -> settled some r = true -> settled more r = true) ->
-    (forall some k rows r, settled some (group_row g k rows) = true ->
-       In r (stored content input (fun piece => negb (some piece))) -> merge a (lift a r) (total a rows) = total a rows) ->
-    bounded_groups content g settled input.
-  Proof.
-    intros a NoWindow Grows Unbeaten some more k rows Among Settled rows'.
-    assert (Same : group_row g k rows' = group_row g k rows).
-    { unfold rows', group_row; fold a; do 2 f_equal.
-      assert (Unheard : incl (members g k (stored content input (between some more)))
-                             (stored content input (fun piece => negb (some piece)))).
-      { intros r [R _]%filter_In; revert r R; apply stored_grows; [easy|]; now intros piece [_ New]%andb_prop. }
-      clear rows'; induction (members g k _) as [|r rest IH]; [easy|].
-      simpl; rewrite IH by (intros x X; apply Unheard; now right); eauto with datatypes. }
-    unfold emit, grouping_step in *; rewrite Same; split; [eauto | destruct (gives g); now try apply within_refl].
-  Qed.
-
-  (** Margins: the condition is tried on a worst case, which moves only as claimed, and from which the group itself
-      is a further such move. *)
-  Theorem margins_are_bounded c claimed (worst : (nat -> bool) -> row -> row) :
-    gives g = KeysWhere c -> stays claimed true c = true ->
-    (forall some r, row_moves claimed (worst some r) r) ->
-    (forall some more k rows, among some more ->
-       row_moves claimed (worst some (group_row g k rows))
-         (worst more (group_row g k (members g k (stored content input (between some more)) ++ rows)))) ->
-    bounded_groups content g (fun some r => match decide c (worst some r) with Some true => true | _ => false end) input.
-  Proof.
-    intros Having Stays Worse Moves some more k rows Among Settled; cbv zeta; unfold emit; rewrite Having.
-    destruct (decide c (worst some _)) as [[]|] eqn:Before; try easy.
-    pose proof (threshold_stays _ _ _ _ (Moves some more k rows Among) _ Stays Before) as After.
-    rewrite After, (threshold_stays _ _ _ _ (Worse _ _) _ Stays After), (threshold_stays _ _ _ _ (Worse _ _) _ Stays Before).
-    auto with bags.
-  Qed.
-End Groups.
-
-(** Truths: a state that no row can change, such as a true BOOL_OR, is settled over any input. *)
-Theorem truths_are_saturated g (settled : row -> bool) :
-  let a := aggregates g in
-  grouping_step g <> WINDOW ->
-  (forall k rows r, settled (group_row g k rows) = true -> merge a (lift a r) (total a rows) = total a rows) ->
-  saturated g (fun _ => settled).
-Proof.
-  intros a NoWindow Unbeaten _ _ k rows added Settled.
-  assert (Same : total a (added ++ rows) = total a rows) by (induction added as [|r added IH]; simpl; rewrite ?IH; eauto).
-  unfold emit, grouping_step, group_row in *; fold a; rewrite Same; split; [easy | destruct (gives g); now try apply within_refl].
-Qed.
-
-(** A sort of sealed groups: the leading groups are all out, if each awaits only pieces that have been heard. *)
-Theorem sealed_groups_lead content f g awaits input (settled leading : (nat -> bool) -> row -> bool) all :
-  (forall some more r, among some more -> settled some r = true -> settled more r = true) ->
-  (forall some, leads f (settled some)) ->
-  (forall some k rows r, In r (emit g k rows) -> settled some r = leading some k) ->
-  (forall some k, leading some k = true -> incl (awaits k) (filter some all)) ->
-  (forall some, confined content input (fun r => leading some (key g r)) (filter some all)) ->
-  bounded_sort content f settled (Group (BySeal awaits) g input).
-Proof.
-  intros Grows Leads ByKey Awaits Confined; repeat split; auto.
-  intros some; exists (filter some all); split; [|now intros piece [_ Heard]%filter_In].
-  apply confined_group with (leading some); [apply ByKey | apply Awaits | apply Confined].
-Qed.
-
+(** The release rule of a grouping: three reasons why the rows to come cannot change what a group gives. Any one will do. *)
+From Tideline Require Export Groups.
 Local Open Scope Z_scope.
 
-(** No row changes an extreme that has reached the bound. BOOL_OR is a maximum whose bound is TRUE. *)
-Theorem extremes_are_unbeaten (x bound so_far : Z) :
-  (x <= bound <= so_far -> Z.max x so_far = so_far) /\ (so_far <= bound <= x -> Z.min x so_far = so_far).
-Proof. lia. Qed.
-
 Definition add_up (values : list Z) : Z := fold_right Z.add 0 values.
+Definition number (v : value) : Z := match v with Some x => x | None => 0 end.
 
-(** A piece takes from a group's sum no more than its number of rows times its least value. *)
-Theorem harm_is_bounded (values : list Z) (least rows : Z) :
-  Z.of_nat (length values) <= rows -> (forall x, In x values -> least <= x) -> rows * Z.min least 0 <= add_up values.
+(** The most that a frontier's rows can take from a total of their amounts. It is unknown if a box of any number of rows can take something. *)
+Definition least_amount (amount : row -> Z) (rows : bag) : Z := fold_right (fun r => Z.min (amount r)) 0 rows.
+
+Definition box_harm (amount : row -> Z) (b : box) : value :=
+  let least := least_amount amount (inside b) in
+  if least =? 0 then Some 0 else option_map (fun most => Z.of_nat most * least) (at_most b (fun r => amount r <? 0)).
+
+Definition harm (amount : row -> Z) : frontier -> value := fold_right (fun b => strict Z.add (box_harm amount b)) (Some 0).
+
+Lemma add_up_app a b : add_up (a ++ b) = add_up a + add_up b.
+Proof. induction a; simpl; lia. Qed.
+
+Lemma box_harm_is_bounded amount b rows most : holds b rows -> box_harm amount b = Some most -> most <= add_up (map amount rows).
 Proof.
-  intros Few Bounded; transitivity (Z.of_nat (length values) * Z.min least 0); [nia | clear Few].
-  induction values as [|x values IH]; [easy|]; cbn [length add_up fold_right]; fold (add_up values).
-  specialize (IH (fun y Y => Bounded y (or_intror Y))); specialize (Bounded x (in_eq _ _)); lia.
+  intros [Inside Few]; unfold box_harm; set (least := least_amount amount (inside b)).
+  assert (least <= 0 /\ forall r, In r (inside b) -> least <= amount r) as [Negative Least].
+  { clear; subst least; induction (inside b) as [|x rest [? IH]]; simpl; [easy | split; [|intros r [<-|R%IH]]; lia]. }
+  assert (Each : Z.of_nat (length (filter (fun r => amount r <? 0) rows)) * least <= add_up (map amount rows)).
+  { clear Few; induction rows as [|r rows IH]; [easy|]; apply incl_cons_inv in Inside as [R%Least Rest%IH].
+    cbn [filter map add_up fold_right]; fold (add_up (map amount rows)); destruct (Z.ltb_spec (amount r) 0); cbn [length]; lia. }
+  destruct (Z.eqb_spec least 0); [intros [= <-]; lia|].
+  destruct (at_most b _) as [limit|] eqn:Limit; [intros [= <-]; apply Few in Limit; nia | easy].
 Qed.
 
-(** So a sum, together with the harm that the unheard pieces could do, only rises. *)
-Theorem worst_case_rises (harm added : nat -> Z) pieces some more :
-  among some more -> (forall piece, harm piece <= added piece) ->
-  let to_come heard := add_up (map harm (filter (fun piece => negb (heard piece)) pieces)) in
-  to_come some <= add_up (map added (filter (between some more) pieces)) + to_come more.
+Theorem harm_is_bounded amount f parts :
+  Forall2 holds f parts -> forall most, harm amount f = Some most -> most <= add_up (map amount (concat parts)).
 Proof.
-  intros Among Harm; unfold between; induction pieces as [|piece pieces IH]; [easy|]; simpl in *; specialize (Harm piece).
-  destruct (some piece) eqn:Heard; [rewrite (Among _ Heard) | destruct (more piece)]; simpl; lia.
+  induction 1 as [|b part f parts Fit _ IH]; simpl; intros most; [now intros [= <-]|].
+  destruct (box_harm amount b) as [first|] eqn:First, (harm amount f) as [rest|]; try easy; intros [= <-].
+  generalize (box_harm_is_bounded _ _ _ _ Fit First) (IH _ eq_refl); rewrite map_app, add_up_app; lia.
 Qed.
 
-Section Sorting.
-  (** Any total order of whole rows, and any way of sorting by it. *)
-  Variables (before : row -> row -> Prop) (sort : bag -> bag).
-  Hypothesis no_ties : forall x y, before x y -> before y x -> x = y.
-  Hypothesis sorts : forall rows, StronglySorted before (sort rows) /\ Permutation (sort rows) rows.
+(** A SUM of an input column, and whether to try the least that it can become, or the greatest. *)
+Record margin := { summed : nat; least : bool }.
 
-  Lemma one_order a : StronglySorted before a -> forall b, StronglySorted before b -> Permutation a b -> a = b.
+Record reasons := {
+  (** Whether a group, with these keys and values, is beyond the reach of this row. *)
+  unbeaten : row -> row -> bool;
+  (** A condition that implies the one in HAVING. *)
+  sufficient : option condition;
+  (** For each column of a group. *)
+  margins : nat -> option margin;
+}.
+
+Definition signed (m : margin) (x : Z) : Z := if least m then x else - x.
+
+Section Reasons.
+  Variables (g : grouping) (why : reasons).
+
+  Definition amount (m : margin) (k r : row) : Z :=
+    if row_eqb (key g r) k then signed m (number (nth (summed m) r None)) else 0.
+
+  (** A group's row, if every row to come does its worst to the sums. *)
+  Definition at_worst (f : frontier) (k so_far : row) : row :=
+    map (fun position =>
+           match margins why position with
+           | None => nth position so_far None
+           | Some m => strict Z.add (nth position so_far None) (option_map (signed m) (harm (amount m k) f))
+           end)
+        (seq 0 (length so_far)).
+
+  (** No row to come has the key; or none that has can beat the group's values; or its threshold holds even at worst. *)
+  Definition settles (f : frontier) (k so_far : row) : bool :=
+    none_to_come f (fun r => row_eqb (key g r) k && negb (unbeaten why so_far r))
+    || match sufficient why with
+       | Some c => match decide c (at_worst f k so_far) with Some true => true | _ => false end
+       | None => false
+       end.
+
+  Definition column_sums (position : nat) (m : margin) : Prop :=
+    forall r rows x, column g position (key g r) rows = Some x ->
+      column g position (key g r) (r :: rows) = Some (x + number (nth (summed m) r None)).
+
+  (** What must be checked before the plan runs. *)
+  Definition justified (input : bag) : Prop :=
+    let a := aggregates g in
+    (forall r rows, unbeaten why (group_row g (key g r) rows) r = true -> total a (r :: rows) = total a rows)
+    /\ forall c, sufficient why = Some c -> exists having claimed,
+         gives g = KeysWhere having
+         /\ (forall r, decide c r = Some true -> decide having r = Some true)
+         /\ stays claimed true c = true
+         /\ forall position,
+              match margins why position with
+              | None => column_moves g position (claimed position) input
+              | Some m => claimed position = (if least m then RISING else FALLING) /\ column_sums position m
+              end.
+
+  Lemma at_worst_column f k so_far position :
+    nth position (at_worst f k so_far) None =
+    match margins why position with
+    | None => nth position so_far None
+    | Some m => strict Z.add (nth position so_far None) (option_map (signed m) (harm (amount m k) f))
+    end.
   Proof.
-    induction 1 as [|x a _ IH First]; intros b Sorted Same; [now apply Permutation_nil in Same|].
-    destruct Sorted as [|y b Sorted Least]; [now apply Permutation_sym, Permutation_nil in Same|].
-    rewrite Forall_forall in First, Least.
-    assert (x = y) as <-.
-    { destruct (Permutation_in x Same (in_eq _ _)), (Permutation_in y (Permutation_sym Same) (in_eq _ _)); auto. }
-    f_equal; eauto using Permutation_cons_inv.
+    unfold at_worst; destruct (le_lt_dec (length so_far) position).
+    - rewrite !nth_overflow by (now rewrite ?map_length, ?seq_length); now destruct (margins why position).
+    - apply nth_error_nth; erewrite map_nth_error; [easy|].
+      now rewrite (nth_error_nth' _ 0%nat), seq_nth by now rewrite ?seq_length.
   Qed.
 
-  (** Rows that precede all the others can be sorted, and sent, by themselves. *)
-  Theorem sorted_prefix sent rest :
-    (forall x y, In x sent -> In y rest -> before x y) -> sort (sent ++ rest) = sort sent ++ sort rest.
+  Lemma sum_after position m k rows x added :
+    column_sums position m -> column g position k rows = Some x ->
+    column g position k (members g k added ++ rows) = Some (x + signed m (add_up (map (amount m k) added))).
   Proof.
-    intros Leads; destruct (sorts sent) as [Sent SameSent], (sorts rest) as [Rest SameRest].
-    apply one_order; [apply sorts | | now rewrite (proj2 (sorts _)), SameSent, SameRest].
-    assert (Earlier : forall x y, In x (sort sent) -> In y (sort rest) -> before x y)
-      by (intros x y; rewrite SameSent, SameRest; apply Leads).
-    clear SameSent; induction Sent as [|x later _ IH Least]; simpl; [easy|].
-    constructor; [auto with datatypes|]; apply Forall_app; split; [easy | apply Forall_forall; auto with datatypes].
+    intros Sums Before; induction added as [|r added IH]; simpl; [rewrite Before; unfold signed; destruct (least m); f_equal; lia|].
+    unfold amount at 1; destruct (row_eqb (key g r) k) eqn:Member; [|easy].
+    apply row_eqb_eq in Member as <-; simpl; rewrite (Sums _ _ _ IH); unfold signed; destruct (least m); f_equal; lia.
   Qed.
 
-  (** Hence the rows before a bound lead a sort, with or without a limit. *)
-  Theorem top_rows_lead (limit : nat) (region : row -> bool) :
-    (forall x y, region x = true -> region y = false -> before x y) -> leads (fun rows => firstn limit (sort rows)) region.
-  Proof. intros Leads inside outside Inside Outside; rewrite sorted_prefix, firstn_app by auto; now eexists. Qed.
-End Sorting.
+  Theorem settled_groups_are_final input f k rows rows' :
+    justified input -> settles f k (group_row g k (members g k rows)) = true -> covers f rows rows' -> incl rows' input ->
+    emit g k (members g k rows') = emit g k (members g k rows).
+  Proof.
+    intros [Unbeaten Threshold] [Closed|Passes]%orb_true_iff.
+    - intros (added & Added & Coming)%covers_adds _; rewrite (emit_after _ _ _ _ _ Added); clear Added.
+      enough (Same : total (aggregates g) (members g k added ++ members g k rows) = total _ (members g k rows))
+        by (unfold emit, group_row; now rewrite Same).
+      unfold none_to_come in Closed; rewrite forallb_forall in Closed.
+      induction added as [|r added IH]; [easy|]; specialize (Closed r (Coming r (in_eq _ _))); simpl.
+      destruct (row_eqb (key g r) k) eqn:Member; simpl; rewrite IH by auto with datatypes; [|easy].
+      apply row_eqb_eq in Member as <-; apply Unbeaten; now destruct (unbeaten _ _ _).
+    - destruct (sufficient why) as [c|]; [destruct (decide c _) as [[]|] eqn:Worst|]; try easy.
+      destruct (Threshold c eq_refl) as (having & claimed & Having & Implies & Stays & Columns).
+      assert (Always : forall later, covers f rows later -> incl later input -> emit g k (members g k later) = [k]).
+      { intros later (parts & Fit & Added) Input; rewrite (emit_after _ _ _ _ _ Added); unfold emit; rewrite Having, Implies; [easy|].
+        refine (threshold_stays claimed _ _ _ _ _ Stays Worst); intros position.
+        specialize (Columns position); rewrite at_worst_column; destruct (margins why position) as [m|].
+        - destruct Columns as [-> Sums]; destruct (nth position (group_row g k (members g k rows)) None) as [x|] eqn:Before,
+            (harm _ f) as [most|] eqn:Harm; try now destruct (least m).
+          apply (harm_is_bounded _ _ _ Fit) in Harm; apply (sum_after _ _ _ _ _ (concat parts) Sums) in Before.
+          unfold column in Before; rewrite Before; simpl; unfold signed at 1 2; destruct (least m); simpl; lia.
+        - apply (column_keeps_moving _ _ _ input); [easy|]; intros r R; apply Input; rewrite <- Added; auto with datatypes. }
+      intros Covers Input; rewrite !Always; auto using covers_same.
+      eapply incl_tran; eauto using within_incl, covers_within.
+  Qed.
+End Reasons.

@@ -1,23 +1,44 @@
 (** A checker that runs, and a proof that what it accepts is well typed. The build gives it and plan.check.Checker the
-    same random certificates. It knows the rule table, thresholds, and seals by one stored column. *)
-From Tideline Require Export Plans.
+    same random certificates. It knows the rule table, thresholds, and a grouping's reasons. *)
+From Tideline Require Export Plans BuiltIns.
+
+(** A way to choose a part of a condition. *)
+Inductive choice := Whole | OfBoth (first second : choice) | OfFirst (c : choice) | OfSecond (c : choice).
+
+(** Only an OR may lose an argument. *)
+Fixpoint part (how : choice) (c : condition) : option condition :=
+  match how, c with
+  | Whole, _ => Some c
+  | OfBoth first second, And a b => match part first a, part second b with Some x, Some y => Some (And x y) | _, _ => None end
+  | OfBoth first second, Or a b => match part first a, part second b with Some x, Some y => Some (Or x y) | _, _ => None end
+  | OfFirst how, Or a _ => part how a
+  | OfSecond how, Or _ b => part how b
+  | _, _ => None
+  end.
+
+Theorem parts_suffice r how : forall c some, part how c = Some some -> decide some r = Some true -> decide c r = Some true.
+Proof.
+  induction how as [|first IHa second IHb|how IH|how IH]; intros c some; [now intros [= ->] | ..];
+    destruct c as [| | |a b|a b]; try easy; simpl.
+  1, 2: destruct (part first a) as [x|] eqn:X, (part second b) as [y|] eqn:Y; try easy; intros [= <-]; simpl;
+    generalize (IHa _ _ X) (IHb _ _ Y); destruct (decide x r) as [[]|], (decide y r) as [[]|]; try easy;
+    destruct (decide a r) as [[]|], (decide b r) as [[]|]; simpl; intuition congruence.
+  - now intros Part ->%(IH _ _ Part).
+  - intros Part ->%(IH _ _ Part); now destruct (decide a r) as [[]|].
+Qed.
 
 Inductive claim :=
   | Plain (when : release)
-  (** ByPartition or ByRange: the key at this position is a copy of this stored column. *)
-  | Sealed (position column : nat).
+  (** [sums] has the position of each sum that is tried at its worst, and whether that is its least. *)
+  | Frontier (by_bounds : bool) (threshold : option choice) (sums : list (nat * bool)).
 
 Inductive certificate :=
   | Scanned (c : claim) (pieces : list nat)
-  | Projected (c : claim) (terms : list term) (input : certificate)
   | Stepped (c : claim) (op : unary) (input : certificate)
   | Combined (c : claim) (op : binary) (l r : certificate)
-  (** [known] is how each key and aggregate really moves, and [claimed] is what the planner says. *)
-  | Grouped (c : claim) (keys : list nat) (a : aggregate) (gives : output) (known claimed : list motion)
-      (input : certificate).
-
-Definition times (factor : N) : term -> term :=
-  Ordered (Z.mul (Z.of_N factor)) (fun x y => Z.mul_le_mono_nonneg_l x y _ (N2Z.is_nonneg factor)).
+  | Windowed (c : claim) (w : window) (input : certificate)
+  (** [claimed] is how the planner says that each key and aggregate moves. *)
+  | Grouped (c : claim) (keys : list nat) (calls : list call) (gives : output) (claimed : list motion) (input : certificate).
 
 Definition at_position (motions : list motion) (position : nat) : motion := nth position motions UNKNOWN.
 
@@ -27,133 +48,124 @@ Definition implies (known claimed : motion) : bool :=
   | _, _ => false
   end.
 
-Definition claims_hold (known claimed : list motion) : bool :=
-  forallb (fun position => implies (at_position known position) (at_position claimed position)) (seq 0 (length claimed)).
+Section Grouping.
+  Variables (keys : list nat) (calls : list call) (o : output) (claimed : list motion).
 
-(** The stored column that a column copies, if every step on the way lets rows go at once. *)
-Fixpoint source (p : certificate) (column : nat) : option nat :=
-  match p with
-  | Scanned (Plain AtOnce) _ => Some column
-  | Projected (Plain AtOnce) terms input =>
-      match nth column terms (Constant None) with Column below => source input below | _ => None end
-  | Stepped (Plain AtOnce) (Filter _ | Distinct) input => source input column
-  | _ => None
-  end.
+  Definition claims_hold : bool :=
+    forallb (fun position => implies (known_motion keys calls position) (at_position claimed position)) (seq 0 (length claimed)).
 
-Definition claimed_timing (c : claim) : timing := match c with Plain when => timing_of when | Sealed _ _ => BY_SEAL end.
-Definition always (s : step) (c : claim) : bool := match rule s (claimed_timing c) with ALWAYS => true | _ => false end.
+  Definition margin_at (sums : list (nat * bool)) (position : nat) : option margin :=
+    match find (fun sum => fst sum =? position) sums, call_at keys calls position with
+    | Some (_, least), Some (Call SUM summed) => Some {| summed := summed; least := least |}
+    | _, _ => None
+    end.
 
-Definition grouping_of (keys : list nat) (a : aggregate) (o : output) : grouping := {|
-  key := fun r => map (fun column => nth column r None) keys;
-  given := match keys, o with [], (Values | KeysWhere _) => [[]] | _, _ => [] end;
-  aggregates := a;
-  gives := o;
-|}.
+  Definition motion_at (sums : list (nat * bool)) (position : nat) : motion :=
+    match margin_at sums position with Some m => if least m then RISING else FALLING | None => at_position claimed position end.
+
+  Definition chosen (threshold : option choice) : option condition :=
+    match threshold, o with Some how, KeysWhere having => part how having | _, _ => None end.
+
+  Definition reasons_of (by_bounds : bool) (threshold : option choice) (sums : list (nat * bool)) : reasons := {|
+    unbeaten := fun so_far r => by_bounds && extremes_unbeaten keys calls so_far r;
+    sufficient := chosen threshold;
+    margins := margin_at sums;
+  |}.
+
+  Definition reasons_hold (by_bounds : bool) (threshold : option choice) (sums : list (nat * bool)) : bool :=
+    implb by_bounds ((0 <? length calls) && forallb is_extreme calls)
+    && match threshold, chosen threshold with
+       | None, _ => true
+       | Some _, None => false
+       | Some _, Some c =>
+           forallb (fun sum => if margin_at sums (fst sum) then true else false) sums && (claims_hold && stays (motion_at sums) true c)
+       end.
+
+  Lemma claims_follow position input : claims_hold = true -> column_moves (group_by keys calls o) position (at_position claimed position) input.
+  Proof.
+    intros Hold r rows R; destruct (le_lt_dec (length claimed) position).
+    - unfold at_position; now rewrite nth_overflow.
+    - unfold claims_hold in Hold; rewrite forallb_forall in Hold.
+      generalize (Hold position ltac:(apply in_seq; lia)) (built_ins_move keys calls o position input r rows R).
+      destruct (known_motion _ _ _); [intros _ ->; apply moves_refl | now destruct (at_position claimed position) ..].
+  Qed.
+
+  Lemma reasons_are_justified by_bounds threshold sums input :
+    reasons_hold by_bounds threshold sums = true -> justified (group_by keys calls o) (reasons_of by_bounds threshold sums) input.
+  Proof.
+    unfold reasons_hold; rewrite andb_true_iff; intros [Extremes Threshold]; split.
+    - intros r rows [-> Unbeaten]%andb_prop; apply andb_prop in Extremes as [_ Extremes]; now apply (extremes_are_unbeaten keys calls o).
+    - intros c Chosen; cbn [sufficient reasons_of] in Chosen; destruct threshold as [how|]; [|easy].
+      rewrite Chosen in Threshold; unfold chosen in Chosen; apply andb_prop in Threshold as [_ [Hold Stays]%andb_prop].
+      assert (exists having, o = KeysWhere having /\ part how having = Some c) as (having & Having & Part) by (destruct o; now eauto).
+      exists having, (motion_at sums); repeat split; eauto using parts_suffice.
+      intros position; unfold motion_at; simpl; destruct (margin_at sums position) as [m|] eqn:Margin; [split; [easy|] | now apply claims_follow].
+      unfold margin_at in Margin; destruct (find _ _) as [[]|], (call_at keys calls position) as [[[] summed]|] eqn:Sum; try easy.
+      injection Margin as <-; now apply sums_add.
+  Qed.
+End Grouping.
+
+Definition claimed_timing (c : claim) : timing := match c with Plain when => timing_of when | Frontier _ _ _ => BY_FRONTIER end.
+
+(** A step other than a grouping has no use for a threshold. *)
+Definition permits (s : step) (c : claim) : bool :=
+  match rule s (claimed_timing c), c with NEVER, _ | _, Frontier _ (Some _) _ => false | _, _ => true end.
 
 Fixpoint accepts (p : certificate) : bool :=
   match p with
-  | Scanned c _ => always SCAN c
-  | Projected c _ input => always PROJECT c && accepts input
-  | Stepped c op input => always (unary_step op) c && accepts input
-  | Combined c op l r => always (binary_step op) c && (accepts l && accepts r)
-  | Grouped c keys a o known claimed input =>
-      match rule (grouping_step (grouping_of keys a o)) (claimed_timing c), c, o with
+  | Scanned c _ => permits SCAN c
+  | Stepped c op input => permits (unary_step op) c && accepts input
+  | Combined c op l r => permits (binary_step op) c && (accepts l && accepts r)
+  | Windowed c w input => permits (window_step w) c && accepts input
+  | Grouped c keys calls o claimed input =>
+      match rule (grouping_step (group_by keys calls o)) (claimed_timing c), c, o with
       | ALWAYS, _, _ => true
-      | IF_THRESHOLD, _, KeysWhere test => claims_hold known claimed && stays (at_position claimed) true test
-      | IF_CONFINED, Sealed position column, _ =>
-          match nth_error keys position with
-          | Some k => match source input k with Some stored => stored =? column | None => false end
-          | None => false
-          end
+      | IF_THRESHOLD, _, KeysWhere test => claims_hold keys calls claimed && stays (at_position claimed) true test
+      | IF_REASONS, Frontier by_bounds threshold sums, _ => reasons_hold keys calls o claimed by_bounds threshold sums
       | _, _, _ => false
       end && accepts input
   end.
 
 Section Soundness.
-  Variable content : nat -> bag.
+  Variables (content : nat -> bag) (statistics : nat -> box) (declines : nat -> row -> bool).
 
-  (** Whether a piece may have this value in this column, by its partition or by its statistics. *)
-  Variable admits : nat -> value -> nat -> bool.
-  Hypothesis metadata_is_true : forall column piece r, In r (content piece) -> admits column (nth column r None) piece = true.
-
-  Fixpoint pieces_of (p : certificate) : list nat :=
-    match p with
-    | Scanned _ pieces => pieces
-    | Projected _ _ input | Stepped _ _ input | Grouped _ _ _ _ _ _ input => pieces_of input
-    | Combined _ _ l r => pieces_of l ++ pieces_of r
-    end.
-
-  Definition release_of (c : claim) (pieces : list nat) : release :=
+  Definition release_of (keys : list nat) (calls : list call) (o : output) (c : claim) : release :=
     match c with
     | Plain when => when
-    | Sealed position column => BySeal (fun k => filter (admits column (nth position k None)) pieces)
+    | Frontier by_bounds threshold sums => ByFrontier (reasons_of keys calls o by_bounds threshold sums) declines
     end.
 
   Fixpoint plan_of (p : certificate) : plan :=
+    let timed := release_of [] [] Keys in
     match p with
-    | Scanned c pieces => Scan (release_of c []) pieces
-    | Projected c terms input => Unary (release_of c []) (Project (fun r => map (fun t => evaluate t r) terms)) (plan_of input)
-    | Stepped c op input => Unary (release_of c []) op (plan_of input)
-    | Combined c op l r => Binary (release_of c []) op (plan_of l) (plan_of r)
-    | Grouped c keys a o _ _ input => Group (release_of c (pieces_of input)) (grouping_of keys a o) (plan_of input)
+    | Scanned c pieces => Scan (timed c) pieces
+    | Stepped c op input => Unary (timed c) op (plan_of input)
+    | Combined c op l r => Binary (timed c) op (plan_of l) (plan_of r)
+    | Windowed c w input => Window (timed c) w (plan_of input)
+    | Grouped c keys calls o _ input => Group (release_of keys calls o c) (group_by keys calls o) (plan_of input)
     end.
 
-  (** What the checker takes on trust: that a scan lists no piece twice, and that aggregates move as Z3 proved. *)
+  (** All that the checker takes on trust: a scan lists no piece twice, and the pieces' statistics are true. *)
   Fixpoint truthful (p : certificate) : Prop :=
     match p with
-    | Scanned _ pieces => NoDup pieces
-    | Projected _ _ input | Stepped _ _ input => truthful input
+    | Scanned _ pieces => NoDup pieces /\ forall piece, In piece pieces -> holds (statistics piece) (content piece)
+    | Stepped _ _ input | Windowed _ _ input | Grouped _ _ _ _ _ input => truthful input
     | Combined _ _ l r => truthful l /\ truthful r
-    | Grouped _ keys a o known _ input =>
-        moves_as_claimed (grouping_of keys a o) (at_position known) (answer content (plan_of input)) /\ truthful input
     end.
 
-  Lemma same_timing c pieces : timing_of (release_of c pieces) = claimed_timing c.
+  Lemma same_timing keys calls o c : timing_of (release_of keys calls o c) = claimed_timing c.
   Proof. now destruct c. Qed.
 
-  Lemma always_allowed s c pieces : always s c = true -> rule s (timing_of (release_of c pieces)) = ALWAYS.
-  Proof. unfold always; rewrite same_timing; now destruct (rule _ _). Qed.
+  Lemma permitted s c : permits s c = true -> allowed s (release_of [] [] Keys c).
+  Proof. unfold permits, allowed; rewrite same_timing; now destruct (rule _ _). Qed.
 
-  Lemma claims_follow known claimed before after :
-    claims_hold known claimed = true -> row_moves (at_position known) before after -> row_moves (at_position claimed) before after.
+  Theorem accepted_is_well_typed p : truthful p -> accepts p = true -> well_typed content statistics (plan_of p).
   Proof.
-    intros Hold Moves position; destruct (le_lt_dec (length claimed) position).
-    - unfold at_position; now rewrite (nth_overflow claimed).
-    - unfold claims_hold in Hold; rewrite forallb_forall in Hold.
-      generalize (Hold position ltac:(apply in_seq; lia)) (Moves position).
-      destruct (at_position known position); [intros _ ->; apply moves_refl | now destruct (at_position claimed position) ..].
-  Qed.
-
-  Lemma source_confines p stored v : forall column region,
-    source p column = Some stored -> (forall r, region r = true -> nth column r None = v) ->
-    confined content (plan_of p) region (filter (admits stored v) (pieces_of p)).
-  Proof.
-    induction p as [c pieces|c terms input IH|c op input IH| |]; try easy;
-      destruct c as [[]|]; try easy; simpl; intros column region Source Region.
-    - injection Source as <-; constructor; intros piece r Piece R <-%Region; apply filter_In; auto.
-    - destruct (nth column terms _) as [below| | | | |] eqn:Copy; try easy.
-      constructor; apply (IH below); [easy|]; intros r <-%Region.
-      symmetry; etransitivity; [exact (map_nth (fun t => evaluate t r) terms (Constant None) column) | now rewrite Copy].
-    - destruct op; try easy; constructor; eauto.
-  Qed.
-
-  Theorem accepted_is_well_typed p : truthful p -> accepts p = true -> well_typed content (plan_of p).
-  Proof.
-    induction p as [c pieces|c terms input IH|c op input IH|c op l IHl r IHr|c keys a o known claimed input IH];
-      cbn [truthful accepts plan_of well_typed]; intros Truthful.
-    - auto using always_allowed.
-    - intros [Always Input]%andb_prop; rewrite always_allowed; auto.
-    - intros [Always Input]%andb_prop; rewrite always_allowed; auto.
-    - intros [Always [Left Right]%andb_prop]%andb_prop; destruct Truthful; auto using always_allowed.
-    - intros [Premise Input]%andb_prop; destruct Truthful as [Moves Truthful]; split; [|auto].
-      rewrite same_timing; destruct (rule _ _); try easy.
-      + destruct o as [|test|]; try easy; apply andb_prop in Premise as [Hold Stays].
-        exists test, (at_position claimed); repeat split; [|easy].
-        intros k r rows Rows; eapply claims_follow; eauto.
-      + destruct c as [|position column]; [easy|]; simpl; intros k.
-        destruct (nth_error keys position) as [below|] eqn:Key; [|easy].
-        destruct (source input below) as [stored|] eqn:Source; [apply Nat.eqb_eq in Premise as -> | easy].
-        apply (source_confines _ _ _ below _ Source); intros r <-%row_eqb_eq.
-        symmetry; apply nth_error_nth, (map_nth_error (fun column => nth column r None) _ _ Key).
+    induction p as [| | | |c keys calls o claimed input IH]; cbn [truthful accepts plan_of well_typed];
+      rewrite ?andb_true_iff; try solve [intuition auto using permitted].
+    intros Truthful [Premise Input]; split; [|auto]; rewrite same_timing; destruct (rule _ _); try easy.
+    - destruct o as [| |test]; try easy; apply andb_prop in Premise as [Hold Stays].
+      exists test, (at_position claimed); auto using claims_follow.
+    - destruct c; [easy | now apply (reasons_are_justified _ _ _ claimed)].
   Qed.
 End Soundness.

@@ -63,6 +63,8 @@ Section Ledger.
     scanned_once := ledger_counts_once deliveries proof;
   |}.
 
+  Definition the_start : moment := after [] (fun _ _ nothing => match nothing with end) [].
+
   Definition the_end : moment := {|
     heard := fun _ => true;
     expanded := fun _ => true;
@@ -73,9 +75,52 @@ Section Ledger.
   Definition precedes (now later : moment) : Prop :=
     (forall piece, heard now piece = true -> heard later piece = true)
     /\ (forall r, expanded now r = true -> expanded later r = true).
+
+  (** The moments at which the steps have looked at their inputs, the latest first. *)
+  Definition history := list moment.
+  Definition latest (h : history) : moment := hd the_start h.
+
+  Inductive continues (h : history) : history -> Prop :=
+    | not_at_all : continues h h
+    | by_a_moment later next : continues h later -> precedes (latest later) next -> continues h (next :: later).
+
+  Definition possible : history -> Prop := continues [].
+
+  (** So any log, cut anywhere, is a possible history. *)
+  Theorem deliveries_continue past deliveries more proof proof' fed fed_later :
+    let h := after deliveries proof fed :: past in
+    continues h (after (deliveries ++ more) proof' (fed ++ fed_later) :: h).
+  Proof. repeat constructor; simpl; unfold mentions; intros x Before; now rewrite existsb_app, Before. Qed.
+
+  Lemma continues_trans a b c : continues a b -> continues b c -> continues a c.
+  Proof. induction 2; [|constructor]; easy. Qed.
+
+  Lemma continues_precedes h later : continues h later -> precedes (latest h) (latest later).
+  Proof. induction 1; unfold precedes in *; simpl; intuition. Qed.
+
+  Lemma can_end h : continues h (the_end :: h).
+  Proof. now repeat constructor. Qed.
+
+  (** A step remembers what it has let go, even if its frontier, being rough, later seems to grow again. *)
+  Fixpoint ever (test : history -> bool) (h : history) : bool :=
+    match h with [] => false | _ :: past => test h || ever test past end.
+
+  Lemma ever_stays test h later : continues h later -> ever test h = true -> ever test later = true.
+  Proof. induction 1 as [|later next _ IH]; simpl; intros Ever; [|rewrite IH, orb_true_r]; easy. Qed.
+
+  Lemma ever_was test h : possible h -> ever test h = true -> exists once, possible once /\ continues once h /\ test once = true.
+  Proof.
+    induction 1 as [|past now Past IH Order]; [easy|]; simpl; intros [Now|(once & ? & ? & ?)%IH]%orb_true_iff.
+    - exists (now :: past); repeat split; [now constructor .. | easy].
+    - exists once; repeat split; [|constructor|]; easy.
+  Qed.
 End Ledger.
 
 Arguments heard {content}.
 Arguments expanded {content}.
 Arguments scanned {content}.
 Arguments precedes {content}.
+Arguments latest {content}.
+Arguments continues {content}.
+Arguments possible {content}.
+Arguments ever {content}.

@@ -5,10 +5,10 @@ Inductive step :=
   | INNER_JOIN | SEMI_JOIN | ANTI_JOIN | LEFT_JOIN | FULL_JOIN
   | INTERSECT | EXCEPT | SORT | WINDOW | LIMIT | RECURSION.
 
-Inductive timing := AT_ONCE | AFTER_RIGHT | MATCHES_FIRST | BY_SEAL | BY_BOUNDS | AT_END.
+Inductive timing := AT_ONCE | AFTER_RIGHT | MATCHES_FIRST | BY_FRONTIER | AT_END.
 
 (** What must be shown before a step may use a timing. *)
-Inductive premise := ALWAYS | IF_THRESHOLD | IF_CONFINED | IF_BOUNDED | NEVER.
+Inductive premise := ALWAYS | IF_THRESHOLD | IF_REASONS | NEVER.
 
 Definition rule (s : step) (t : timing) : premise :=
   match t, s with
@@ -17,8 +17,7 @@ Definition rule (s : step) (t : timing) : premise :=
   | AT_ONCE, HAVING => IF_THRESHOLD
   | AFTER_RIGHT, (UNION | INNER_JOIN | SEMI_JOIN | ANTI_JOIN | LEFT_JOIN | INTERSECT | EXCEPT) => ALWAYS
   | MATCHES_FIRST, (LEFT_JOIN | FULL_JOIN) => ALWAYS
-  | BY_SEAL, (AGGREGATE | HAVING | WINDOW | INNER_JOIN | SEMI_JOIN | ANTI_JOIN | LEFT_JOIN) => IF_CONFINED
-  | BY_BOUNDS, (AGGREGATE | HAVING | SORT) => IF_BOUNDED
+  | BY_FRONTIER, (ANTI_JOIN | LEFT_JOIN | FULL_JOIN | EXCEPT | SORT | WINDOW | DISTINCT | AGGREGATE | HAVING) => IF_REASONS
   | _, _ => NEVER
   end.
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
  */
 class PlannerMistakesTest {
     private static final String UNLIKE_COUNTS = "SELECT count(*) FROM a JOIN four ON a.x = four.x";
-    private static final String WRONG_KEY = "SELECT count(*) FROM a JOIN pairs ON a.x = pairs.y";
+    private static final String WRONG_KEY = "SELECT count(*), max(pairs.x) FROM a JOIN pairs ON a.x = pairs.y";
     private static final String WAITS_BENEATH = "SELECT n + 1 FROM (SELECT count(*) AS n FROM a) totals";
 
     private final Trial trial = new Trial().table("a", 1000, 5).table("four", 300, 4);
@@ -41,7 +41,7 @@ class PlannerMistakesTest {
     @Test
     void theAnswersAndTheLabelAreRight() {
         assertThat(trial.answer(UNLIKE_COUNTS)).containsExactly(List.of(300L));
-        assertThat(trial.answer(WRONG_KEY)).containsExactly(List.of(300L));
+        assertThat(trial.answer(WRONG_KEY)).containsExactly(List.of(300L, 299L));
         Certificate certificate = trial.certify(WAITS_BENEATH);
         PhysicalPlan plan = trial.plan(certificate);
         assertThat(plan.waits(certificate)).isEqualTo(Wait.BARRIER);

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * @param counts by column, the most values other than NULL that can come. They are known only from a scan to the first
  *     join or grouping, and columns past the end of the list have none.
  */
-record Box(List<Range> ranges, List<InPartitions> hashes, List<Double> counts) {
+public record Box(List<Range> ranges, List<InPartitions> hashes, List<Double> counts) {
     static final double UNCOUNTED = Double.POSITIVE_INFINITY;
     static final Box ANY = new Box(List.of());
 

@@ -45,7 +45,7 @@ public final class Frontier {
         return ended;
     }
 
-    Stream<Box> stream() {
+    public Stream<Box> stream() {
         return boxes.stream();
     }
 

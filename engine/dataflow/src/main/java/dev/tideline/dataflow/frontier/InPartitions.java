@@ -13,7 +13,7 @@ import java.util.List;
  * That a row's key would lie in one of some partitions, in a table with so many. The parts of the key are columns, or
  * expressions that get a stored value back from a column, and that cannot fail.
  */
-record InPartitions(List<Expression> key, int count, BitSet partitions) {
+public record InPartitions(List<Expression> key, int count, BitSet partitions) {
     boolean hashesAs(InPartitions other) {
         return count == other.count && key.equals(other.key);
     }
@@ -44,7 +44,7 @@ record InPartitions(List<Expression> key, int count, BitSet partitions) {
         return new InPartitions(key, count, either);
     }
 
-    Expression test() {
+    public Expression test() {
         List<Expression> countAndKey = new ArrayList<>(key);
         countAndKey.addFirst(new Literal((long) count, Type.BIGINT));
         List<Expression> arguments = new ArrayList<>();

@@ -31,16 +31,16 @@ public final class Checker {
         }
         Step step = step(plan);
         Timing timing = timing(certificate.release());
-        boolean allowed = certificate.release() instanceof ByFrontier release
-                ? FrontierCheck.holds(certificate, release, snapshot)
-                : switch (RuleTable.rule(step, timing)) {
-                    case ALWAYS -> true;
-                    case IF_THRESHOLD ->
-                        ThresholdCheck.holds(
-                                (Plan.Having) plan, certificate.type().motions(), Map.of(), snapshot);
-                    case IF_BOUNDED -> DistanceCheck.holds(certificate, snapshot);
-                    case IF_CONFINED, NEVER -> false;
-                };
+        boolean allowed = switch (RuleTable.rule(step, timing)) {
+            case ALWAYS -> true;
+            case IF_THRESHOLD ->
+                ThresholdCheck.holds((Plan.Having) plan, certificate.type().motions(), Map.of(), snapshot);
+            case IF_REASONS ->
+                certificate.release() instanceof ByFrontier reasons
+                        ? FrontierCheck.holds(certificate, reasons, snapshot)
+                        : DistanceCheck.holds(certificate, snapshot);
+            case NEVER -> false;
+        };
         if (!allowed) {
             return Optional.of(step + " may not release " + timing + " here");
         }
@@ -72,7 +72,6 @@ public final class Checker {
             case Plan.Aggregate grouping ->
                 grouping.calls().isEmpty() && !grouping.keys().isEmpty() ? Step.DISTINCT : Step.AGGREGATE;
             case Plan.Having _ -> Step.HAVING;
-            // To the proofs, a sort is any function of the whole bag.
             case Plan.Sort _ -> Step.SORT;
             case Plan.Window _ -> Step.WINDOW;
             case Plan.Limit _ -> Step.LIMIT;
@@ -94,9 +93,9 @@ public final class Checker {
         return switch (release) {
             case Release.AtOnce _ -> Timing.AT_ONCE;
             case Release.AfterRight _ -> Timing.AFTER_RIGHT;
-            case Release.ByFrontier _ -> Timing.BY_SEAL;
+            // The rows that are pending in a recursion are its frontier.
+            case Release.ByFrontier _, Release.ByPending _ -> Timing.BY_FRONTIER;
             case Release.MatchesFirst _ -> Timing.MATCHES_FIRST;
-            case Release.ByPending _ -> Timing.BY_BOUNDS;
             case Release.AtEnd _ -> Timing.AT_END;
         };
     }

@@ -2,18 +2,21 @@ package dev.tideline.plan.check;
 
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.certificate.Prospect;
+import dev.tideline.plan.certificate.Release.ByFrontier;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.check.Location.ByHash;
 import dev.tideline.plan.check.Location.Dealing;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
+import java.util.Set;
 
 /**
  * The shortest wait that a physical plan can honestly be labelled with, going by its operations alone. A label may be
  * longer: only statistics show whether some group of a sealed step needs every partition.
  */
-record LabelCheck(LocationCheck locations) {
+record LabelCheck(LocationCheck locations, Set<Integer> followed) {
     Wait leastWait(PhysicalNode node) {
         Wait longest = ownWait(node);
         for (PhysicalNode input : node.inputs()) {
@@ -32,24 +35,22 @@ record LabelCheck(LocationCheck locations) {
             when grouping.onSight() == Operation.Aggregate.OnSight.PROVED -> Wait.STREAMS;
             // A threshold or a DISTINCT that runs in place leaves with its split, as a filter does.
             case Operation.Aggregate grouping when isInPlace(node) && !hasValues(grouping.step()) -> Wait.STREAMS;
+            // So it does on a reducer, once its key's partition is in.
             case Operation.Aggregate grouping
-            when grouping.seal().isPresent() && !hasValues(grouping.step()) -> Wait.STREAMS;
+            when !hasValues(grouping.step())
+                    && grouping.seal().filter(LabelCheck::closesKeys).isPresent() -> Wait.STREAMS;
             // Its last row leaves only when all the others have.
             case Operation.Sort _, Operation.Barrier _ -> forAllOf(node);
             case Operation.Sealable step ->
-                step.seal().isPresent() && readsTable(node) ? Wait.SEALED : holding(node, node);
-            case Operation.Join(var join, var _) when join.kind() == JoinKind.FULL -> holding(node, node);
-            // On the gateway, it goes by its right input's frontier.
-            case Operation.Join(var join, var method)
-            when method == Operation.Join.Method.ON_GATEWAY
-                    && (join.kind() == JoinKind.LEFT || join.kind() == JoinKind.ANTI) ->
-                readsTable(node.inputs().getLast()) ? Wait.SEALED : Wait.STREAMS;
+                holding(node, node, step.seal().filter(LabelCheck::closesKeys).isPresent());
+            case Operation.Join(var join, var _)
+            when join.kind() == JoinKind.FULL -> holding(node, node, followed.contains(node.id()));
             case Operation.Join(var join, var _)
             when join.kind() != JoinKind.INNER && join.kind() != JoinKind.SEMI ->
-                holding(node, node.inputs().getLast());
+                holding(node, node.inputs().getLast(), followed.contains(node.id()));
             case Operation.SetOperation(var step)
             when step.kind() == Plan.SetOperation.Kind.EXCEPT ->
-                holding(node, node.inputs().getLast());
+                holding(node, node.inputs().getLast(), followed.contains(node.id()));
             default -> Wait.STREAMS;
         };
     }
@@ -58,9 +59,15 @@ record LabelCheck(LocationCheck locations) {
         return step instanceof Plan.Aggregate && !step.calls().isEmpty();
     }
 
-    /** For a step that keeps rows until an input ends. In place, that input is one partition. */
-    private Wait holding(PhysicalNode node, PhysicalNode awaited) {
-        return isInPlace(node) ? Wait.SEALED : forAllOf(awaited);
+    /** Without a prospect, a frontier is looked at only when the query stands still. Bounds and margins promise nothing. */
+    private static boolean closesKeys(ByFrontier seal) {
+        Prospect.Kind prospect = seal.prospect().kind();
+        return !seal.keys().isEmpty() && (prospect == Prospect.Kind.PARTITIONS || prospect == Prospect.Kind.RANGES);
+    }
+
+    /** For a step that keeps rows until an input ends, unless its frontier lets them go. In place, that input is one partition. */
+    private Wait holding(PhysicalNode node, PhysicalNode awaited, boolean byFrontier) {
+        return readsTable(awaited) && (byFrontier || isInPlace(node)) ? Wait.SEALED : forAllOf(awaited);
     }
 
     /** Whether each task has all the rows of its keys without waiting for other partitions. */

@@ -9,6 +9,7 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.SortKey;
+import dev.tideline.plan.certificate.Release.ByFrontier;
 import dev.tideline.plan.check.Location.ByHash;
 import dev.tideline.plan.check.Location.Dealing;
 import dev.tideline.plan.check.Location.InRanges;
@@ -21,6 +22,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -58,18 +60,18 @@ final class LocationCheck {
                         : grouping.step().keys();
                 boolean followsPasses = grouping.onSight() != Operation.Aggregate.OnSight.NONE
                         || grouping.seal().isPresent();
-                yield copied(together(node, 0, keys, followsPasses), keys);
+                List<Integer> deciding =
+                        grouping.onSight() == Operation.Aggregate.OnSight.NONE ? deciding(keys, grouping.seal()) : keys;
+                yield copied(leaving(together(node, 0, keys, followsPasses), deciding), keys);
             }
             case Operation.KeysSoFar(var step) ->
                 unkeyed(together(node, 0, firstColumns(step.keys().size()), true));
-            case Operation.Window window ->
-                isCutIntoRanges(node.input(), window.step().sortKeys())
+            case Operation.Window(var step, var seal, var _) ->
+                isCutIntoRanges(node.input(), step.sortKeys())
                         ? first
-                        : together(
-                                node,
-                                0,
-                                window.step().partition(),
-                                window.seal().isPresent());
+                        : leaving(
+                                together(node, 0, step.partition(), seal.isPresent()),
+                                deciding(step.partition(), seal));
             case Operation.Sort sort -> {
                 require(
                         first == GATEWAY
@@ -169,7 +171,7 @@ final class LocationCheck {
         return ((ByHash) first).withKey(shared);
     }
 
-    /** Only an exchange can give the earlier passes again. Whatever the passes, a key's result leaves in one. */
+    /** Only an exchange can give the earlier passes again. */
     private Location together(PhysicalNode node, int index, List<Integer> keys, boolean followsPasses) {
         PhysicalNode input = node.inputs().get(index);
         if (of(input) == GATEWAY) {
@@ -185,7 +187,23 @@ final class LocationCheck {
                         && (rows.share() == Share.ALL || rows.share() == Share.PASSES && replays),
                 node,
                 "see all the rows of a key together");
-        return ((ByHash) of(input)).withShare(Share.ALL);
+        return of(input);
+    }
+
+    /** The columns that say in which pass a group or a window leaves. */
+    private static List<Integer> deciding(List<Integer> keys, Optional<ByFrontier> seal) {
+        return seal.filter(reasons -> !reasons.byBounds() && reasons.threshold().isEmpty())
+                .map(reasons -> reasons.keys().stream().map(keys::get).toList())
+                .orElse(keys);
+    }
+
+    /** However its rows came, a hashed key's results leave in one pass, provided that nothing else decides when they do. */
+    private static Location leaving(Location input, List<Integer> deciding) {
+        return input instanceof ByHash rows
+                        && deciding.stream()
+                                .allMatch(column -> rows.key().stream().anyMatch(part -> part.contains(column)))
+                ? rows.withShare(Share.ALL)
+                : input;
     }
 
     /** For a step that compares the same columns of two inputs. */
@@ -262,13 +280,13 @@ final class LocationCheck {
         return input.operation() instanceof Operation.Exchange && of(input).equals(new InRanges(order));
     }
 
-    static List<Integer> sources(Plan.Project step) {
+    private static List<Integer> sources(Plan.Project step) {
         return step.expressions().stream()
                 .map(value -> value instanceof Expression.Reference copy ? copy.column() : -1)
                 .toList();
     }
 
-    static Location copied(Location input, List<Integer> sources) {
+    private static Location copied(Location input, List<Integer> sources) {
         return input instanceof ByHash rows ? rows.copiedTo(sources) : unkeyed(input);
     }
 

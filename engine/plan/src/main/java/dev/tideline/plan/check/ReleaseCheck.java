@@ -6,13 +6,13 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certificate.Release.ByFrontier;
-import dev.tideline.plan.check.Location.ByHash;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Checks that no node lets rows go, or drops them, on other grounds than those that were certified for its step. */
@@ -20,10 +20,11 @@ final class ReleaseCheck {
     /** A step that a plan uses twice has two certificates. */
     private final Map<Plan, List<Certificate>> certified = new IdentityHashMap<>();
 
-    private final LocationCheck locations;
+    /** The ids of the joins and EXCEPTs that release rows by their frontiers. */
+    private final Set<Integer> followed;
 
-    ReleaseCheck(Certificate certificate, LocationCheck locations) {
-        this.locations = locations;
+    ReleaseCheck(Certificate certificate, Set<Integer> followed) {
+        this.followed = followed;
         index(certificate);
     }
 
@@ -48,12 +49,24 @@ final class ReleaseCheck {
                                 && checked.best().equals(recursion.best()),
                         node,
                         "drop only the rows that its USING KEY was checked for");
+            case Operation.Join _, Operation.SetOperation _ ->
+                require(
+                        !followed.contains(node.id())
+                                || node.isOnGateway() && isCertified(step, ByFrontier.class::isInstance),
+                        node,
+                        "be certified, and on the gateway, to go by its frontier");
             default -> {}
         }
         if (node.operation() instanceof Operation.Sealable sealable
                 && sealable.seal().isPresent()) {
-
-            require(sealHolds(node, sealable.seal().get(), step), node, "have the seal that was certified");
+            ByFrontier seal = sealable.seal().get();
+            require(isCertified(step, release -> allows(release, seal)), node, "have only reasons that were certified");
+            require(
+                    node.isOnGateway()
+                            || sealable instanceof Operation.Aggregate
+                            || sealable instanceof Operation.Window && !seal.byBounds(),
+                    node,
+                    "be on the gateway to give the start of an order");
         }
         node.inputs().forEach(input -> verify(input, step));
     }
@@ -74,13 +87,16 @@ final class ReleaseCheck {
         };
     }
 
-    /** A seal by keys alone is sound for any step that may give rows early at all. */
-    private boolean sealHolds(PhysicalNode node, ByFrontier seal, Plan step) {
-        if (seal.readsOnlyKeys() && !(step instanceof Plan.Sort)) {
-            return node.isOnGateway() || locations.of(node.input()) instanceof ByHash;
+    /** A node may use fewer reasons than its step has. One that could give its keys at once may wait until they are settled. */
+    private static boolean allows(Release release, ByFrontier seal) {
+        if (!(release instanceof ByFrontier certified)) {
+            return release instanceof Release.AtOnce
+                    && !seal.byBounds()
+                    && seal.threshold().isEmpty();
         }
-        return (node.isOnGateway() || step instanceof Plan.Grouped)
-                && isCertified(step, release -> release.equals(seal.with(release.prospect())));
+        return certified.keys().containsAll(seal.keys())
+                && (certified.byBounds() || !seal.byBounds())
+                && (seal.threshold().isEmpty() || seal.threshold().equals(certified.threshold()));
     }
 
     private boolean isCertified(Plan step, Predicate<Release> wanted) {

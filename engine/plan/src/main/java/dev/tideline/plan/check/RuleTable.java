@@ -32,8 +32,7 @@ public final class RuleTable {
         AT_ONCE,
         AFTER_RIGHT,
         MATCHES_FIRST,
-        BY_SEAL,
-        BY_BOUNDS,
+        BY_FRONTIER,
         AT_END
     }
 
@@ -41,8 +40,7 @@ public final class RuleTable {
     public enum Premise {
         ALWAYS,
         IF_THRESHOLD,
-        IF_CONFINED,
-        IF_BOUNDED,
+        IF_REASONS,
         NEVER
     }
 
@@ -70,13 +68,12 @@ public final class RuleTable {
                     default -> Premise.NEVER;
                 };
             case MATCHES_FIRST -> step == Step.LEFT_JOIN || step == Step.FULL_JOIN ? Premise.ALWAYS : Premise.NEVER;
-            case BY_SEAL ->
+            case BY_FRONTIER ->
                 switch (step) {
-                    case AGGREGATE, HAVING, WINDOW, INNER_JOIN, SEMI_JOIN, ANTI_JOIN, LEFT_JOIN -> Premise.IF_CONFINED;
+                    case ANTI_JOIN, LEFT_JOIN, FULL_JOIN, EXCEPT, SORT, WINDOW, DISTINCT, AGGREGATE, HAVING ->
+                        Premise.IF_REASONS;
                     default -> Premise.NEVER;
                 };
-            case BY_BOUNDS ->
-                step == Step.AGGREGATE || step == Step.HAVING || step == Step.SORT ? Premise.IF_BOUNDED : Premise.NEVER;
             case AT_END -> Premise.ALWAYS;
         };
     }

@@ -22,11 +22,11 @@ final class CheckedPlans {
      */
     static PhysicalPlan choose(
             Certificate certificate, PhysicalPlan plan, boolean streams, Supplier<PhysicalPlan> cautiously) {
-        PhysicalCheck check = new PhysicalCheck(plan.root());
+        PhysicalCheck check = new PhysicalCheck(plan);
         Optional<String> objection = check.objection(certificate);
         if (objection.isPresent()) {
             PhysicalPlan cautious = cautiously.get();
-            new PhysicalCheck(cautious.root()).objection(certificate).ifPresent(again -> {
+            new PhysicalCheck(cautious).objection(certificate).ifPresent(again -> {
                 throw new IllegalStateException("The planner has no plan that the checker accepts: " + again);
             });
             return overruled(

@@ -308,12 +308,22 @@ class CheckerTest {
                         "EdgeType",
                         "Wait",
                         "PhysicalNode",
+                        "PhysicalPlan",
                         "Operation",
                         "Distribution",
                         "Partitioning");
         // Of those records it reads only what execution obeys, and not what the planner has inferred.
         assertThat(text.toString())
-                .doesNotContain("linesUp", "keepsTogether", "sharedWith", "satisfies", "hashableKeys", "\0\5gives");
+                .doesNotContain(
+                        "linesUp",
+                        "looksAhead",
+                        "isExtreme",
+                        "\0\5waits",
+                        "keepsTogether",
+                        "sharedWith",
+                        "satisfies",
+                        "hashableKeys",
+                        "\0\5gives");
     }
 
     private static void assertAccepted(Plan plan, Release release) {

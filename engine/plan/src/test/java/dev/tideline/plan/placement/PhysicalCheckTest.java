@@ -141,7 +141,7 @@ class PhysicalCheckTest {
         PhysicalNode onSight = node(
                 new Operation.Aggregate(totals(1), false, OnSight.PROVED, Optional.empty()),
                 gather(wholePartitions(8)));
-        assertThat(new PhysicalCheck(onSight).objection(certificate(new Release.AtEnd(), Wait.BARRIER)))
+        assertThat(new PhysicalCheck(rootedAt(onSight)).objection(certificate(new Release.AtEnd(), Wait.BARRIER)))
                 .hasValue("Aggregate must be certified to give groups on sight");
     }
 
@@ -151,6 +151,35 @@ class PhysicalCheckTest {
         assertThat(objection(sealedTotals(true))).isPresent();
     }
 
+    /** If a second key has a say in when a group leaves, the groups of the first leave in several passes. */
+    @Test
+    void aStepAboveASealOnAReducerNeedsItsKeysInOnePass() {
+        for (List<Integer> lookedAt : List.of(List.of(0), List.of(0, 1))) {
+            Operation pairs = new Operation.Aggregate(
+                    new Plan.Aggregate(ROWS, List.of(0, 1), List.of()),
+                    false,
+                    OnSight.NONE,
+                    Optional.of(ByFrontier.byKeys(lookedAt, Prospect.NONE)));
+            assertThat(isAccepted(distinct(0, node(pairs, shuffle(0, true))))).isEqualTo(lookedAt.size() == 1);
+        }
+    }
+
+    @Test
+    void aJoinGoesByItsFrontierOnlyIfThatWasCertified() {
+        PhysicalNode anti =
+                join(JoinKind.ANTI, Method.ON_GATEWAY, gather(wholePartitions(8)), gather(wholePartitions(8)));
+        PhysicalCheck check = new PhysicalCheck(new PhysicalPlan(anti, Map.of(), Optional.empty(), Set.of(anti.id())));
+        assertThat(check.objection(certificate(ByFrontier.byKeys(List.of(), Prospect.NONE), Wait.BARRIER)))
+                .isEmpty();
+        assertThat(check.objection(certificate(new Release.AfterRight(), Wait.BARRIER)))
+                .isPresent();
+    }
+
+    @Test
+    void aSealThatPromisesNothingIsABarrier() {
+        assertThat(new PhysicalCheck(rootedAt(sealedTotals(false))).leastWait()).isEqualTo(Wait.BARRIER);
+    }
+
     @Test
     void rivalsUnderUsingKeyMustMeet() {
         Plan.Recursion least =
@@ -158,7 +187,7 @@ class PhysicalCheckTest {
         Certificate checked = new Certificate(least, List.of(), new Release.AtOnce(), Wait.STREAMS, EdgeType.BAG, "");
         for (int key = 0; key < 2; key++) {
             PhysicalNode rounds = node(new Operation.Rounds(least, List.of(key), true), shuffle(key, true));
-            assertThat(new PhysicalCheck(gather(rounds)).objection(checked).isEmpty())
+            assertThat(new PhysicalCheck(plan(rounds)).objection(checked).isEmpty())
                     .isEqualTo(key == 0);
         }
     }
@@ -204,7 +233,11 @@ class PhysicalCheckTest {
     }
 
     private PhysicalPlan plan(PhysicalNode top) {
-        return new PhysicalPlan(gather(top), Map.of(), Optional.empty(), Set.of());
+        return rootedAt(gather(top));
+    }
+
+    private static PhysicalPlan rootedAt(PhysicalNode root) {
+        return new PhysicalPlan(root, Map.of(), Optional.empty(), Set.of());
     }
 
     private boolean isAccepted(PhysicalNode top) {
@@ -212,7 +245,7 @@ class PhysicalCheckTest {
     }
 
     private static Optional<String> objection(PhysicalNode root) {
-        return new PhysicalCheck(root).objection(STREAMS);
+        return new PhysicalCheck(rootedAt(root)).objection(STREAMS);
     }
 
     private static Certificate certificate(Release release, Wait delay) {

@@ -1,5 +1,6 @@
 package dev.tideline.proofs.plan;
 
+import dev.tideline.plan.JoinKind;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -9,6 +10,21 @@ final class CoqText {
 
     static String list(List<?> items) {
         return items.stream().map(String::valueOf).collect(Collectors.joining("; ", "[", "]"));
+    }
+
+    static String naturals(List<Integer> numbers) {
+        return list(numbers) + "%nat";
+    }
+
+    /** Of inputs with two columns. To Coq, NOT IN is an anti join with a generous test. */
+    static String join(JoinKind kind, String matches) {
+        return switch (kind) {
+            case INNER -> "(InnerJoin %s)".formatted(matches);
+            case SEMI -> "(SemiJoin %s)".formatted(matches);
+            case ANTI, NOT_IN -> "(AntiJoin %s)".formatted(matches);
+            case LEFT -> "(LeftJoin %s [None; None])".formatted(matches);
+            case FULL -> "(FullJoin %s [None; None] [None; None])".formatted(matches);
+        };
     }
 
     /** A goal that holds only if Coq computes what Java did. */

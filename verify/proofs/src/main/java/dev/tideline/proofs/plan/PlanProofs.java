@@ -8,11 +8,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 
 /** Has Coq check the theorems about plans and the ledger, that they assume nothing, and that the Java agrees with them. */
 public final class PlanProofs {
     private static final Pattern THEOREM = Pattern.compile("^\\s*Theorem (\\w+)", Pattern.MULTILINE);
     private static final String NO_ASSUMPTIONS = "Closed under the global context";
+    private static final int STEPS_IN_A_FILE = 250;
 
     private PlanProofs() {}
 
@@ -27,6 +29,8 @@ public final class PlanProofs {
                     JavaTable.cells().size());
             System.out.printf("Java's ledger and Coq's agree on %d random trees of relays.%n", LedgerTraces.TREES);
             System.out.printf("Java's checker and Coq's agree on %d random plans.%n", RandomCertificates.PLANS);
+            System.out.printf(
+                    "Java's frontiers are as cautious as Coq's at %d steps of random plans.%n", RandomFrontiers.STEPS);
             return true;
         } catch (Coq.Rejected rejected) {
             System.err.println("The plan rules are not proved. " + rejected.getMessage());
@@ -50,9 +54,9 @@ public final class PlanProofs {
     static Map<String, List<String>> prove(Map<String, String> sources) throws IOException, InterruptedException {
         Map<String, List<String>> theorems = new LinkedHashMap<>();
         try (Coq coq = new Coq()) {
+            coq.compileAll(sources);
             StringBuilder audit = new StringBuilder();
             for (Map.Entry<String, String> source : sources.entrySet()) {
-                coq.compile(source.getKey(), source.getValue());
                 List<String> names = THEOREM.matcher(source.getValue())
                         .results()
                         .map(match -> match.group(1))
@@ -70,9 +74,19 @@ public final class PlanProofs {
                         "A theorem rests on something unproved:\n" + assumptions.replace(NO_ASSUMPTIONS + "\n", ""));
             }
             coq.compile("JavaTable.v", JavaTable.asCoq(JavaTable.cells()));
-            coq.compile("LedgerTraces.v", LedgerTraces.asCoq());
-            coq.compile("RandomCertificates.v", RandomCertificates.asCoq());
+            coq.compileAll(comparisons());
         }
         return theorems;
+    }
+
+    /** Files that compile only if the Java and the Coq agree on random inputs. */
+    private static Map<String, String> comparisons() {
+        Map<String, String> files = new LinkedHashMap<>();
+        files.put("LedgerTraces.v", LedgerTraces.asCoq());
+        files.put("RandomCertificates.v", RandomCertificates.asCoq());
+        RandomFrontiers.all().stream()
+                .gather(Gatherers.windowFixed(STEPS_IN_A_FILE))
+                .forEach(some -> files.put("RandomFrontiers" + files.size() + ".v", RandomFrontiers.asCoq(some)));
+        return files;
     }
 }

@@ -1,5 +1,6 @@
 package dev.tideline.proofs.plan;
 
+import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
@@ -7,23 +8,52 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Function;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 
 /** Random expressions over so many BIGINT columns, each as the plan's record and as a term of Thresholds.v. */
 record RandomConditions(Random random, int width) {
+    static final Column NUMBER = new Column("n", Type.BIGINT, true);
+
     record Twin(Expression java, String coq) {}
 
+    /** Mostly the plain comparisons that a filter can narrow a box by. */
+    Twin test(int depth) {
+        return condition(depth, random.nextInt(4) == 0);
+    }
+
+    /** Some of a condition, and its {@code choice} in Checker.v. It may lose an argument of an AND, and then does not imply it. */
+    Twin partOf(Expression condition) {
+        if (!(condition instanceof Call(Function function, List<Expression> arguments, Type type))
+                || function != Function.AND && function != Function.OR) {
+            return new Twin(condition, "Whole");
+        }
+        Twin first = partOf(arguments.getFirst());
+        Twin second = partOf(arguments.getLast());
+        return switch (random.nextInt(3)) {
+            case 0 -> new Twin(first.java(), "(OfFirst %s)".formatted(first.coq()));
+            case 1 -> new Twin(second.java(), "(OfSecond %s)".formatted(second.coq()));
+            default -> call(type, function, "OfBoth", first, second);
+        };
+    }
+
     Twin condition(int depth) {
+        return condition(depth, true);
+    }
+
+    private Twin condition(int depth, boolean anyTerms) {
         return switch (random.nextInt(depth == 0 ? 6 : 10)) {
-            case 0 -> comparison(Function.GREATER, "ABOVE false");
-            case 1 -> comparison(Function.GREATER_OR_EQUAL, "ABOVE true");
-            case 2 -> comparison(Function.LESS, "BELOW false");
-            case 3 -> comparison(Function.LESS_OR_EQUAL, "BELOW true");
-            case 4 -> comparison(Function.EQUAL, "SAME false");
+            case 0 -> comparison(Function.GREATER, "ABOVE false", anyTerms);
+            case 1 -> comparison(Function.GREATER_OR_EQUAL, "ABOVE true", anyTerms);
+            case 2 -> comparison(Function.LESS, "BELOW false", anyTerms);
+            case 3 -> comparison(Function.LESS_OR_EQUAL, "BELOW true", anyTerms);
+            case 4 -> comparison(Function.EQUAL, "SAME false", anyTerms);
             case 5 -> call(Type.BOOLEAN, Function.IS_NOT_NULL, "NotNull", term(1));
-            case 6 -> call(Type.BOOLEAN, Function.AND, "And", condition(depth - 1), condition(depth - 1));
-            case 7 -> call(Type.BOOLEAN, Function.OR, "Or", condition(depth - 1), condition(depth - 1));
-            default -> call(Type.BOOLEAN, Function.NOT, "Not", condition(depth - 1));
+            case 6 ->
+                call(Type.BOOLEAN, Function.AND, "And", condition(depth - 1, anyTerms), condition(depth - 1, anyTerms));
+            case 7 ->
+                call(Type.BOOLEAN, Function.OR, "Or", condition(depth - 1, anyTerms), condition(depth - 1, anyTerms));
+            default -> call(Type.BOOLEAN, Function.NOT, "Not", condition(depth - 1, anyTerms));
         };
     }
 
@@ -43,8 +73,10 @@ record RandomConditions(Random random, int width) {
         return new Twin(new Reference(position, Type.BIGINT), "(Column %d)".formatted(position));
     }
 
-    private Twin comparison(Function function, String relation) {
-        return call(Type.BOOLEAN, function, "Compare " + relation, term(2), term(0));
+    private Twin comparison(Function function, String relation, boolean anyTerms) {
+        Twin left = anyTerms ? term(2) : column(random.nextInt(width));
+        Twin right = anyTerms || random.nextInt(4) == 0 ? term(0) : constant(random.nextLong(-2, 3));
+        return call(Type.BOOLEAN, function, "Compare " + relation, left, right);
     }
 
     private Twin product(long factor, Twin term) {

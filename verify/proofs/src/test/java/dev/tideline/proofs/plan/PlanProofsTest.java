@@ -28,10 +28,29 @@ class PlanProofsTest {
                         plan -> Checker.step(plan.java().plan()) + " "
                                 + Checker.timing(plan.java().release()) + " " + plan.isAccepted(),
                         Collectors.counting()));
-        for (String claim : List.of("HAVING AT_ONCE", "HAVING BY_SEAL", "AGGREGATE BY_SEAL", "WINDOW BY_SEAL")) {
+        for (String claim :
+                List.of("HAVING AT_ONCE", "HAVING BY_FRONTIER", "AGGREGATE BY_FRONTIER", "WINDOW BY_FRONTIER")) {
             assertThat(verdicts.get(claim + " true")).as(claim).isGreaterThan(20);
             assertThat(verdicts.get(claim + " false")).as(claim).isGreaterThan(20);
         }
+    }
+
+    /** An engine that let nothing go would be cautious enough too. */
+    @Test
+    void theRandomFrontiersLetRowsGoAtEveryKindOfStep() {
+        Map<String, Long> releases = RandomFrontiers.all().stream()
+                .filter(RandomFrontiers.Comparison::releases)
+                .collect(Collectors.groupingBy(RandomFrontiers.Comparison::kind, Collectors.counting()));
+        assertThat(releases)
+                .containsKeys(
+                        "grouping",
+                        "window",
+                        "sort",
+                        "difference",
+                        "ANTI join",
+                        "NOT_IN join",
+                        "LEFT join",
+                        "FULL join");
     }
 
     @Test
