@@ -40,9 +40,9 @@ public final class WaitingRows {
         return Optional.of(all);
     }
 
-    public boolean isEmpty() {
-        return rows.rows() == 0;
-    }
+    public long rows() { return rows.rows(); }
+
+ public boolean isEmpty() { return rows() == 0; }
 
     public void forEach(Consumer<Batch> out) {
         rows.forEach(out);

@@ -41,7 +41,7 @@ final class GatewayFrontiers {
     /** The next look comes once the query is older by this share. */
     private static final int SHARES_OF_AGE = 8;
 
-    /** Looks take no more than one part in so many of the strand's time. */
+    /** After a slow look there is a rest, so that looks take about one part in so many of the strand's time. */
     private static final int PARTS_OF_TIME = 20;
 
     /** One connected node of the plan. Lives on the strand. */
@@ -215,7 +215,7 @@ final class GatewayFrontiers {
         long took = query.ageNanos() - startedAt;
         query.decide(() -> {
             isLooking = false;
-            restsUntil = startedAt + Math.min(PARTS_OF_TIME * took, took + 4 * MOST_INTERVAL);
+            restsUntil = startedAt + Math.min(PARTS_OF_TIME * took, took + Math.max(Durations.SECOND, startedAt / SHARES_OF_AGE));
         });
     }
 }

@@ -15,7 +15,10 @@ import java.util.Optional;
 
 /** A sort on the gateway. Under a seal it sends the rows that precede all that can still arrive. */
 final class GatewaySort implements Operator, Sink {
-    private final Query query;
+    /** Under a limit, the rows that cannot be wanted are dropped once so many times the limit are waiting. */
+ private static final int SPARE_ROWS = 4;
+
+ private final Query query;
     private final Plan.Sort sort;
     private final MemoryBudget budget;
     private final Sink out;
@@ -50,6 +53,11 @@ final class GatewaySort implements Operator, Sink {
             return;
         }
         waiting.add(batch);
+        if ((waiting.rows() - Batch.USUAL_ROWS) / SPARE_ROWS > rowsWanted) {
+            Sorter best = new Sorter(remaining(), budget, Sink.of(waiting::add, () -> {}));
+            waiting.take(Expression.TRUE, best::accept);
+            best.finish();
+        }
         if (waiting.bytes() > mostBytes()) {
             handOver();
         }

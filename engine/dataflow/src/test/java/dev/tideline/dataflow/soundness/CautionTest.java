@@ -32,6 +32,9 @@ import org.junit.jupiter.api.Test;
 class CautionTest {
     private static final int RANDOM_PLANS = 600;
 
+    /** With {@code -Dlayout=1} or 2, the tables are broadcast or shuffled as large ones would be. */
+    private static final Sizes LAYOUT = Arrival.LAYOUTS.get(Integer.getInteger("layout", 0));
+
     /** One query under one hold. */
     private record Outcome(String hold, int certain, int sent) {
         boolean missed() {
@@ -158,7 +161,7 @@ class CautionTest {
     /** Empty if the query fails. */
     private static Optional<Outcome> outcome(String query, Certificate certificate, HeldTables hold) {
         List<Integer> order = List.of(HeldTables.EARLY_NODE, HeldTables.LATE_NODE);
-        List<List<Object>> sent = Arrival.of(certificate, hold.dataset(), hold.snapshot(), order, Sizes.USUAL, 0)
+        List<List<Object>> sent = Arrival.of(certificate, hold.dataset(), hold.snapshot(), order, LAYOUT, 0)
                 .early();
         return new CertainRows(certificate.plan(), hold).find(sent).map(certain -> {
             assertThat(Counterexample.lost(sent, certain))
