@@ -18,6 +18,7 @@ import dev.tideline.sql.Statements;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +67,12 @@ class NoNeedlessWaitTest {
         assertThat(certify("SELECT depot FROM t GROUP BY depot HAVING " + condition)
                         .waits())
                 .isEqualTo(Wait.STREAMS);
+    }
+
+    @Test
+    void aValueThatDoublesAtEveryStepIsNotWrittenOut() {
+        String doubling = "(SELECT x + x - x AS x FROM ".repeat(40) + "t" + ") t".repeat(40);
+        assertThat(certify("SELECT max(x) FROM " + doubling).waits()).isEqualTo(Wait.BARRIER);
     }
 
     private Certificate certify(String sql) {

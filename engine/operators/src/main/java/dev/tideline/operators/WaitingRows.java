@@ -40,9 +40,13 @@ public final class WaitingRows {
         return Optional.of(all);
     }
 
-    public long rows() { return rows.rows(); }
+    public long rows() {
+        return rows.rows();
+    }
 
- public boolean isEmpty() { return rows() == 0; }
+    public boolean isEmpty() {
+        return rows() == 0;
+    }
 
     public void forEach(Consumer<Batch> out) {
         rows.forEach(out);

@@ -215,7 +215,8 @@ final class GatewayFrontiers {
         long took = query.ageNanos() - startedAt;
         query.decide(() -> {
             isLooking = false;
-            restsUntil = startedAt + Math.min(PARTS_OF_TIME * took, took + Math.max(Durations.SECOND, startedAt / SHARES_OF_AGE));
+            restsUntil = startedAt
+                    + Math.min(PARTS_OF_TIME * took, took + Math.max(Durations.SECOND, startedAt / SHARES_OF_AGE));
         });
     }
 }

@@ -16,9 +16,9 @@ import java.util.Optional;
 /** A sort on the gateway. Under a seal it sends the rows that precede all that can still arrive. */
 final class GatewaySort implements Operator, Sink {
     /** Under a limit, the rows that cannot be wanted are dropped once so many times the limit are waiting. */
- private static final int SPARE_ROWS = 4;
+    private static final int SPARE_ROWS = 4;
 
- private final Query query;
+    private final Query query;
     private final Plan.Sort sort;
     private final MemoryBudget budget;
     private final Sink out;

@@ -166,21 +166,20 @@ public final class Shuffle extends Side implements OutputConsumer {
 
     List<MapOutput> holdings(int from, int to) {
         taken = Math.max(taken, to);
-        return joinedHoldings(from, to);
+        return joinedHoldings(marks.get(from).holdings(), marks.get(to).holdings());
     }
 
     /** What a node holds that no pass has taken yet. Those that take it later get these same objects. */
     List<MapOutput> untakenOn(int node) {
-        return joinedHoldings(taken, entries()).stream()
+        return joinedHoldings(marks.get(taken).holdings(), holdings.size()).stream()
                 .flatMap(MapOutput::current)
                 .filter(holding -> holding.held().node() == node)
                 .toList();
     }
 
-    private List<MapOutput> joinedHoldings(int from, int to) {
+    private List<MapOutput> joinedHoldings(int start, int end) {
         List<MapOutput> all = new ArrayList<>();
-        int end = marks.get(to).holdings();
-        for (int at = marks.get(from).holdings(); at < end; ) {
+        for (int at = start; at < end; ) {
             TreeMap<Integer, List<MapOutput>> ranges = joined.computeIfAbsent(at, _ -> new TreeMap<>());
             if (ranges.floorKey(end) == null) {
                 ranges.put(end, MapOutput.joined(holdings.subList(at, end)));

@@ -32,7 +32,8 @@ record Confinement(Partitioning partitioning, boolean awaitsWholeTable) {
                         ? new Forecast(
                                 Prospect.PARTITIONS,
                                 Wait.BARRIER,
-                                "a " + noun + " needs only its own partition, but perhaps all of a table that is joined to it")
+                                "a " + noun
+                                        + " needs only its own partition, but perhaps all of a table that is joined to it")
                         : new Forecast(Prospect.PARTITIONS, Wait.SEALED, sealed));
     }
 

@@ -122,6 +122,10 @@ record RangeForecasts(Snapshot snapshot) {
 
     /** Follows a value into every input of a union, and the left of a join. Returns nothing if some path is lost. */
     private List<Source> trace(Plan plan, Expression value, boolean isOfOneScan) {
+        // Giving up at once also keeps the value small: one that reads a column twice could double at every step.
+        if (!(Monotonic.subject(Monotonic.formattedTime(value).orElse(value)) instanceof Reference column)) {
+            return List.of();
+        }
         return switch (plan) {
             case Plan.Filter filter -> trace(filter.input(), value, isOfOneScan);
             case Plan.Project project ->
@@ -141,8 +145,7 @@ record RangeForecasts(Snapshot snapshot) {
             when join.kind() != JoinKind.FULL
                     && Expressions.readsOnly(value, 0, Plans.width(join.left()))
                     && !Confinement.recurses(join.right()) -> trace(join.left(), value, false);
-            case Plan.Scan scan
-            when Monotonic.subject(Monotonic.formattedTime(value).orElse(value)) instanceof Reference column ->
+            case Plan.Scan scan ->
                 Bounds.table(snapshot, scan).stream()
                         .map(table -> new Source(
                                 new SegmentSpread(table, scan.ordinals().get(column.column())),
