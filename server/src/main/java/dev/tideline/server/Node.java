@@ -114,7 +114,7 @@ public final class Node {
                 activity,
                 budget,
                 options.directory().resolve("spill"));
-        QueryQueue queue = new QueryQueue(catalog, transport);
+        QueryQueue queue = new QueryQueue(catalog, transport, budget.limitBytes());
         QueryLog log = new QueryLog(catalog, transport);
         Metrics metrics = new Metrics(catalog, transport, storage, budget, log, options.directory());
         http.serve("/metrics", Role.READER, (exchange, _) -> metrics.serve(exchange));

@@ -27,12 +27,15 @@ import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalPlan;
 import dev.tideline.plan.placement.Capacity;
+import dev.tideline.plan.placement.ExpectedMemory;
 import dev.tideline.plan.placement.LargeSteps;
 import dev.tideline.plan.placement.PhysicalPlanner;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * One node's part in running queries. Start reading here.
@@ -44,6 +47,9 @@ import java.util.Set;
  * through {@code host}.
  */
 public final class Engine {
+    private record Request(
+            long number, Certificate certificate, Snapshot snapshot, QueryOptions options, MemoryAdmission admission) {}
+
     private final Host host;
     private final Outbox post;
     private final FailureDetector suspicion;
@@ -65,41 +71,51 @@ public final class Engine {
 
     /** Starts a query, from any thread. The snapshot's files must be kept until it ends. */
     public RunningQuery start(Certificate certificate, Snapshot snapshot, QueryOptions options) {
-        return start(0, certificate, snapshot, options);
+        return start(0, certificate, snapshot, options, MemoryAdmission.AT_ONCE);
     }
 
-    /** Likewise, under a number by which the nodes' logs name it. */
-    public RunningQuery start(long number, Certificate certificate, Snapshot snapshot, QueryOptions options) {
+    /** Likewise, under a number by which the nodes' logs name it, and once there is room. */
+    public RunningQuery start(
+            long number, Certificate certificate, Snapshot snapshot, QueryOptions options, MemoryAdmission admission) {
         // Rows that wait for the client cannot be made again, so unlike an operator's state they spill only for want of
         // room.
         RunningQuery results = new RunningQuery(budget.spillingTo(host::newSpillFile, budget.limitBytes() / 2));
-        run(number, certificate, snapshot, options, results, Replanning.Past.none());
+        run(new Request(number, certificate, snapshot, options, admission), results, Replanning.Past.none());
         return results;
     }
 
     /** A query whose steps outgrow the gateway may start over, knowing that they are large. */
-    private void run(
-            long number,
-            Certificate certificate,
-            Snapshot snapshot,
-            QueryOptions options,
-            RunningQuery results,
-            Replanning.Past past) {
-        QueryId id = new QueryId(host.self(), number, host.random());
+    private void run(Request request, RunningQuery results, Replanning.Past past) {
+        QueryId id = new QueryId(host.self(), request.number, host.random());
         host.control(() -> {
             running.add(id);
             jobRegistry.open(id);
             vouchLater(id);
         });
-        Analysis analysis = options.measured() ? new Analysis(certificate.plan(), host::nanos) : Analysis.OFF;
-        Query query = new Query(id, jobRegistry, options, results.budget(), results, analysis, () -> {
+        Analysis analysis =
+                request.options.measured() ? new Analysis(request.certificate.plan(), host::nanos) : Analysis.OFF;
+        Query query = new Query(id, jobRegistry, request.options, results.budget(), results, analysis, () -> {
             running.remove(id);
             forget(id);
         });
-        Replanning replanning =
-                new Replanning(query, past, more -> run(number, certificate, snapshot, options, results, more));
-        query.start(
-                () -> GatewayOperators.run(query, plan(certificate, snapshot, options, past), snapshot, replanning));
+        Replanning replanning = new Replanning(query, past, more -> run(request, results, more));
+        query.start(() -> {
+            PhysicalPlan plan = plan(request.certificate, request.snapshot, request.options, past);
+            CompletableFuture<Void> room =
+                    request.admission.roomFor(ExpectedMemory.bytesPerNode(plan, host.nodeCount()));
+            if (room.state() != Future.State.SUCCESS) {
+                // A fresh run follows the wait, since a query's patience with its nodes goes by its age.
+                results.follow(plan);
+                query.giveWay(() -> room.whenComplete((_, refusal) -> {
+                    if (refusal == null) {
+                        run(request, results, past);
+                    } else {
+                        results.cancel(Errors.forClient(id.toString(), refusal));
+                    }
+                }));
+            }
+            GatewayOperators.run(query, plan, request.snapshot, replanning);
+        });
     }
 
     /** How a query would run, unless one of its steps proved larger than was thought. */

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** One query from its planning to its end. The session's thread drives it; the query log reads it from others. */
@@ -44,7 +45,6 @@ final class Execution {
     private QuerySummary outcome;
     private volatile RunningQuery running;
     private volatile Slot slot;
-    private volatile double queuedMillis;
     private volatile boolean cancelled;
     private volatile long snapshot;
     private volatile Double planningMillis;
@@ -73,11 +73,14 @@ final class Execution {
         slot = new Slot(id, account.id(), size, () -> running != null && running.isReady());
         queue.join(slot);
         for (Duration patience = Duration.ZERO; !slot.await(patience); patience = interruption.beforeWaiting()) {
-            queuedMillis = elapsedMillis() - planningMillis;
             reports.queued();
             checkCancelled();
         }
-        queuedMillis = elapsedMillis() - planningMillis;
+    }
+
+    /** Once it has been planned, it may have to wait again. */
+    CompletableFuture<Void> roomFor(long bytesPerNode) {
+        return queue.roomFor(slot, bytesPerNode);
     }
 
     void follow(List<Column> columns, Certificate certificate, RunningQuery query) {
@@ -113,10 +116,10 @@ final class Execution {
         try {
             Cancellation.checkBetweenBatches();
             interruption.check();
-            reports.running(running, rows.columns());
+            report();
             while (!cancelled && !running.isReady()) {
                 running.awaitReady(interruption.beforeWaiting());
-                reports.running(running, rows.columns());
+                report();
             }
             checkCancelled();
             Batch batch = running.next().orElse(null);
@@ -131,6 +134,14 @@ final class Execution {
         } catch (SqlException e) {
             fail(e);
             throw e;
+        }
+    }
+
+    private void report() {
+        if (slot.isWaiting()) {
+            reports.queued();
+        } else {
+            reports.running(running, rows.columns());
         }
     }
 
@@ -166,7 +177,7 @@ final class Execution {
                 snapshot,
                 startedMicros,
                 planningMillis,
-                queuedMillis,
+                slot == null ? 0 : slot.waited().toNanos() / 1000 / 1000.0,
                 firstRowMillis,
                 elapsedMillis(),
                 rowCount,

@@ -124,7 +124,7 @@ final class Queries {
             execution.follow(
                     plan.columns(),
                     certificate,
-                    idle.watch(engine.start(execution.id(), certificate, view.taken(), options)));
+                    idle.watch(engine.start(execution.id(), certificate, view.taken(), options, execution::roomFor)));
             return execution;
         } catch (RuntimeException | Error e) {
             execution.fail(e);

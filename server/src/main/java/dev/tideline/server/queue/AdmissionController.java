@@ -3,13 +3,15 @@ package dev.tideline.server.queue;
 import dev.tideline.catalog.state.Users;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Sees the claims of all gateways, and says whose turn it is. It keeps no promises, only each gateway's latest
+ * Sees the claims of all gateways, and says whose turn it is. It needs nothing but each gateway's latest
  * report, so any node can take over at once, and a lost message is made good by the next.
  */
 final class AdmissionController {
@@ -20,6 +22,10 @@ final class AdmissionController {
 
     private final Map<Integer, Report> reports = new HashMap<>();
     private final Map<Long, Long> lastStarts = new HashMap<>();
+
+    /** Those that it has admitted, and still hears of as waiting. A claim that passed one in line would get its room again. */
+    private final Set<Claim> granted = new LinkedHashSet<>();
+
     private long starts;
 
     void hear(int gateway, List<Claim> claims, long nanos) {
@@ -39,11 +45,16 @@ final class AdmissionController {
 
     SlotAssignment decide(Users limits, long nanos) {
         reports.values().removeIf(report -> nanos - report.heardNanos() > MEMORY_NANOS);
-        return SlotAssignment.of(
-                reports.values().stream()
-                        .flatMap(report -> report.claims().stream())
+        List<Claim> claims =
+                reports.values().stream().flatMap(report -> report.claims().stream()).toList();
+        granted.retainAll(new HashSet<>(claims));
+        SlotAssignment more = SlotAssignment.of(
+                claims.stream()
+                        .map(claim -> granted.contains(claim) ? claim.started() : claim)
                         .toList(),
                 limits,
                 lastStarts);
+        granted.addAll(more.admitted());
+        return new SlotAssignment(List.copyOf(granted), more.refused());
     }
 }

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -29,6 +30,9 @@ public final class QueryQueue {
     private static final long REPORT_NANOS = AdmissionController.MEMORY_NANOS / 4;
     private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** About a tenth of the pace at which a core gets through the rows that a query holds. */
+    private static final long SLOW_BYTES_PER_MILLI = 5_000L * Runtime.getRuntime().availableProcessors();
+
     private record Lane(long user, QuerySize size) {}
 
     private sealed interface Note {}
@@ -40,6 +44,7 @@ public final class QueryQueue {
 
     private final Catalog catalog;
     private final Transport transport;
+    private final long poolBytes;
     private final AdmissionController admissionController = new AdmissionController();
     private final Set<Integer> owedRuling = new HashSet<>();
     private final Map<Long, Slot> tickets = new LinkedHashMap<>();
@@ -50,7 +55,9 @@ public final class QueryQueue {
     private boolean rulingPending;
     private boolean lookPending;
 
-    public QueryQueue(Catalog catalog, Transport transport) {
+    /** @param poolBytes what this node has for queries. The others are taken to be like it */
+    public QueryQueue(Catalog catalog, Transport transport, long poolBytes) {
+        this.poolBytes = poolBytes;
         this.catalog = catalog;
         this.transport = transport;
         transport.listen(CHANNEL, (from, message) -> receive(from, NOTES.decode(message)));
@@ -60,6 +67,18 @@ public final class QueryQueue {
         tickets.put(slot.query, slot);
         update();
         lookLater();
+    }
+
+    /** For a seated query that has been planned. If it needs much memory, it goes back to its place in the queue. */
+    public CompletableFuture<Void> roomFor(Slot slot, long bytesPerNode) {
+        int percent = (int) (100.0 * bytesPerNode / poolBytes);
+        if (percent >= MemoryLine.LEAST_PERCENT) {
+            synchronized (this) {
+                slot.need(percent, Duration.ofMillis(bytesPerNode / SLOW_BYTES_PER_MILLI));
+                update();
+            }
+        }
+        return slot.turn();
     }
 
     public synchronized void leave(Slot slot) {
@@ -174,10 +193,10 @@ public final class QueryQueue {
     private boolean settle(List<Claim> claims, boolean admitted) {
         boolean any = false;
         for (Claim claim : claims) {
-            // The whole claim must match, since query numbers start again after a restart.
+            // The time must match too, since query numbers start again after a restart.
             if (tickets.get(claim.query()) instanceof Slot slot
                     && slot.isWaiting()
-                    && claim.equals(slot.claim(catalog.self()))) {
+                    && claim.sinceMicros() == slot.claim(catalog.self()).sinceMicros()) {
                 slot.decide(admitted);
                 any = true;
             }

@@ -5,8 +5,10 @@ import dev.tideline.columns.SqlState;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 
 /** One query's place in the {@link QueryQueue}, and then its seat. */
@@ -16,13 +18,18 @@ public final class Slot {
 
     final long query;
     final long user;
-    final QuerySize size;
-    private final long sinceMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     private final BooleanSupplier waitsForClient;
-    private final CountDownLatch decided = new CountDownLatch(1);
-    private boolean refused;
+    private volatile CompletableFuture<Void> turn = new CompletableFuture<>();
+    private volatile long waitingSinceNanos = System.nanoTime();
+    private volatile long waitedNanos;
+
+    // Guarded by the queue.
+    QuerySize size;
+    private long sinceMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     private long admittedNanos;
     private int idleLooks;
+    private int poolPercent;
+    private Duration longestExpected = Duration.ZERO;
 
     /** @param waitsForClient whether the query has rows, or its end, that the client has not taken */
     public Slot(long query, long user, QuerySize size, BooleanSupplier waitsForClient) {
@@ -35,29 +42,58 @@ public final class Slot {
     /** Whether the query may start. Throws 53200 if it has been turned away. */
     public boolean await(Duration patience) {
         try {
-            if (!decided.await(patience.toNanos(), TimeUnit.NANOSECONDS)) {
-                return false;
-            }
+            turn.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+            return true;
+        } catch (TimeoutException _) {
+            return false;
+        } catch (ExecutionException refusal) {
+            throw (SqlException) refusal.getCause();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new SqlException(SqlState.CANCELLED, "The query was cancelled.");
         }
-        if (refused) {
-            throw new SqlException(
-                    SqlState.RESOURCE_LIMIT,
-                    "Too many of your queries are waiting. Try again later, or have an admin raise queued_queries.");
-        }
-        return true;
     }
 
     public boolean isWaiting() {
-        return decided.getCount() > 0;
+        return !turn.isDone();
+    }
+
+    /** For a seat and for memory, so far. */
+    public Duration waited() {
+        return Duration.ofNanos(isWaiting() ? waitedNanos + System.nanoTime() - waitingSinceNanos : waitedNanos);
+    }
+
+    CompletableFuture<Void> turn() {
+        return turn;
+    }
+
+    /**
+     * Gives up the seat and waits again, unless it has been admitted with as much memory already.
+     *
+     * @param longest if it runs for longer, the estimate was wrong, and others no longer wait for it
+     */
+    void need(int percent, Duration longest) {
+        if (percent > poolPercent) {
+            size = QuerySize.LARGE;
+            poolPercent = percent;
+            longestExpected = longest;
+            // It keeps its place, but a late ruling on its last claim must not pass for one on this.
+            sinceMicros++;
+            waitingSinceNanos = System.nanoTime();
+            turn = new CompletableFuture<>();
+        }
     }
 
     void decide(boolean admitted) {
-        refused = !admitted;
         admittedNanos = System.nanoTime();
-        decided.countDown();
+        waitedNanos += admittedNanos - waitingSinceNanos;
+        if (admitted) {
+            turn.complete(null);
+        } else {
+            turn.completeExceptionally(new SqlException(
+                    SqlState.RESOURCE_LIMIT,
+                    "Too many of your queries are waiting. Try again later, or have an admin raise queued_queries."));
+        }
     }
 
     void look() {
@@ -66,7 +102,7 @@ public final class Slot {
 
     /** A query that its client holds up has no seat. It goes on without asking again, so cursors cannot deadlock. */
     boolean counts() {
-        return !refused && idleLooks < LOOKS_UNTIL_RESTING;
+        return !turn.isCompletedExceptionally() && idleLooks < LOOKS_UNTIL_RESTING;
     }
 
     boolean isLong() {
@@ -76,6 +112,8 @@ public final class Slot {
     Claim claim(int node) {
         Claim.State state =
                 isWaiting() ? Claim.State.WAITING : isLong() ? Claim.State.RUNNING_LONG : Claim.State.RUNNING;
-        return new Claim(node, query, user, sinceMicros, state);
+        boolean isOverdue = isLong()
+                && longestExpected.compareTo(Duration.ofNanos(System.nanoTime() - admittedNanos - LONG_NANOS)) < 0;
+        return new Claim(node, query, user, sinceMicros, state, isOverdue ? 0 : poolPercent);
     }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.stream.Stream;
 
 /** Which waiting queries start now, and which are turned away. It depends only on its inputs, so admission controllers agree. */
 record SlotAssignment(List<Claim> admitted, List<Claim> refused) {
@@ -20,6 +21,7 @@ record SlotAssignment(List<Claim> admitted, List<Claim> refused) {
     private static final class Party {
         final long user;
         final Queue<Claim> waiting = new ArrayDeque<>();
+        final List<Claim> passedOver = new ArrayList<>();
         int running;
 
         Party(long user) {
@@ -30,15 +32,17 @@ record SlotAssignment(List<Claim> admitted, List<Claim> refused) {
     /** @param lastStarts for each user, the later a query of theirs last started, the higher */
     static SlotAssignment of(Collection<Claim> claims, Users limits, Map<Long, Long> lastStarts) {
         Map<Long, Party> parties = new HashMap<>();
+        MemoryLine memory = new MemoryLine();
         int running = 0;
         int young = 0;
         for (Claim claim : claims.stream()
-                .sorted(Comparator.comparingLong(Claim::sinceMicros).thenComparing(Claim::node))
+                .sorted(Comparator.comparingLong(MemoryLine::place).thenComparing(Claim::node))
                 .toList()) {
             Party party = parties.computeIfAbsent(claim.user(), Party::new);
             if (claim.state() == Claim.State.WAITING) {
                 party.waiting.add(claim);
             } else {
+                memory.add(claim);
                 party.running++;
                 running++;
                 young += claim.state() == Claim.State.RUNNING ? 1 : 0;
@@ -54,17 +58,22 @@ record SlotAssignment(List<Claim> admitted, List<Claim> refused) {
         while (turns.poll() instanceof Party party) {
             boolean mayStand = party.running == 0 && young < seats && running < MOST_PER_SEAT * seats;
             if ((running < seats || mayStand) && party.running < limits.limit(Kind.RUNNING_QUERIES, party.user)) {
-                admitted.add(party.waiting.remove());
-                party.running++;
-                running++;
-                young++;
+                Claim next = party.waiting.remove();
+                if (memory.add(next)) {
+                    admitted.add(next);
+                    party.running++;
+                    running++;
+                    young++;
+                } else {
+                    party.passedOver.add(next);
+                }
                 if (!party.waiting.isEmpty()) {
                     turns.add(party);
                 }
             }
         }
         List<Claim> refused = parties.values().stream()
-                .flatMap(party -> party.waiting.stream().skip(limits.limit(Kind.QUEUED_QUERIES, party.user)))
+                .flatMap(party -> Stream.concat(party.passedOver.stream(), party.waiting.stream()).skip(limits.limit(Kind.QUEUED_QUERIES, party.user)))
                 .toList();
         return new SlotAssignment(admitted, refused);
     }

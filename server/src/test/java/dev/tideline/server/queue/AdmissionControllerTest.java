@@ -53,7 +53,7 @@ class AdmissionControllerTest {
     void aSilentGatewayLosesItsSeats() {
         report(0, ADA, RUNNING);
         report(1, ADA, RUNNING);
-        Claim waiting = new Claim(2, 1, BO, 0, WAITING);
+        Claim waiting = new Claim(2, 1, BO, 0, WAITING, 0);
         admissionController.hear(2, List.of(waiting), AdmissionController.MEMORY_NANOS);
         assertThat(decide(AdmissionController.MEMORY_NANOS).admitted()).isEmpty();
         assertThat(decide(AdmissionController.MEMORY_NANOS + 1).admitted()).containsExactly(waiting);
@@ -69,9 +69,77 @@ class AdmissionControllerTest {
         assertThat(decide(0).refused()).extracting(Claim::node).containsExactly(2, 3);
     }
 
+    @Test
+    void queriesThatDoNotFitTogetherTakeTurnsAndHoldUpNoOthers() {
+        limits.clear();
+        report(0, ADA, RUNNING, 30);
+        report(1, ADA, WAITING, 15);
+        report(2, ADA, WAITING, 15);
+        report(3, BO, WAITING, 0);
+        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactlyInAnyOrder(1, 3);
+    }
+
+    @Test
+    void aQueryWaitsForNoneOfAFarOtherSize() {
+        limits.clear();
+        report(0, ADA, RUNNING_LONG, 5000);
+        report(1, ADA, WAITING, 5000);
+        report(2, ADA, WAITING, 40);
+        report(3, ADA, WAITING, 40);
+        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactly(2);
+
+        report(2, ADA, RUNNING, 40);
+        admissionController.hear(0, List.of(), 0);
+        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactly(1);
+    }
+
+    @Test
+    void aSmallerQueryPassesOnlyThoseThatCameALittleEarlier() {
+        limits.clear();
+        report(0, ADA, RUNNING, 20);
+        report(1, ADA, WAITING, 60);
+        report(2, ADA, WAITING, 20);
+        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactly(2);
+
+        long minuteLater = 60_000_000;
+        admissionController.hear(2, List.of(new Claim(2, 9, ADA, minuteLater, WAITING, 20)), 0);
+        assertThat(decide(0).admitted()).isEmpty();
+    }
+
+    @Test
+    void roomThatHasBeenGrantedIsNotGrantedAgainBeforeItIsTaken() {
+        report(0, ADA, WAITING, 60);
+        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactly(0);
+        report(1, ADA, WAITING, 20);
+        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactly(0);
+    }
+
+    @Test
+    void aFloodOfSmallerQueriesCannotKeepOutAnotherUsersLargeOne() {
+        limits.clear();
+        report(0, ADA, RUNNING, 20);
+        report(1, ADA, WAITING, 20);
+        report(2, BO, WAITING, 60);
+        assertThat(decide(0).admitted()).isEmpty();
+        admissionController.hear(0, List.of(), 0);
+        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactly(2);
+    }
+
+    @Test
+    void thoseThatWaitForMemoryCountAsQueued() {
+        limits.set(0, new Limit(Kind.QUEUED_QUERIES, ADA, 1));
+        IntStream.range(0, 3).forEach(node -> report(node, ADA, WAITING, 60));
+        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactly(0);
+        assertThat(decide(0).refused()).extracting(Claim::node).containsExactly(2);
+    }
+
     private void report(int node, long user, Claim.State state) {
+        report(node, user, state, 0);
+    }
+
+    private void report(int node, long user, Claim.State state, int poolPercent) {
         queries++;
-        admissionController.hear(node, List.of(new Claim(node, queries, user, queries, state)), 0);
+        admissionController.hear(node, List.of(new Claim(node, queries, user, queries, state, poolPercent)), 0);
     }
 
     private SlotAssignment decide(long nanos) {

@@ -18,6 +18,11 @@ import org.junit.jupiter.api.Timeout;
 class QueueTest {
     private static final String LARGE = "SELECT max(x) FROM big";
     private static final String ENDLESS = "SELECT max(x + a.y + b.y) FROM big, few a, few b WHERE x + a.y + b.y > 0";
+
+    /** The planner expects it to shuffle far more than fits, but no row passes. */
+    private static final String HUNGRY = "SELECT max(n) FROM (SELECT rank() OVER (PARTITION BY a.y ORDER BY x) AS n"
+            + " FROM big, few a, few b WHERE cbrt(x + a.y + b.y) > 1000) ranked";
+
     private static TestCluster cluster;
 
     @BeforeAll
@@ -56,6 +61,27 @@ class QueueTest {
         cluster.execute(4, "CANCEL QUERY " + runningId + " ON NODE 0");
         running.join();
         assertThat(run("ada", 3, LARGE)).containsExactly("1210000");
+    }
+
+    @Test
+    void queriesThatNeedMuchMemoryTakeTurns() throws Exception {
+        cluster.execute(0, "ALTER SYSTEM SET seats = 8");
+        try {
+            var first = cancelledLater(0, HUNGRY);
+            String firstId = awaitAda("running", 0);
+            var second = cancelledLater(2, HUNGRY);
+            awaitAda("queued", 2);
+            assertFails("53200", () -> run("ada", 3, HUNGRY));
+            assertFails("57014", () -> run("bo", 1, "SET statement_timeout = 500", HUNGRY));
+            assertThat(run("ada", 3, LARGE)).containsExactly("1210000");
+
+            cluster.execute(4, "CANCEL QUERY " + firstId + " ON NODE 0");
+            first.join();
+            cluster.execute(4, "CANCEL QUERY " + awaitAda("running", 2) + " ON NODE 2");
+            second.join();
+        } finally {
+            cluster.execute(0, "ALTER SYSTEM SET seats = 1");
+        }
     }
 
     @Test

@@ -13,6 +13,8 @@ import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.explain.Explain;
+import dev.tideline.plan.placement.Capacity;
+import dev.tideline.plan.placement.ExpectedMemory;
 import dev.tideline.plan.placement.LargeSteps;
 import dev.tideline.plan.placement.PhysicalPlanner;
 import dev.tideline.plan.rewrite.Rewriter;
@@ -82,6 +84,12 @@ final class FreightStatistics {
         Certificate certificate = certify(sql);
         return PhysicalPlanner.plan(certificate, snapshot, Sizes.USUAL.capacity(16, 1), false, LargeSteps.NONE)
                 .waits(certificate);
+    }
+
+    long expectedBytesPerNode(String sql) {
+        Capacity capacity = Sizes.USUAL.capacity(16, 1);
+        return ExpectedMemory.bytesPerNode(
+                PhysicalPlanner.plan(certify(sql), snapshot, capacity, false, LargeSteps.NONE), capacity.nodes());
     }
 
     /** As a query runs that has started over, since its recursions outgrew the gateway. */

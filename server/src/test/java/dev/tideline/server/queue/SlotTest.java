@@ -1,0 +1,36 @@
+package dev.tideline.server.queue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class SlotTest {
+    private final Slot slot = new Slot(1, 1, QuerySize.SMALL, () -> false);
+
+    @Test
+    void aQueryWaitsAgainOnlyForMoreMemoryThanItWasGiven() {
+        slot.decide(true);
+        Claim seated = slot.claim(0);
+        slot.need(30, Duration.ofHours(1));
+        assertThat(slot.isWaiting()).isTrue();
+        assertThat(slot.claim(0).sinceMicros()).isNotEqualTo(seated.sinceMicros());
+
+        slot.decide(true);
+        slot.need(30, Duration.ofHours(1));
+        assertThat(slot.turn()).isCompleted();
+        slot.need(31, Duration.ofHours(1));
+        assertThat(slot.turn()).isNotDone();
+    }
+
+    @Test
+    void aQueryThatOutlastsItsEstimateKeepsNobodyOut() throws InterruptedException {
+        slot.need(30, Duration.ZERO);
+        assertThat(slot.claim(0).poolPercent()).isEqualTo(30);
+        slot.decide(true);
+        while (!slot.isLong()) {
+            Thread.sleep(50);
+        }
+        assertThat(slot.claim(0).poolPercent()).isZero();
+    }
+}
