@@ -47,7 +47,7 @@ public final class MemoryBudget implements AutoCloseable {
         this(limitBytes, _ -> {});
     }
 
-    /** @param cache lives in what queries leave of the pool, and is told how much that is; it must not call back */
+    /** @param cache lives in the pool beside the queries, and is told how much room it has; it must not call back */
     public MemoryBudget(long limitBytes, LongConsumer cache) {
         this(new MemoryPool(limitBytes, cache), null, new Terms(SpillSpace.NONE, limitBytes, null, null, false), false);
     }

@@ -10,15 +10,20 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
- * Decides who gets a node's memory for queries. While there is room, whoever asks gets it, and the cache shrinks
- * to what is left. Past the high-water mark,
- * each holder of revocable memory is due an equal share: those above it are asked to spill, the largest first, and
+ * Decides who gets a node's memory for queries. While there is room, whoever asks gets it, and the cache makes way.
+ * Past the high-water mark, each holder of revocable memory is due an equal share: those above it are asked to spill, the largest first, and
  * those below it may grow meanwhile into the room above the mark. Nobody blocks, and no clock is read.
  */
 final class MemoryPool {
     private static final long MOST_WORKING_BYTES = 8 << 20;
     private static final int WORKING_SHARES = 128;
     private static final int CACHE_STEPS = 128;
+
+    /**
+     * What queries hold is soon garbage in the old generation, so the cache leaves as much again free. If it filled that
+     * room, full collections would come three times as often.
+     */
+    private static final int CACHE_YIELDS_TIMES_HELD = 2;
 
     private final long limitBytes;
     private final long highWaterBytes;
@@ -153,7 +158,7 @@ final class MemoryPool {
         occupiedBytes = occupied;
         if (Math.abs(occupied - occupiedWhenCacheWasTold) > limitBytes / CACHE_STEPS) {
             occupiedWhenCacheWasTold = occupied;
-            cache.accept(limitBytes - occupied);
+            cache.accept(limitBytes - CACHE_YIELDS_TIMES_HELD * occupied);
         }
     }
 

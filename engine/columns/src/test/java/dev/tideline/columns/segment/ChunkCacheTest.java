@@ -53,9 +53,9 @@ class ChunkCacheTest {
         MemoryBudget pool = new MemoryBudget(2 * whole, cache::fitInto);
         hitsInScan(cache, 0, SEGMENTS);
         try (MemoryBudget query = pool.child()) {
-            query.reserve(whole);
+            query.reserve(whole / 2);
             assertThat(cache.usedBytes()).isEqualTo(whole);
-            query.reserve(whole / 4 * 3);
+            query.reserve(whole / 8 * 3);
             hitsInScan(cache, 0, SEGMENTS);
             assertThat(cache.usedBytes()).isBetween(whole / 8, whole / 4 + 4);
         }
