@@ -2,6 +2,7 @@ package dev.tideline.server.gateway;
 
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.Engine;
+import dev.tideline.dataflow.MemoryAdmission;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.PlanSize;
@@ -121,10 +122,11 @@ final class Queries {
                     measured,
                     into.map(table ->
                             new QueryOptions.Target(table, view.changes().openUpload())));
+            MemoryAdmission admission = caller.settings().waitsForMemory() ? execution::roomFor : MemoryAdmission.AT_ONCE;
             execution.follow(
                     plan.columns(),
                     certificate,
-                    idle.watch(engine.start(execution.id(), certificate, view.taken(), options, execution::roomFor)));
+                    idle.watch(engine.start(execution.id(), certificate, view.taken(), options, admission)));
             return execution;
         } catch (RuntimeException | Error e) {
             execution.fail(e);

@@ -19,6 +19,7 @@ enum Setting {
     LOAD_ID("tideline.load_id", "", Setting::checkLoadId),
     BARRIERS("tideline.barriers", "needed", oneOf("needed", "all")),
     HEDGING("tideline.hedging", "on", Setting::checkSwitch),
+    WAIT_FOR_MEMORY("tideline.wait_for_memory", "on", Setting::checkSwitch),
     TASK_FAILURE_RATE("tideline.task_failure_rate", "0", Setting::checkRate),
     PROGRESS("tideline.progress", "0", Setting::checkDuration),
     BOUNDS("tideline.bounds", "off", Setting::checkSwitch),

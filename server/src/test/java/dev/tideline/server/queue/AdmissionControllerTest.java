@@ -72,9 +72,9 @@ class AdmissionControllerTest {
     @Test
     void queriesThatDoNotFitTogetherTakeTurnsAndHoldUpNoOthers() {
         limits.clear();
-        report(0, ADA, RUNNING, 30);
-        report(1, ADA, WAITING, 15);
-        report(2, ADA, WAITING, 15);
+        report(0, ADA, RUNNING, 15);
+        report(1, ADA, WAITING, 10);
+        report(2, ADA, WAITING, 10);
         report(3, BO, WAITING, 0);
         assertThat(decide(0).admitted()).extracting(Claim::node).containsExactlyInAnyOrder(1, 3);
     }
@@ -96,13 +96,13 @@ class AdmissionControllerTest {
     @Test
     void aSmallerQueryPassesOnlyThoseThatCameALittleEarlier() {
         limits.clear();
-        report(0, ADA, RUNNING, 20);
+        report(0, ADA, RUNNING, 10);
         report(1, ADA, WAITING, 60);
-        report(2, ADA, WAITING, 20);
+        report(2, ADA, WAITING, 10);
         assertThat(decide(0).admitted()).extracting(Claim::node).containsExactly(2);
 
         long minuteLater = 60_000_000;
-        admissionController.hear(2, List.of(new Claim(2, 9, ADA, minuteLater, WAITING, 20)), 0);
+        admissionController.hear(2, List.of(new Claim(2, 9, ADA, minuteLater, WAITING, 10)), 0);
         assertThat(decide(0).admitted()).isEmpty();
     }
 
@@ -117,8 +117,8 @@ class AdmissionControllerTest {
     @Test
     void aFloodOfSmallerQueriesCannotKeepOutAnotherUsersLargeOne() {
         limits.clear();
-        report(0, ADA, RUNNING, 20);
-        report(1, ADA, WAITING, 20);
+        report(0, ADA, RUNNING, 10);
+        report(1, ADA, WAITING, 10);
         report(2, BO, WAITING, 60);
         assertThat(decide(0).admitted()).isEmpty();
         admissionController.hear(0, List.of(), 0);

@@ -31,7 +31,8 @@ final class SizeTargets {
                                 .contains(query.template().name()))
                 .toList();
         LongAccumulator held = new LongAccumulator(Math::max, 0);
-        List<Measurement> runs = SpeedTargets.atOnce(study, hungry, () -> {
+        // Taking turns, they would never need so much.
+        List<Measurement> runs = SpeedTargets.atOnce(study, "SET tideline.wait_for_memory = off", hungry, () -> {
             Arrays.stream(testbed.activity("query_bytes")).forEach(held::accumulate);
             return null;
         });

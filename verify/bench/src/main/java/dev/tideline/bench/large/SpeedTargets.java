@@ -82,7 +82,7 @@ final class SpeedTargets {
         Template lookup = study.data().mix().template("filter_one_shipment");
         List<Measurement> lookups = new ArrayList<>();
         String gateway = study.testbed().urls().getLast();
-        List<Measurement> runs = atOnce(study, queries, () -> {
+        List<Measurement> runs = atOnce(study, LargeStudy.HEALTHY, queries, () -> {
             Template.Instance query = lookup.draw(study.random(), study.data().events());
             return lookups.add(Measurement.take(
                     gateway, LargeStudy.HEALTHY, query, study.options().timeout(), () -> {}));
@@ -106,7 +106,7 @@ final class SpeedTargets {
     }
 
     /** Spreads the queries over the nodes, and does something else five times a second until all have ended. */
-    static List<Measurement> atOnce(LargeStudy study, List<Template.Instance> queries, Callable<?> meanwhile)
+    static List<Measurement> atOnce(LargeStudy study, String settings, List<Template.Instance> queries, Callable<?> meanwhile)
             throws Exception {
         List<String> urls = study.testbed().urls();
         Duration limit = study.options().timeout().multipliedBy(queries.size());
@@ -115,7 +115,7 @@ final class SpeedTargets {
             List<Future<Measurement>> runs = new ArrayList<>();
             for (Template.Instance query : queries) {
                 String url = urls.get(runs.size() % urls.size());
-                runs.add(threads.submit(() -> Measurement.take(url, LargeStudy.HEALTHY, query, limit, () -> {})));
+                runs.add(threads.submit(() -> Measurement.take(url, settings, query, limit, () -> {})));
             }
             do {
                 meanwhile.call();
