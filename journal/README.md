@@ -50,6 +50,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [A pool, and operators that spill](a-pool-and-operators-that-spill.md): grants, revocation, being crowded out, and a window over a partition on disk.
 - [Every task waits for a grant](every-task-waits-for-a-grant.md): many jobs at once on a small node, and why a full heap can still halt one.
 - [A crowd, and a full pool](a-crowd-and-a-full-pool.md): fair turns for lookups, three collectors, a figure that counted idle grants, and state of five times the memory.
+- [Heavy queries take turns](heavy-queries-take-turns.md): where a crowd's time went, reads that were never freed, admission by expected memory, and a cache that leaves the collector room.
 - [No query kills a node](no-query-kills-a-node.md): four that did, and a reserve for the rest.
 - [One query cannot stop the others](one-query-cannot-stop-the-others.md): cancelling anywhere, blame for a full heap, a collector that thrashes, and idle cursors.
 - [What a busy machine showed](what-a-busy-machine-showed.md): two races in judging a full heap, what each job of a wide union keeps, a product that filled the disk, and why large allocations wait for room.

@@ -1,5 +1,7 @@
 # A queue without a keeper
 
+*[Heavy queries take turns](heavy-queries-take-turns.md) later added admission by memory, and had controllers remember a grant until it is taken.*
+
 ## The problem
 
 On 16 one-core machines, 400 clients got 8 queries a second where one client got 20 ([docs/scale.md](../docs/scale.md)). Nothing limited how many ran.

@@ -122,7 +122,8 @@ final class Queries {
                     measured,
                     into.map(table ->
                             new QueryOptions.Target(table, view.changes().openUpload())));
-            MemoryAdmission admission = caller.settings().waitsForMemory() ? execution::roomFor : MemoryAdmission.AT_ONCE;
+            MemoryAdmission admission =
+                    caller.settings().waitsForMemory() ? execution::roomFor : MemoryAdmission.AT_ONCE;
             execution.follow(
                     plan.columns(),
                     certificate,

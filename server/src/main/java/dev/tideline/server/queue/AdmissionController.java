@@ -45,8 +45,9 @@ final class AdmissionController {
 
     SlotAssignment decide(Users limits, long nanos) {
         reports.values().removeIf(report -> nanos - report.heardNanos() > MEMORY_NANOS);
-        List<Claim> claims =
-                reports.values().stream().flatMap(report -> report.claims().stream()).toList();
+        List<Claim> claims = reports.values().stream()
+                .flatMap(report -> report.claims().stream())
+                .toList();
         granted.retainAll(new HashSet<>(claims));
         SlotAssignment more = SlotAssignment.of(
                 claims.stream()

@@ -8,7 +8,13 @@ import dev.tideline.columns.wire.Ignorable;
  * @param sinceMicros when it arrived, by its gateway's clock. A wrong clock changes only the order among equals
  * @param poolPercent how much of each node's pool it is expected to hold, which may be more than all; zero if that does not count
  */
-record Claim(int node, long query, long user, long sinceMicros, Claim.State state, @Ignorable int poolPercent) {
+record Claim(
+        int node,
+        long query,
+        long user,
+        long sinceMicros,
+        Claim.State state,
+        @Ignorable int poolPercent) {
     enum State {
         WAITING,
         RUNNING,

@@ -31,7 +31,8 @@ public final class QueryQueue {
     private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** About a tenth of the pace at which a core gets through the rows that a query holds. */
-    private static final long SLOW_BYTES_PER_MILLI = 5_000L * Runtime.getRuntime().availableProcessors();
+    private static final long SLOW_BYTES_PER_MILLI =
+            5_000L * Runtime.getRuntime().availableProcessors();
 
     private record Lane(long user, QuerySize size) {}
 

@@ -73,7 +73,8 @@ record SlotAssignment(List<Claim> admitted, List<Claim> refused) {
             }
         }
         List<Claim> refused = parties.values().stream()
-                .flatMap(party -> Stream.concat(party.passedOver.stream(), party.waiting.stream()).skip(limits.limit(Kind.QUEUED_QUERIES, party.user)))
+                .flatMap(party -> Stream.concat(party.passedOver.stream(), party.waiting.stream())
+                        .skip(limits.limit(Kind.QUEUED_QUERIES, party.user)))
                 .toList();
         return new SlotAssignment(admitted, refused);
     }

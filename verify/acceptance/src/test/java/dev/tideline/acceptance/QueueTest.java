@@ -73,7 +73,9 @@ class QueueTest {
             awaitAda("queued", 2);
             assertFails("53200", () -> run("ada", 3, HUNGRY));
             assertFails("57014", () -> run("bo", 1, "SET statement_timeout = 500", HUNGRY));
-            assertFails("57014", () -> run("ada", 3, "SET tideline.wait_for_memory = off", "SET statement_timeout = 500", HUNGRY));
+            assertFails(
+                    "57014",
+                    () -> run("ada", 3, "SET tideline.wait_for_memory = off", "SET statement_timeout = 500", HUNGRY));
             assertThat(run("ada", 3, LARGE)).containsExactly("1210000");
 
             cluster.execute(4, "CANCEL QUERY " + firstId + " ON NODE 0");

@@ -28,11 +28,10 @@ public final class ExpectedMemory {
 
     /** @param survivors the rows left by the nearest grouping or filter above */
     private double beneath(PhysicalNode node, double survivors) {
-        boolean reduces =
-                switch (node.operation()) {
-                    case Operation.Aggregate _, Operation.KeysSoFar _, Operation.Filter _ -> true;
-                    default -> false;
-                };
+        boolean reduces = switch (node.operation()) {
+            case Operation.Aggregate _, Operation.KeysSoFar _, Operation.Filter _ -> true;
+            default -> false;
+        };
         double bytes = heldBy(node, survivors);
         for (PhysicalNode input : node.inputs()) {
             bytes += beneath(input, reduces ? node.origin().rows() : survivors);

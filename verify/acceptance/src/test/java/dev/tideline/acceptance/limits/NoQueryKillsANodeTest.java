@@ -108,7 +108,7 @@ class NoQueryKillsANodeTest {
 
     private static Void runAll(TestCluster cluster, int gateway, List<String> queries) throws SQLException {
         try (StreamingClient client = new StreamingClient(cluster.url(gateway))) {
-            client.run("SET statement_timeout = '8s'");
+            client.run("SET statement_timeout = '8s'; SET tideline.wait_for_memory = off");
             for (String sql : queries) {
                 try {
                     client.run(sql);

@@ -51,7 +51,7 @@ class WideBatchesTest {
     private static Void runAll(TestCluster cluster, int gateway) {
         for (String sql : WIDE) {
             try {
-                cluster.execute(gateway, "SET statement_timeout = '15s'", sql);
+                cluster.execute(gateway, "SET statement_timeout = '15s'", "SET tideline.wait_for_memory = off", sql);
             } catch (SQLException error) {
                 assertThat(error.getSQLState()).as(cluster::logs).isIn("53200", "57014");
             }

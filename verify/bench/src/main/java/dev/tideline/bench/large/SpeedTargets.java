@@ -106,7 +106,8 @@ final class SpeedTargets {
     }
 
     /** Spreads the queries over the nodes, and does something else five times a second until all have ended. */
-    static List<Measurement> atOnce(LargeStudy study, String settings, List<Template.Instance> queries, Callable<?> meanwhile)
+    static List<Measurement> atOnce(
+            LargeStudy study, String settings, List<Template.Instance> queries, Callable<?> meanwhile)
             throws Exception {
         List<String> urls = study.testbed().urls();
         Duration limit = study.options().timeout().multipliedBy(queries.size());
