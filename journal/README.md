@@ -14,6 +14,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Merges are terms](merges-are-terms.md): the loop that runs and the formula that Z3 proves have one source.
 - [Proving the plan rules](proving-the-plan-rules.md): operators as functions in Coq, and how the proof is tied to the Java.
 - [Proving the ledger](proving-the-ledger.md): overlap, relays and recomputation in Coq, two checkers on the same plans, and planted faults.
+- [Proving frontiers](proving-frontiers.md): exact transfers in Coq, the engine's own run against them, a check of the physical plan, and a premise that was never true.
 - [Leaving by bounds](leaving-by-bounds.md): outer joins' matches, extremes and the head of a sort go early too.
 - [Closing the gaps in the rule table](waiting-less.md): mostly by restating a query in steps that already stream.
 - [Keeping a stream through the optimiser](keeping-streams.md): grouping before a join gives way to a threshold, unless it spares a shuffle.

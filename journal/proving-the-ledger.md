@@ -1,5 +1,7 @@
 # Proving the ledger
 
+> What this says of seals and of the physical plan was replaced by [Proving frontiers](proving-frontiers.md).
+
 2027-01-05. This extends [Proving the plan rules](proving-the-plan-rules.md). [The page](../docs/proofs.md) says what is proved now.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Proving the plan rules
 
+> What this says of seals and of the physical plan was replaced by [Proving frontiers](proving-frontiers.md).
+
 [Proving the ledger](proving-the-ledger.md) has since modelled the real ledger, and ties more than the table to Java.
 
 ## The problem

@@ -112,12 +112,6 @@ Proof. intros; apply within_antisym; apply within_filter; auto with bags. Qed.
 Lemma filter_filter {A} (f g : A -> bool) a : filter f (filter g a) = filter (fun r => f r && g r) a.
 Proof. induction a as [|r a IH]; simpl; [|destruct (g r); simpl; destruct (f r); simpl]; congruence. Qed.
 
-Lemma filter_swap {A} (f g : A -> bool) a : filter f (filter g a) = filter g (filter f a).
-Proof. rewrite !filter_filter; apply filter_ext; intros; apply andb_comm. Qed.
-
-Lemma filter_map {A B} (f : A -> B) test a : filter test (map f a) = map f (filter (fun r => test (f r)) a).
-Proof. induction a as [|r a IH]; simpl; [|destruct (test (f r)); simpl]; congruence. Qed.
-
 Lemma filter_constant {A} (test : A -> bool) (answer : bool) a :
   (forall r, In r a -> test r = answer) -> filter test a = if answer then a else [].
 Proof.

@@ -2,11 +2,11 @@
 From Tideline Require Export Bounds.
 Local Open Scope Z_scope.
 
-Inductive function := COUNT | SUM | MIN | MAX | BIT_OR.
+Inductive function := COUNT | SUM | MIN | MAX.
 Record call := Call { called : function; argument : nat }.
 
 Definition operation (f : function) : Z -> Z -> Z :=
-  match f with COUNT | SUM => Z.add | MIN => Z.min | MAX => Z.max | BIT_OR => Z.lor end.
+  match f with COUNT | SUM => Z.add | MIN => Z.min | MAX => Z.max end.
 
 Definition combined (f : function) (a b : value) : value :=
   match a, b with Some x, Some y => Some (operation f x y) | None, v | v, None => v end.
@@ -17,10 +17,10 @@ Definition lifted (c : call) (r : row) : value :=
 Definition shown (f : function) (v : value) : value := match f with COUNT => Some (number v) | _ => v end.
 
 Lemma combined_associative f a b c : combined f (combined f a b) c = combined f a (combined f b c).
-Proof. destruct a, b, c, f; simpl; rewrite ?Z.lor_assoc; f_equal; lia. Qed.
+Proof. destruct a, b, c, f; simpl; f_equal; lia. Qed.
 
 Lemma combined_commutative f a b : combined f a b = combined f b a.
-Proof. destruct a, b, f; simpl; f_equal; try lia; apply Z.lor_comm. Qed.
+Proof. destruct a, b, f; simpl; f_equal; lia. Qed.
 
 Definition no_calls : aggregate.
 Proof. refine {| state := unit; empty := tt; lift := fun _ => tt; merge := fun _ _ => tt; finalize := fun _ => [] |}; now intros []. Defined.
@@ -76,7 +76,7 @@ Section GroupBy.
     | None => FIXED
     | Some (COUNT | MAX) => RISING
     | Some MIN => FALLING
-    | Some (SUM | BIT_OR) => UNKNOWN
+    | Some SUM => UNKNOWN
     end.
 
   Theorem built_ins_move position input : column_moves g position (known_motion position) input.

@@ -10,7 +10,7 @@ Definition exact (content : nat -> bag) (piece : nat) : box := exactly (content 
 Definition halfway (content : nat -> bag) : history content.
 Proof. refine [after content [(0%nat, content 0%nat)] _ []]; now intros piece rows [[= <- <-]|[]]. Defined.
 
-Lemma halfway_is_possible content : possible (halfway content).
+Theorem halfway_is_possible content : possible (halfway content).
 Proof. now repeat constructor. Qed.
 
 Definition at_once := Plain AtOnce.

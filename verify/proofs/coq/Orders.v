@@ -1,4 +1,4 @@
-(** The arithmetic behind Monotonic.java. Each function here is one that [Ordered] and [range_confines] accept.
+(** The arithmetic behind Monotonic.java. Each function here is one that [Ordered] accepts, and by which a range can be mapped.
     A decimal is a count of its least unit, a date of days, and a timestamp of microseconds. *)
 From Tideline Require Import Thresholds.
 Local Open Scope Z_scope.

@@ -37,22 +37,12 @@ public sealed interface Distribution {
         return new Hashed(Partitioning.ofShuffle(columns), inPasses);
     }
 
-    /** What a step needs if it must see all the rows of a key at once. Without a key, that is all rows. */
-    static Distribution together(List<Integer> columns) {
-        return columns.isEmpty() ? SINGLE : shuffledBy(columns, false);
-    }
-
-    /** Whether rows that lie like this need no exchange to meet the need. A hash of part of the key will do. */
-    default boolean satisfies(Distribution need) {
-        return switch (need) {
-            case Single _, Replicated _ -> equals(need);
-            case Arbitrary _ -> !(this instanceof Replicated);
-            case Ranged _ -> this instanceof Single || equals(need);
-            case Hashed wanted ->
-                this instanceof Single
-                        || this instanceof Hashed has
-                                && (wanted.inPasses || !has.inPasses)
-                                && has.partitioning.keepsTogether(wanted.partitioning.columns());
-        };
+    /** Whether one task sees all the rows that agree on these columns at once. A hash of some of them will do. */
+    default boolean keepsTogether(List<Integer> columns) {
+        return this instanceof Single
+                || !columns.isEmpty()
+                        && this instanceof Hashed hashed
+                        && !hashed.inPasses
+                        && hashed.partitioning.keepsTogether(columns);
     }
 }

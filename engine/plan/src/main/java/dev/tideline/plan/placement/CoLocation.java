@@ -5,7 +5,6 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Bounds;
-import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Distribution.Hashed;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.Operation.Join.Method;
@@ -36,11 +35,10 @@ record CoLocation(PhysicalPlanner planner, boolean mayDivide) {
         if (planner.cautious || input.isOnGateway() || step.early() && !step.mayLeaveByPartition()) {
             return Optional.empty();
         }
-        Distribution need = Distribution.together(keys);
         return Optional.of(input)
-                .filter(rows -> rows.gives().satisfies(need))
+                .filter(rows -> rows.gives().keepsTogether(keys))
                 .or(() -> byKey(input)
-                        .filter(rows -> rows.gives().satisfies(need))
+                        .filter(rows -> rows.gives().keepsTogether(keys))
                         .flatMap(rows -> cut(rows, sizes(rows), List.of(rows))))
                 .filter(rows -> !step.early() || byKey(rows).isPresent() && resultFits(step.plan(), rows));
     }

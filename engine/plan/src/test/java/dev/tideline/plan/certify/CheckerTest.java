@@ -321,7 +321,6 @@ class CheckerTest {
                         "\0\5waits",
                         "keepsTogether",
                         "sharedWith",
-                        "satisfies",
                         "hashableKeys",
                         "\0\5gives");
     }

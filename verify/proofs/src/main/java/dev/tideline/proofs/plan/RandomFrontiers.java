@@ -1,5 +1,6 @@
 package dev.tideline.proofs.plan;
 
+import dev.tideline.columns.table.SegmentList;
 import dev.tideline.dataflow.frontier.Edge;
 import dev.tideline.dataflow.frontier.Frontier;
 import dev.tideline.dataflow.frontier.PlanFrontiers;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -103,24 +105,29 @@ final class RandomFrontiers {
 
     private Flow scan(int segments) {
         RandomTable table = RandomTable.of(random, segments);
+        boolean byPartition = random.nextInt(4) == 0;
+        Operation.Scan.Cut cut = byPartition ? new Operation.Scan.WholePartitions() : new Operation.Scan.RowRanges();
         Plan.Scan step = new Plan.Scan(table.snapshot().table(), List.of(0, 1));
-        PhysicalNode node = node(
-                new Operation.Scan(step, Expression.TRUE, List.of(0, 1), new Operation.Scan.RowRanges()), List.of());
+        PhysicalNode node = node(new Operation.Scan(step, Expression.TRUE, List.of(0, 1), cut), List.of());
         scans.put(
                 node.id(),
                 new ScanInput.Segments(table.snapshot(), table.snapshot().segments()));
 
-        ScanSplits splits = ScanSplits.byMorsel(table.snapshot().segments().slices(), SplitListing.Cut.AS_LISTED, 1);
+        List<SegmentList.Slice> slices = table.snapshot().segments().slices();
+        ScanSplits splits = byPartition
+                ? ScanSplits.byPartition(List.copyOf(slices.stream()
+                        .collect(Collectors.groupingBy(slice -> slice.page().partition()))
+                        .values()))
+                : ScanSplits.byMorsel(slices, SplitListing.Cut.AS_LISTED, 1);
         BitSet uncounted = new BitSet();
         List<String> unread = new ArrayList<>();
         for (int split = 0; split < splits.size(); split++) {
             if (random.nextInt(3) > 0) {
                 uncounted.set(split);
-                long segment = ((SplitData.Scan) splits.get(split).work())
-                        .morsels()
-                        .getFirst()
-                        .segment();
-                unread.add("exactly " + SmallRows.inCoq(table.rows().get((int) segment)));
+                for (SplitData.Morsel morsel :
+                        ((SplitData.Scan) splits.get(split).work()).morsels()) {
+                    unread.add("exactly " + SmallRows.inCoq(table.rows().get((int) morsel.segment())));
+                }
             }
         }
         Frontier pending = frontiers(node)
