@@ -1,7 +1,6 @@
 package dev.tideline.columns.wire;
 
 import java.lang.reflect.Array;
-import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -30,7 +29,6 @@ final class Component {
     /** A hash of its name and type. */
     final int signature;
 
-    private final Method accessor;
     private final Class<?> raw;
     private final Object zero;
     private final boolean container;
@@ -41,21 +39,11 @@ final class Component {
         type = declared.getGenericType();
         ignorable = declared.isAnnotationPresent(Ignorable.class);
         signature = NameTags.of(name + " " + kind(type));
-        accessor = declared.getAccessor();
-        accessor.setAccessible(true);
         raw = declared.getType();
         zero = raw.isPrimitive() ? Array.get(Array.newInstance(raw, 1), 0) : null;
         container = type instanceof ParameterizedType;
         // Where null is the default it is never written, and needs no mark.
         format = container || raw.isPrimitive() ? Formats.of(type) : Formats.present(raw);
-    }
-
-    Object of(Object record) {
-        try {
-            return accessor.invoke(record);
-        } catch (ReflectiveOperationException failure) {
-            throw new IllegalArgumentException("Cannot encode " + record.getClass(), failure);
-        }
     }
 
     boolean isDefault(Object value) {

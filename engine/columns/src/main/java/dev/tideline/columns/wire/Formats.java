@@ -51,7 +51,7 @@ final class Formats {
                         BitSet.class,
                         (out, value) -> out.writeSizedBytes(value.toByteArray()),
                         in -> BitSet.valueOf(in.readSizedBytes())));
-        add(byte[].class, Format.of(byte[].class, WireWriter::writeSizedBytes, WireReader::readSizedBytes));
+        add(byte[].class, Format.of(byte[].class, WireWriter::shareSizedBytes, WireReader::readSizedBytes));
         add(int[].class, Format.of(int[].class, Formats::writeInts, in -> in.readInts(in.readCount())));
         add(long[].class, Format.of(long[].class, Formats::writeLongs, in -> in.readLongs(in.readCount())));
         add(Vector.class, Format.of(Vector.class, VectorFormat::write, VectorFormat::read));

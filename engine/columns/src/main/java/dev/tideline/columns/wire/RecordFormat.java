@@ -1,6 +1,5 @@
 package dev.tideline.columns.wire;
 
-import java.lang.reflect.Constructor;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
@@ -19,8 +18,10 @@ final class RecordFormat implements Format {
     private static final long HAS_IGNORABLES = 1;
 
     private final Class<?> type;
-    private final Constructor<?> constructor;
     private final Component[] components;
+
+    /** Made at first use, since most records that a message could hold are never sent. Threads may each make one. */
+    private RecordAccess access;
 
     RecordFormat(Class<?> type) {
         this.type = type;
@@ -28,14 +29,6 @@ final class RecordFormat implements Format {
         if (components.length > MOST_COMPONENTS) {
             throw new IllegalArgumentException(type + " has more than " + MOST_COMPONENTS + " components");
         }
-        try {
-            constructor = type.getDeclaredConstructor(Arrays.stream(type.getRecordComponents())
-                    .map(RecordComponent::getType)
-                    .toArray(Class<?>[]::new));
-        } catch (NoSuchMethodException impossible) {
-            throw new IllegalStateException(impossible);
-        }
-        constructor.setAccessible(true);
     }
 
     void resolveComponents() {
@@ -49,11 +42,10 @@ final class RecordFormat implements Format {
 
     @Override
     public void write(WireWriter out, Object record) {
-        Object[] values = new Object[components.length];
+        Object[] values = takeApart(record);
         long present = 0;
         long ignorables = 0;
         for (int tag = 0; tag < values.length; tag++) {
-            values[tag] = components[tag].of(record);
             long bit = components[tag].isDefault(values[tag]) ? 0 : 1L << tag;
             if (components[tag].ignorable) {
                 ignorables |= bit;
@@ -106,11 +98,25 @@ final class RecordFormat implements Format {
     }
 
     Object construct(Object[] values) {
+        RecordAccess access = access();
         try {
-            return constructor.newInstance(values);
-        } catch (ReflectiveOperationException | IllegalArgumentException refused) {
+            return access.construct(values);
+        } catch (RuntimeException | AssertionError | StackOverflowError refused) {
             throw new MalformedException("Not a valid " + type.getName(), refused);
         }
+    }
+
+    Object[] takeApart(Object record) {
+        try {
+            return access().components(record);
+        } catch (RuntimeException failure) {
+            throw new IllegalArgumentException("Cannot encode " + type, failure);
+        }
+    }
+
+    private RecordAccess access() {
+        RecordAccess known = access;
+        return known != null ? known : (access = AccessCompiler.compile(type));
     }
 
     private void writeIgnorables(WireWriter out, long tags, Object[] values) {

@@ -6,21 +6,40 @@ import dev.tideline.columns.LittleEndian;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** A growing run of bytes. {@link WireReader} has the matching reads. */
 public final class WireWriter {
+    private static final int LEAST_SHARED_BYTES = 4096;
+
+    /** An array that belongs before this place in {@link #bytes}. */
+    private record Shared(int place, byte[] array) {}
+
+    private final List<Shared> shared = new ArrayList<>();
+    private int sharedBytes;
     private byte[] bytes = new byte[256];
     private int size;
     private int signature;
     private int revisionNeeded;
 
     public int size() {
-        return size;
+        return Math.addExact(size, sharedBytes);
     }
 
     public byte[] toBytes() {
-        return Headroom.copyOf(bytes, size);
+        byte[] all = Headroom.copyOf(bytes, size());
+        int inserted = 0;
+        for (int index = 0; index < shared.size(); index++) {
+            int place = shared.get(index).place();
+            byte[] array = shared.get(index).array();
+            System.arraycopy(array, 0, all, place + inserted, array.length);
+            inserted += array.length;
+            int next = index + 1 < shared.size() ? shared.get(index + 1).place() : size;
+            System.arraycopy(bytes, place, all, place + inserted, next - place);
+        }
+        return all;
     }
 
     public void writeByte(int value) {
@@ -60,6 +79,17 @@ public final class WireWriter {
     public void writeSizedBytes(byte[] source) {
         writeUnsigned(source.length);
         writeBytes(source, 0, source.length);
+    }
+
+    /** The same, for an array that will not change. A long one is then copied only once, by {@link #toBytes}. */
+    void shareSizedBytes(byte[] source) {
+        if (source.length < LEAST_SHARED_BYTES) {
+            writeSizedBytes(source);
+        } else {
+            writeUnsigned(source.length);
+            shared.add(new Shared(size, source));
+            sharedBytes = Math.addExact(sharedBytes, source.length);
+        }
     }
 
     public void writeString(String value) {

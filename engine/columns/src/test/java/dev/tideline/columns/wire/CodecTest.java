@@ -17,6 +17,8 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,22 @@ class CodecTest {
     void everyShapeComesBack(@ForAll Random random) {
         Everything sent = everything(random, new Batch(7, List.of()));
         assertThat(CODEC.decode(CODEC.encode(sent))).usingRecursiveComparison().isEqualTo(sent);
+    }
+
+    @Property(tries = 100)
+    void longAndShortArraysComeBackInTheirPlaces(@ForAll Random random) {
+        record Part(byte[] first, byte[] second, int number) {}
+        record Parts(List<Part> parts) {}
+        Supplier<byte[]> array = () -> {
+            byte[] bytes = new byte[random.nextInt(random.nextBoolean() ? 10 : 10_000)];
+            random.nextBytes(bytes);
+            return bytes;
+        };
+        Parts sent = new Parts(Stream.generate(() -> new Part(array.get(), array.get(), random.nextInt(2)))
+                .limit(random.nextInt(5))
+                .toList());
+        Codec<Parts> codec = Codec.of(Parts.class);
+        assertThat(codec.decode(codec.encode(sent))).usingRecursiveComparison().isEqualTo(sent);
     }
 
     @Property(tries = 300)
