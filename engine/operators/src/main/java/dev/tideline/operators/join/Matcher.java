@@ -1,5 +1,6 @@
 package dev.tideline.operators.join;
 
+import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Vector;
@@ -11,6 +12,9 @@ import java.util.List;
 
 /** Matches batches of one input against the kept rows of the other, and emits what each match proves. */
 final class Matcher {
+    /** Where few rows find their key, most blocks of so many have none that do, and are passed over. */
+    private static final int BLOCK_ROWS = 32;
+
     private final JoinShape shape;
     private final JoinOutput out;
     private final Reservation memory;
@@ -65,16 +69,30 @@ final class Matcher {
         int[] firsts = candidates = Room.ensure(candidates, count);
         boolean oneMatchSuffices = shape.keysSuffice();
         int active = 0;
-        for (int row = 0; row < count; row++) {
-            int first = kept.first(groups[row]);
-            rows[active] = row;
-            firsts[active] = first;
-            active += ~first >>> 31;
-            if (oneMatchSuffices) {
-                kept.unlink(groups[row]);
+        for (int from = 0; from < count; from += BLOCK_ROWS) {
+            int to = Math.min(from + BLOCK_ROWS, count);
+            if (areAllAbsent(groups, from, to)) {
+                continue;
+            }
+            for (int row = from; row < to; row++) {
+                int first = kept.first(groups[row]);
+                rows[active] = row;
+                firsts[active] = first;
+                active += ~first >>> 31;
+                if (oneMatchSuffices) {
+                    kept.unlink(groups[row]);
+                }
             }
         }
         return active;
+    }
+
+    private static boolean areAllAbsent(int[] groups, int from, int to) {
+        int row = from;
+        while (row < to && groups[row] == GroupHashTable.ABSENT) {
+            row++;
+        }
+        return row == to;
     }
 
     /** Takes one step along every chain in turn, so that cache misses overlap and no batch of pairs is large. */

@@ -1,5 +1,7 @@
 package dev.tideline.operators.key;
 
+import java.util.Arrays;
+
 /**
  * A read-only index of packed keys that fill little of their range. Each word has a bit for each of 32 codes, and above them
  * the number of bits set in all earlier words. That is a sixteenth of an array with an entry for every code, and so stays
@@ -27,20 +29,34 @@ record RankedBitmap(long[] words, int[] groups) {
         return new RankedBitmap(words, groups);
     }
 
-    /** Gives each value its group, or ABSENT. A value's code is its distance from {@code start}, and is at most {@code last}. */
+    /**
+     * Gives each value its group, or ABSENT. A value's code is its distance from {@code start}, and is at most {@code last}.
+     * Few codes are keys, so only the rows that have one are ranked.
+     */
     void find(long[] values, int count, long start, long last, int[] found) {
-        long[] words = this.words;
-        int[] groups = this.groups;
-        for (int row = 0; row < count; row++) {
-            long distance = values[row] - start;
-            int outside = (int) ((distance | (last - distance)) >> 63);
-            int code = (int) distance & ~outside;
-            long word = words[code >>> 5];
-            // The code's own bit becomes the sign, and the later codes' bits drop off.
-            int upToCode = (int) word << ~code;
-            int rank = (int) (word >>> Integer.SIZE) + Integer.bitCount(upToCode << 1);
-            int absent = ~upToCode >> 31 | outside;
-            found[row] = groups[rank & ~absent] | absent;
+        Arrays.fill(found, 0, count, GroupHashTable.ABSENT);
+        for (int from = 0; from < count; from += Long.SIZE) {
+            long hits = hits(values, from, Math.min(from + Long.SIZE, count), start, last);
+            for (; hits != 0; hits &= hits - 1) {
+                int row = from + Long.numberOfTrailingZeros(hits);
+                int code = (int) (values[row] - start);
+                long word = words[code >>> 5];
+                int earlierKeys = (int) word & (1 << code) - 1;
+                found[row] = groups[(int) (word >>> Integer.SIZE) + Integer.bitCount(earlierKeys)];
+            }
         }
+    }
+
+    /** A bit for each row that has a key. Listing those rows would make each store's address wait for a load. */
+    private long hits(long[] values, int from, int to, long start, long last) {
+        long[] words = this.words;
+        long hits = 0;
+        for (int row = from; row < to; row++) {
+            long distance = values[row] - start;
+            int inside = ~(int) ((distance | (last - distance)) >> 63);
+            int code = (int) distance & inside;
+            hits |= (long) ((int) words[code >>> 5] >>> code & inside & 1) << row;
+        }
+        return hits;
     }
 }
