@@ -246,8 +246,7 @@ public final class StreamingClient implements AutoCloseable {
     private static String[] values(WireMessage row) {
         String[] values = new String[row.int16()];
         for (int i = 0; i < values.length; i++) {
-            byte[] value = row.value();
-            values[i] = value == null ? null : new String(value, UTF_8);
+            values[i] = row.textValue();
         }
         return values;
     }

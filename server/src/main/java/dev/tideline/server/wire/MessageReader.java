@@ -4,6 +4,8 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
@@ -16,16 +18,39 @@ public final class MessageReader {
     private static final int LOOKAHEAD_BYTES = 1 << 14;
     private static final int MOST_BEFORE_SYNC = 8;
 
+    /** Lets a short message be taken in one step. Reading it from the stream takes a lock for each of its parts. */
+    private static final class Buffer extends BufferedInputStream {
+        private static final int HEADER_BYTES = 1 + Integer.BYTES;
+
+        Buffer(InputStream in) {
+            super(in, LOOKAHEAD_BYTES);
+        }
+
+        /** Null unless all of the next message has arrived, and its length makes sense. */
+        WireMessage takeWhole() {
+            int body = pos + HEADER_BYTES;
+            int length = body > count ? -1 : (int) WireMessage.INT.get(buf, pos + 1) - Integer.BYTES;
+            if (length < 0 || length > count - body) {
+                return null;
+            }
+            char type = (char) Byte.toUnsignedInt(buf[pos]);
+            pos = body + length;
+            return new WireMessage(type, Arrays.copyOfRange(buf, body, pos));
+        }
+    }
+
     private final Socket socket;
+    private final Buffer buffer;
     private final DataInputStream in;
 
     public MessageReader(Socket socket) throws IOException {
         this.socket = socket;
-        this.in = new DataInputStream(new BufferedInputStream(socket.getInputStream(), LOOKAHEAD_BYTES));
+        this.buffer = new Buffer(socket.getInputStream());
+        this.in = new DataInputStream(buffer);
     }
 
     public WireMessage next() throws IOException {
-        return next(_ -> true);
+        return buffer.takeWhole() instanceof WireMessage whole ? whole : next(_ -> true);
     }
 
     /** If there is no room for a body of that length, it is skipped, and reading from the message fails with 53200. */

@@ -2,20 +2,27 @@ package dev.tideline.server.wire;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 
 /** One message of the PostgreSQL protocol, read from front to back. */
 public final class WireMessage {
+    static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
     private static final byte[] SKIPPED = {};
 
     private final char type;
-    private final ByteBuffer body;
+    private final byte[] body;
+    private int position;
 
     WireMessage(char type, byte[] body) {
         this.type = type;
-        this.body = ByteBuffer.wrap(body);
+        this.body = body;
     }
 
     static WireMessage skipped(char type) {
@@ -23,7 +30,7 @@ public final class WireMessage {
     }
 
     int length() {
-        return body.limit();
+        return body.length;
     }
 
     public char type() {
@@ -31,25 +38,26 @@ public final class WireMessage {
     }
 
     public char character() {
-        return (char) having(1).get();
+        return (char) body[take(1)];
     }
 
     /** Unsigned, since counts of parameters go up to 65,535. */
     public int int16() {
-        return having(Short.BYTES).getChar();
+        int at = take(Short.BYTES);
+        return Byte.toUnsignedInt(body[at]) << Byte.SIZE | Byte.toUnsignedInt(body[at + 1]);
     }
 
     public int int32() {
-        return having(Integer.BYTES).getInt();
+        return (int) INT.get(body, take(Integer.BYTES));
     }
 
     /** Text that ends in a zero byte. */
     public String string() {
-        int end = body.position();
-        while (end < body.limit() && body.get(end) != 0) {
+        int end = position;
+        while (end < body.length && body[end] != 0) {
             end++;
         }
-        String text = utf8(bytes(end - body.position()));
+        String text = utf8(bytes(end - position));
         character();
         return text;
     }
@@ -60,8 +68,14 @@ public final class WireMessage {
         return length == -1 ? null : bytes(length);
     }
 
+    /** The same, as text from a node, which needs no checking. */
+    public String textValue() {
+        int length = int32();
+        return length == -1 ? null : new String(body, take(length), length, StandardCharsets.UTF_8);
+    }
+
     public byte[] rest() {
-        return body.position() == 0 ? body.array() : bytes(body.remaining());
+        return position == 0 ? body : bytes(body.length - position);
     }
 
     static String utf8(byte[] bytes) {
@@ -80,19 +94,19 @@ public final class WireMessage {
     }
 
     public byte[] bytes(int length) {
-        having(length);
-        byte[] bytes = new byte[length];
-        body.get(bytes);
-        return bytes;
+        int from = take(length);
+        return Arrays.copyOfRange(body, from, from + length);
     }
 
-    private ByteBuffer having(int length) {
-        if (body.array() == SKIPPED) {
+    /** Moves past so many bytes, and returns where they begin. */
+    private int take(int length) {
+        if (body == SKIPPED) {
             throw ConnectionMemory.exhausted();
         }
-        if (length < 0 || length > body.remaining()) {
+        if (length < 0 || length > body.length - position) {
             throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a message is shorter than its content claims");
         }
-        return body;
+        position += length;
+        return position - length;
     }
 }
