@@ -46,13 +46,28 @@ final class AccessCompiler {
     }
 
     private byte[] classFile(ClassDesc name) {
-        return ClassFile.of().build(name, file -> file.withFlags(ACC_PUBLIC)
-                .withInterfaceSymbols(describe(RecordAccess.class))
-                .withMethodBody(INIT_NAME, MTD_void, ACC_PUBLIC, code -> code.aload(0)
-                        .invokespecial(CD_Object, INIT_NAME, MTD_void)
-                        .return_())
-                .withMethodBody("components", MethodTypeDesc.of(OBJECTS, CD_Object), ACC_PUBLIC, this::takeApart)
-                .withMethodBody("construct", MethodTypeDesc.of(CD_Object, OBJECTS), ACC_PUBLIC, this::construct));
+        return ClassFile.of()
+                .build(
+                        name,
+                        file -> file.withFlags(ACC_PUBLIC)
+                                .withInterfaceSymbols(describe(RecordAccess.class))
+                                .withMethodBody(
+                                        INIT_NAME,
+                                        MTD_void,
+                                        ACC_PUBLIC,
+                                        code -> code.aload(0)
+                                                .invokespecial(CD_Object, INIT_NAME, MTD_void)
+                                                .return_())
+                                .withMethodBody(
+                                        "components",
+                                        MethodTypeDesc.of(OBJECTS, CD_Object),
+                                        ACC_PUBLIC,
+                                        this::takeApart)
+                                .withMethodBody(
+                                        "construct",
+                                        MethodTypeDesc.of(CD_Object, OBJECTS),
+                                        ACC_PUBLIC,
+                                        this::construct));
     }
 
     /** {@code return new Object[] {record.first(), record.second(), ...}} */

@@ -1,10 +1,10 @@
 package dev.tideline.operators.join;
 
-import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.JoinKind;

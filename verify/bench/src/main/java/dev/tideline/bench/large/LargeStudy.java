@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -109,10 +110,14 @@ final class LargeStudy {
 
     /** Lets new processes compile the common paths. */
     void warmUp() {
+        warmUp(query -> ask(testbed.gateway(), HEALTHY, query, () -> {}));
+    }
+
+    void warmUp(Consumer<Template.Instance> asker) {
         long end = System.nanoTime() + options.warmUpSeconds * 1_000_000_000L;
         Iterator<Template.Instance> queries = data.mix().drawRounds(50, random).iterator();
         while (System.nanoTime() < end && queries.hasNext()) {
-            ask(testbed.gateway(), HEALTHY, queries.next(), () -> {});
+            asker.accept(queries.next());
         }
     }
 

@@ -35,6 +35,9 @@ enum LargeTarget {
             "Each operator finishes with state of five times the cluster's memory, and at every size below."),
     CORES(SizeTargets::cores, "One query keeps nodes of several cores as busy (to a twentieth) as nodes of one."),
     DOUBLED(SizeTargets::doubled, "Where the result is small, twice the nodes are at least 1.7x as fast."),
+    TWINS(
+            SizeTargets::twins,
+            "The same, with a twin of the smaller cluster at work beside it, so that the machine is as busy for both."),
     SMALL(SizeTargets::small, "The small set-up meets its whole table, and is no slower than the baseline.");
 
     interface Method {

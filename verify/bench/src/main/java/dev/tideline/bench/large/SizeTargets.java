@@ -7,9 +7,10 @@ import dev.tideline.bench.workload.Template;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -77,48 +78,75 @@ final class SizeTargets {
         compare(
                 study,
                 row,
+                baselines(study),
                 wide.get(),
                 (before, after) ->
                         Check.atLeast(after.median().name() + " busy", 100 * after.busy(), 95 * before.busy(), "%"));
     }
 
     static void doubled(LargeStudy study, TargetRow row) throws Exception {
-        Testbed.Layout doubled =
-                study.testbed().layout().withNodes(2 * study.testbed().layout().nodes());
-        if (!study.testbed().fits(doubled)) {
-            row.note("too few processors");
+        if (fitsDoubled(study, row)) {
+            compare(study, row, baselines(study), twice(study), SizeTargets::speedUp);
+        }
+    }
+
+    /**
+     * Twice the machines have twice the caches and twice the memory's bandwidth, but twice the nodes on one machine do not.
+     * Here the smaller cluster shares them too, with a twin that runs the same queries at the same time.
+     */
+    static void twins(LargeStudy study, TargetRow row) throws Exception {
+        if (!fitsDoubled(study, row)) {
             return;
         }
-        compare(
-                study,
-                row,
-                doubled,
-                (before, after) -> Check.atLeast(
-                        after.median().name(),
-                        before.median().millis() / after.median().millis(),
-                        1.7,
-                        "x"));
+        Map<Template.Instance, LargeStudy.Baseline> before = new LinkedHashMap<>();
+        try (Twin twin = new Twin(study)) {
+            for (Template.Instance query : study.withSmallResults()) {
+                before.put(query, twin.repeatBeside(query, row));
+            }
+        }
+        compare(study, row, before, twice(study), SizeTargets::speedUp);
+    }
+
+    private static Testbed.Layout twice(LargeStudy study) {
+        return study.testbed().layout().withNodes(2 * study.testbed().layout().nodes());
+    }
+
+    private static boolean fitsDoubled(LargeStudy study, TargetRow row) {
+        boolean fits = study.testbed().fits(twice(study));
+        if (!fits) {
+            row.note("too few processors");
+        }
+        return fits;
+    }
+
+    private static Check speedUp(LargeStudy.Baseline before, LargeStudy.Baseline after) {
+        return Check.atLeast(
+                after.median().name(), before.median().millis() / after.median().millis(), 1.7, "x");
+    }
+
+    private static Map<Template.Instance, LargeStudy.Baseline> baselines(LargeStudy study) throws Exception {
+        Map<Template.Instance, LargeStudy.Baseline> baselines = new LinkedHashMap<>();
+        for (Template.Instance query : study.withSmallResults()) {
+            baselines.put(query, study.baseline(query));
+        }
+        return baselines;
     }
 
     private static void compare(
             LargeStudy study,
             TargetRow row,
+            Map<Template.Instance, LargeStudy.Baseline> before,
             Testbed.Layout other,
             BiFunction<LargeStudy.Baseline, LargeStudy.Baseline, Check> check)
             throws Exception {
-        List<Template.Instance> queries = new ArrayList<>();
-        for (Template.Instance query : study.withSmallResults()) {
-            if (row.accept(study.baseline(query).median())) {
-                queries.add(query);
-            }
-        }
+        before.values().removeIf(baseline -> !row.accept(baseline.median()));
         study.testbed().restart(other);
         LargeCommand.load(study.data(), study.testbed(), study.options().csv);
         study.warmUp();
-        for (Template.Instance query : queries) {
+        for (Template.Instance query : before.keySet()) {
             LargeStudy.Baseline after = study.repeat(other.nodes() + "x" + other.cores() + " cores", query);
             if (row.accept(after.median())) {
-                row.check("each", check.apply(study.baseline(query), after));
+                row.check("each", check.apply(before.get(query), after));
             }
         }
     }

@@ -87,6 +87,16 @@ final class Testbed {
         return layout;
     }
 
+    /** As many nodes again, on the processors and ports that doubling these would take, with data of their own. */
+    Testbed twin() {
+        return new Testbed(
+                checkout,
+                directory.resolve("twin"),
+                port + layout.nodes() * LocalCluster.PORTS_PER_NODE,
+                firstCpu == LocalCluster.NOT_PINNED ? firstCpu : firstCpu + layout.nodes() * layout.cores(),
+                layout);
+    }
+
     /** Starts the nodes that are not running. */
     synchronized void start() throws IOException, InterruptedException {
         if (closed) {
