@@ -43,6 +43,8 @@ final class Driver {
     /** The first attempt at any of its splits may yet be delivered, and then this whole piece is refused. */
     private static final long OLDEST_SECOND_ATTEMPT = 50 * MILLISECOND;
 
+    private static final long OLDEST_URGENT_LOOKUP = 200 * MILLISECOND;
+
     private static final int SCANNERS_PER_BUDGET = 48;
     private static final long MOST_SENT_ROWS = 1 << 18;
     private static final long MOST_HELD_ROWS = 1 << 21;
@@ -68,6 +70,8 @@ final class Driver {
     /** Whether an attempt merges each batch into groups as it comes, so that the same few arrays serve every batch. */
     private boolean mergesAtOnce;
 
+    private boolean isLookup;
+
     Driver(TaskQueue taskQueue, Host host, boolean alone) {
         this.taskQueue = taskQueue;
         this.host = host;
@@ -77,6 +81,11 @@ final class Driver {
 
     TaskGrant grant() {
         return grant;
+    }
+
+    /** Whether it should keep its core, since a turn lost to a heavy query's task would take longer than all its work. */
+    boolean isYoungLookup() {
+        return isLookup && taskQueue.ageNanos() < OLDEST_URGENT_LOOKUP;
     }
 
     /** @param scratch for this task alone */
@@ -330,6 +339,7 @@ final class Driver {
             Scanner used = scanners.get();
             Sink next = taskQueue.untilStopped(keepsRows ? sink : used.recycling(sink));
             used.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), keys, next);
+            isLookup = used.isLookup();
             if (used == scanner && reader.hasReadDisk()) {
                 taskQueue.readAhead().neededDisk(used.fetchedOrdinals(), used.isLookup());
             }

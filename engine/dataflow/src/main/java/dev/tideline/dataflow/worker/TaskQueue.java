@@ -322,7 +322,8 @@ final class TaskQueue {
             long startedAt = host.nanos();
             Task next = null;
             do {
-                if (!(wasIdle && next != null) && awaitedRead() instanceof CompletableFuture<?> read) {
+                boolean readsForItself = wasIdle && next != null || driver.isYoungLookup();
+                if (!readsForItself && awaitedRead() instanceof CompletableFuture<?> read) {
                     read.thenRun(() -> host.compute(() -> step(driver)));
                     return;
                 }
@@ -342,7 +343,7 @@ final class TaskQueue {
                 try (MemoryBudget grant = driver.grant().take()) {
                     next = Cancellation.call(Cancellation.when(() -> stopped), () -> runOne(driver, grant));
                 }
-            } while (next != null && !stopped && !host.isTurnOver(startedAt));
+            } while (next != null && !stopped && (driver.isYoungLookup() || !host.isTurnOver(startedAt)));
             if (next != null || !retire(driver)) {
                 host.compute(() -> step(driver));
             }
