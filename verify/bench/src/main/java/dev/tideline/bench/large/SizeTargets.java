@@ -28,7 +28,13 @@ final class SizeTargets {
         Testbed testbed = study.testbed();
         List<Template.Instance> hungry = study.heavy().stream()
                 .filter(query -> study.options().only != null
-                        || Set.of("join_events", "many_groups", "lag_by_shipment", "union_constant")
+                        || Set.of(
+                                        "join_events",
+                                        "many_groups",
+                                        "lag_by_shipment",
+                                        "union_constant",
+                                        "anti_join",
+                                        "sort_under_offset")
                                 .contains(query.template().name()))
                 .toList();
         LongAccumulator held = new LongAccumulator(Math::max, 0);
