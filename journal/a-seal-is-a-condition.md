@@ -1,5 +1,7 @@
 # A seal is a condition
 
+*The seals described here were replaced on 2027-01-05 by [one frontier for every wait](one-frontier-for-every-wait.md).*
+
 A grouping sealed by ranges that outgrew the gateway started over on reducers, which knew no seals, while EXPLAIN still said `sealed`. Extremes left early only
 up to 8,192 groups, and only for values held in a long. All had one cause: a seal was a Java predicate over `long`s, and so could not leave the gateway.
 

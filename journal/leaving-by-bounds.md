@@ -1,5 +1,7 @@
 # Outer joins, extremes and sorts that leave early
 
+*The rules for extremes and sorts were replaced on 2027-01-05 by [one frontier for every wait](one-frontier-for-every-wait.md).*
+
 ## Outer joins
 Matches already left early on the gateway, but no rule said so, and a broadcast left join waited for its whole right side. Running an inner join beside an
 anti join would have scanned the left side twice in every query. Instead the *end* of the right side is one more part for passes to cover. Passes that stop

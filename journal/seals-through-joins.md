@@ -1,5 +1,7 @@
 # Seals through joins
 
+*How seals were inferred was replaced on 2027-01-05 by [one frontier for every wait](one-frontier-for-every-wait.md).*
+
 2027-01-05. This closes two gaps that [Ranges of keys](ranges-of-keys.md) left. Nothing here was timed: the evidence is plans, counts of rows and tests.
 
 ## The problem

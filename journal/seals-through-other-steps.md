@@ -1,5 +1,7 @@
 # Seals through other steps
 
+*These seals were replaced on 2027-01-05 by [one frontier for every wait](one-frontier-for-every-wait.md).*
+
 `GROUP BY day` left early. Adding `ORDER BY day`, a `UNION ALL` with last year's table or a join to the depots made it wait for every partition, and those
 are the forms in which people write it. Nothing here was timed, and only the chosen options were built.
 

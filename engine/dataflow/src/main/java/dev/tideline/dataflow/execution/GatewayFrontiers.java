@@ -165,7 +165,7 @@ final class GatewayFrontiers {
         this.query = query;
         this.plan = plan;
         this.frontiers = frontiers;
-        this.patience = new Patience(query, false);
+        this.patience = new Patience(query);
     }
 
     Source source(PhysicalNode node) {

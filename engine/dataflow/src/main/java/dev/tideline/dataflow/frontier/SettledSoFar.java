@@ -29,11 +29,13 @@ public final class SettledSoFar {
     public Optional<Expression> next(Frontier pending) {
         KeyedRule rule = rule(pending);
         Frontier before = looks.isEmpty() ? rule(all.get()).threats() : looks.getFirst().threats;
-        if (step.seal().orElseThrow().readsOnlyKeys() && rule.threats().covers(before)) {
+        Expression settled = rule.settled();
+        if (settled.equals(Expression.FALSE) && looks.isEmpty()
+                || step.seal().orElseThrow().readsOnlyKeys() && rule.threats().covers(before)) {
             return Optional.empty();
         }
         looks.removeIf(look -> look.threats.covers(rule.threats()));
-        looks.addFirst(new Look(rule.threats(), rule.settled()));
+        looks.addFirst(new Look(rule.threats(), settled));
         return Optional.of(SealConditions.any(looks.stream().map(Look::settled).toList()));
     }
 

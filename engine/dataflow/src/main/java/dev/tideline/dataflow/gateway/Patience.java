@@ -12,13 +12,21 @@ public final class Patience {
 
     private static final long LONGEST_STANDSTILL = 400 * MILLISECOND;
 
-    private final Query query;
-    private long headStart;
+    private static final long LONG_STANDSTILL = 200 * MILLISECOND;
 
-    /** @param onlyAtStandstill otherwise it also runs out when the query has run for long, though ever more seldom */
-    public Patience(Query query, boolean onlyAtStandstill) {
+ private final Query query;
+    private long headStart = 2 * SECOND;
+
+    public Patience(Query query) {
         this.query = query;
-        this.headStart = onlyAtStandstill ? Long.MAX_VALUE : 2 * SECOND;
+    }
+
+    /**
+     * Whether the query has stood still for so long that one more pass, whose rows are only a hope, would add little to its
+     * time. A straggler that is merely slow has been hedged by then.
+     */
+    static boolean isLongStandstill(Query query) {
+        return !query.isCongested() && query.nanosSinceProgress() > LONG_STANDSTILL + query.ageNanos() / 4;
     }
 
     /** After a yes, the input gets a longer head start. */

@@ -50,7 +50,7 @@ public final class Rounds {
         this.query = query;
         this.recursion = recursion;
         this.found = new Shuffle(1, heldAs).keptInPlace();
-        this.patience = new Patience(query, false);
+        this.patience = new Patience(query);
         withinCircle.add(found);
         found.whenUnwanted(() -> {
             stopped = true;

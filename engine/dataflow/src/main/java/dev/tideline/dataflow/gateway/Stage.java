@@ -32,11 +32,12 @@ public final class Stage {
     /** For each input, how many entries earlier passes have covered. */
     private int[] covered;
 
-    private Patience patience;
+    private final Patience patience;
     private final StageFrontier frontier;
     private final Sharding sharding;
     private final List<Runnable> idleWatchers = new ArrayList<>();
     private boolean driven;
+ private boolean passesOnlyAtStandstill;
     private boolean anyLaunched;
     private boolean allLaunched;
     private boolean rollCall;
@@ -48,7 +49,7 @@ public final class Stage {
         this.output = output;
         this.outputConsumer = outputConsumer;
         this.covered = new int[pipeline.inputs().size()];
-        this.patience = new Patience(query, false);
+        this.patience = new Patience(query);
         this.frontier = new StageFrontier(pipeline);
         this.sharding = new Sharding(query, pipeline);
         sides().forEach(side -> side.whenComplete(this::launchIfComplete));
@@ -71,7 +72,7 @@ public final class Stage {
 
     /** Call while wiring, if an early pass is worth only the time of nodes that would otherwise be idle. */
     public void passOnlyAtStandstill() {
-        patience = new Patience(query, true);
+        passesOnlyAtStandstill = true;
     }
 
     /** The rows that it can give after those that its consumer has accepted. */
@@ -162,7 +163,7 @@ public final class Stage {
         if (allLaunched || query.isOver()) {
             return;
         }
-        if (canStartEarly() && patience.hasRunOut()) {
+        if (canStartEarly() && (passesOnlyAtStandstill ? Patience.isLongStandstill(query) : patience.hasRunOut())) {
             pipeline.inputs().getFirst().side().catchUp(() -> {
                 if (!allLaunched) {
                     launch();

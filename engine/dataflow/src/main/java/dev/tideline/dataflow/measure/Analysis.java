@@ -82,13 +82,7 @@ public final class Analysis {
         return this == OFF ? sink : onGateway.charging(numberOf(consumerOf(fragment)), sink);
     }
 
-    public <T> Consumer<T> receiving(PlanFragment fragment, Consumer<T> news) {
-        if (this == OFF) {
-            return news;
-        }
-        int consumer = numberOf(consumerOf(fragment));
-        return each -> onGateway.charge(consumer, () -> news.accept(each));
-    }
+
 
     /** The rows of a sample, or of a search for a percentile's brackets, are made again, and counted then. */
     public JobMeter meter(PlanFragment fragment, OutputForm form) {

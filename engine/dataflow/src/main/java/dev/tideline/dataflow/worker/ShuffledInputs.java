@@ -52,7 +52,7 @@ record ShuffledInputs(
     void runPass(PlanFragment node, Sink out) {
         switch (increment) {
             case Job.Increment.KeysSoFar(boolean whole) -> keysSoFar(node, whole, out);
-            case Job.Increment.Settled settled when isSealedByKey(node) -> newlySettledKeys(node, settled, out);
+            case Job.Increment.Settled settled when isSealedByKey(node) || isOnlyPass(settled) -> newlySettledKeys(node, settled, out);
             default -> replay(node, out);
         }
     }
@@ -77,22 +77,20 @@ record ShuffledInputs(
 
     /** The keys alone say which rows are due, so the step sees all of those and no others. */
     private void newlySettledKeys(PlanFragment node, Job.Increment.Settled settled, Sink out) {
-        Expression due = Expressions.and(List.of(
-                Expressions.test(Function.IS_TRUE, settled.now()),
-                Expressions.test(Function.NOT, Expressions.test(Function.IS_TRUE, settled.before()))));
         Operation.Local unsealed = (Operation.Local) ((Operation.Sealable) node.operation()).sealedBy(Optional.empty());
-        if (unsealed instanceof Operation.Aggregate grouping) {
-            due = Expressions.remap(due, grouping.inputKeys()::get);
-        }
         Sink in = Operators.of(unsealed, budget, out).input(0);
-        feedAll(
-                node.input(),
-                gauges.taking(
-                        node,
-                        settled.now().equals(Expression.TRUE)
-                                        && settled.before().equals(Expression.FALSE)
-                                ? in
-                                : new Filter(due, in)));
+        if (!isOnlyPass(settled)) {
+            Expression due = Expressions.and(List.of(
+                    Expressions.test(Function.IS_TRUE, settled.now()),
+                    Expressions.test(Function.NOT, Expressions.test(Function.IS_TRUE, settled.before()))));
+            in = new Filter(
+                    unsealed instanceof Operation.Aggregate grouping ? Expressions.remap(due, grouping.inputKeys()::get) : due, in);
+        }
+        feedAll(node.input(), gauges.taking(node, in));
+    }
+
+    private static boolean isOnlyPass(Job.Increment.Settled settled) {
+        return settled.now().equals(Expression.TRUE) && settled.before().equals(Expression.FALSE);
     }
 
     /** Does again what the earlier passes did, without giving their rows, and goes on from there. */
@@ -119,8 +117,7 @@ record ShuffledInputs(
         }
         operator.flush();
         caughtUp.set(true);
-        rows(input).forEach(in::accept);
-        if (increment instanceof Job.Increment.Settled settled) {
+        rows(input).forEach(in::accept); if (increment instanceof Job.Increment.Settled settled && !settled.now().equals(Expression.TRUE)) {
             operator.seal(0, settled.now());
             finish.accept(out);
         } else {

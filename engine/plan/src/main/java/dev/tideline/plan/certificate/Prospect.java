@@ -25,4 +25,9 @@ public record Prospect(Kind kind, int ordinal) {
     public boolean exists() {
         return kind != Kind.NONE;
     }
+
+    /** Whether whole keys are expected to be ruled out, one stretch or partition after another. */
+    public boolean closesKeys() {
+        return kind == Kind.PARTITIONS || kind == Kind.RANGES;
+    }
 }

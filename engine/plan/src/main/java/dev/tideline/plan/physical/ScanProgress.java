@@ -11,7 +11,7 @@ public final class ScanProgress {
     /** Whether it does for every table beneath, so that no step on the way waits for a whole one. */
     public static boolean shows(PhysicalNode node, Set<Integer> followed) {
         return !readsTable(node)
-                || passesOn(node, followed) && node.inputs().stream().allMatch(input -> shows(input, followed));
+                || passesOn(node, followed) && !isOnlyHopeful(node) && node.inputs().stream().allMatch(input -> shows(input, followed));
     }
 
     /** Whether it does once the right inputs of its joins are whole. */
@@ -19,6 +19,12 @@ public final class ScanProgress {
         return node.operation() instanceof Operation.Join
                 ? mayShow(node.input(), followed)
                 : passesOn(node, followed) && node.inputs().stream().allMatch(input -> mayShow(input, followed));
+    }
+
+    /** Whether it has a seal of which statistics promise nothing. */
+    private static boolean isOnlyHopeful(PhysicalNode node) {
+        return node.operation() instanceof Operation.Sealable step
+                && step.seal().filter(seal -> !seal.prospect().closesKeys()).isPresent();
     }
 
     private static boolean passesOn(PhysicalNode node, Set<Integer> followed) {

@@ -1,5 +1,6 @@
 package dev.tideline.plan.placement;
 
+import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
@@ -23,8 +24,8 @@ import java.util.Set;
  * Goes down a placed plan from its result, and has each step that holds rows back follow its frontier, for as far as a
  * row that left early would get through to the client. It moves no step, so the final answer comes as it would have.
  *
- * <p>On the gateway that costs nothing until the query stands still, so every step follows. Where statistics promise
- * early rows, workers also send their pieces more often, and reducers make an extra pass at a standstill.
+ * <p>That costs nothing until the query stands still: the gateway then looks at its frontiers, and after a longer wait
+ * reducers make an extra pass. Only where statistics promise early rows do workers also send their pieces more often.
  */
 final class Following {
     /**
@@ -42,9 +43,7 @@ final class Following {
             return new Interest(areResult, new Prospect(prospect.kind(), Prospect.ANY_ORDER));
         }
 
-        boolean expectsKeys() {
-            return prospect.kind() == Prospect.Kind.PARTITIONS || prospect.kind() == Prospect.Kind.RANGES;
-        }
+
     }
 
     private final Map<Plan, Release> releases = new IdentityHashMap<>();
@@ -88,16 +87,18 @@ final class Following {
         if (node.isOnGateway() && release instanceof ByFrontier) {
             followed.add(node.id());
         }
-        boolean takesPasses = interest.expectsKeys()
-                && release instanceof Release.AtOnce
-                && node.operation() instanceof Operation.Join join
-                && join.method() == Operation.Join.Method.SHUFFLED
-                && !join.step().keys().isEmpty();
-        return takesPasses
-                ? node.withInputs(node.inputs().stream()
-                        .map(shuffle -> inPasses(shuffle, interest))
-                        .toList())
-                : inputs(node, interest);
+        if (interest.areResult
+                || !(node.operation() instanceof Operation.Join(var join, var method))
+                || method != Operation.Join.Method.SHUFFLED
+                || join.hashableKeys().isEmpty()
+                || join.kind() == JoinKind.FULL) {
+            return inputs(node, interest);
+        }
+        // A join that pads or drops unmatched rows can pass a frontier on only once its right input is whole.
+        PhysicalNode right = node.inputs().getLast();
+        return node.withInputs(List.of(
+                inPasses(node.input(), interest),
+                release instanceof Release.AtOnce ? inPasses(right, interest) : follow(right, interest)));
     }
 
     private PhysicalNode holder(PhysicalNode node, Operation.Sealable step, Interest above) {
@@ -117,13 +118,14 @@ final class Following {
                     : step.seal().map(Release::prospect).orElse(Prospect.NONE);
             return inputs(sealed(node, seal.with(prospect), node.input()), interest);
         }
-        if (step.seal().isPresent() || !interest.expectsKeys() || !isPlainShuffle(node.input())) {
+        if (!isPlainShuffle(node.input())) {
             return inputs(node, interest);
         }
         Set<Integer> before = Set.copyOf(followed);
         PhysicalNode shuffle = inPasses(node.input(), interest.inAnyOrder());
         if (ScanProgress.mayShow(shuffle, followed)) {
-            return sealed(node, ByFrontier.byKeys(seal.keys(), interest.prospect), shuffle);
+            ByFrontier onReducers = step instanceof Operation.Window ? ByFrontier.byKeys(seal.keys(), Prospect.NONE) : seal;
+            return sealed(node, onReducers.with(interest.prospect), shuffle);
         }
         followed.retainAll(before);
         return node;
