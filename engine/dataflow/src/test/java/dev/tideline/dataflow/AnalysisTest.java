@@ -45,9 +45,9 @@ class AnalysisTest {
     void aPausedNodeShowsAsWaitingInTheScanAndTheBarrierOnly(int nodes) {
         Trial trial = trial(nodes);
         trial.cluster.node(7).pause(2 * SECOND);
- // A maximum might leave early, if the late rows could not beat it.
- String totals = MAXIMA.replace("max", "sum");
- List<Figures> steps = measure(trial, totals, new QueryOptions(false, false, 0, Duration.ofSeconds(30), true));
+        // A maximum might leave early, if the late rows could not beat it.
+        String totals = MAXIMA.replace("max", "sum");
+        List<Figures> steps = measure(trial, totals, new QueryOptions(false, false, 0, Duration.ofSeconds(30), true));
         assertThat(steps).extracting(step -> step.waitedNanos() > SECOND).endsWith(true, false, false, true);
     }
 

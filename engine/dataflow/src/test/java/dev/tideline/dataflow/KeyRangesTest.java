@@ -65,6 +65,7 @@ class KeyRangesTest {
                 "SELECT count(m) FROM (SELECT median(x % 7) AS m FROM a GROUP BY x) p",
                 "SELECT count(a.x + b.x) FROM a JOIN b ON a.x = b.x",
                 "SELECT count(b.x) FROM a LEFT JOIN b ON a.x = b.x",
+                "SELECT count(c.x) FROM a LEFT JOIN (SELECT CAST(x AS INTEGER) AS x FROM b) c ON a.x = c.x",
                 "SELECT count(a.x + b.x) FROM a FULL JOIN b ON a.x = b.x",
                 "SELECT sum(n) FROM (SELECT count(*) OVER (PARTITION BY a.x) AS n FROM a JOIN b ON a.x = b.x) w",
                 "SELECT count(n) FROM (SELECT count(*) AS n FROM (SELECT x FROM a UNION ALL SELECT x FROM b) u GROUP BY x HAVING count(*) = 2) g",

@@ -222,7 +222,9 @@ final class Scenario {
         String what = "seed %d, %d nodes, %s: %s".formatted(seed, nodeCount, run.options(), run.sql());
         Map<List<Object>, Integer> answer = bag(workload.answer(run.sql()));
         if (run.cancelled() && client.error() != null) {
-            assertThat(client.error().state()).as("%s: %s", what, client.error()).isEqualTo(SqlState.CANCELLED);
+            assertThat(client.error().state())
+                    .as("%s: %s", what, client.error())
+                    .isEqualTo(SqlState.CANCELLED);
             bag(client.rows())
                     .forEach((row, copies) ->
                             assertThat(copies).as(what).isLessThanOrEqualTo(answer.getOrDefault(row, 0)));

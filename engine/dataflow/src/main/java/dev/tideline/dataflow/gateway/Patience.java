@@ -14,7 +14,7 @@ public final class Patience {
 
     private static final long LONG_STANDSTILL = 200 * MILLISECOND;
 
- private final Query query;
+    private final Query query;
     private long headStart = 2 * SECOND;
 
     public Patience(Query query) {

@@ -37,7 +37,7 @@ public final class Stage {
     private final Sharding sharding;
     private final List<Runnable> idleWatchers = new ArrayList<>();
     private boolean driven;
- private boolean passesOnlyAtStandstill;
+    private boolean passesOnlyAtStandstill;
     private boolean anyLaunched;
     private boolean allLaunched;
     private boolean rollCall;

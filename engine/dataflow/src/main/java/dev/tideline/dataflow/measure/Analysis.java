@@ -13,7 +13,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -81,8 +80,6 @@ public final class Analysis {
     public Sink receiving(PlanFragment fragment, Sink sink) {
         return this == OFF ? sink : onGateway.charging(numberOf(consumerOf(fragment)), sink);
     }
-
-
 
     /** The rows of a sample, or of a search for a percentile's brackets, are made again, and counted then. */
     public JobMeter meter(PlanFragment fragment, OutputForm form) {

@@ -52,7 +52,8 @@ record ShuffledInputs(
     void runPass(PlanFragment node, Sink out) {
         switch (increment) {
             case Job.Increment.KeysSoFar(boolean whole) -> keysSoFar(node, whole, out);
-            case Job.Increment.Settled settled when isSealedByKey(node) || isOnlyPass(settled) -> newlySettledKeys(node, settled, out);
+            case Job.Increment.Settled settled
+            when isSealedByKey(node) || isOnlyPass(settled) -> newlySettledKeys(node, settled, out);
             default -> replay(node, out);
         }
     }
@@ -84,7 +85,10 @@ record ShuffledInputs(
                     Expressions.test(Function.IS_TRUE, settled.now()),
                     Expressions.test(Function.NOT, Expressions.test(Function.IS_TRUE, settled.before()))));
             in = new Filter(
-                    unsealed instanceof Operation.Aggregate grouping ? Expressions.remap(due, grouping.inputKeys()::get) : due, in);
+                    unsealed instanceof Operation.Aggregate grouping
+                            ? Expressions.remap(due, grouping.inputKeys()::get)
+                            : due,
+                    in);
         }
         feedAll(node.input(), gauges.taking(node, in));
     }
@@ -117,7 +121,8 @@ record ShuffledInputs(
         }
         operator.flush();
         caughtUp.set(true);
-        rows(input).forEach(in::accept); if (increment instanceof Job.Increment.Settled settled && !settled.now().equals(Expression.TRUE)) {
+        rows(input).forEach(in::accept);
+        if (increment instanceof Job.Increment.Settled settled && !settled.now().equals(Expression.TRUE)) {
             operator.seal(0, settled.now());
             finish.accept(out);
         } else {

@@ -70,7 +70,7 @@ class OrderCheckTest {
         dataset.addSegment(
                 new Table(1, "e", columns, List.of(), 1),
                 0,
-                List.of(List.of(ValueText.parse(Type.TIMESTAMP, time), 1.0)));
+                List.of(List.of(ValueText.parse(Type.TIMESTAMP, time), Double.NaN)));
         return dataset.place(_ -> List.of(1));
     }
 }

@@ -5,8 +5,10 @@ import static dev.tideline.plan.check.Location.Plain.EVERYWHERE;
 import static dev.tideline.plan.check.Location.Plain.GATEWAY;
 import static dev.tideline.plan.check.Objection.require;
 
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.SortKey;
 import dev.tideline.plan.certificate.Release.ByFrontier;
@@ -281,9 +283,18 @@ final class LocationCheck {
     }
 
     private static List<Integer> sources(Plan.Project step) {
-        return step.expressions().stream()
-                .map(value -> value instanceof Expression.Reference copy ? copy.column() : -1)
-                .toList();
+        return step.expressions().stream().map(LocationCheck::source).toList();
+    }
+
+    /** The column whose hash a value has, or -1. An integer's hash does not depend on its width. */
+    private static int source(Expression value) {
+        if (value instanceof Expression.Call(Function function, List<Expression> arguments, Type type)) {
+            boolean keepsHash = function == Function.CAST
+                    && type.isInteger()
+                    && arguments.getFirst().type().isInteger();
+            return keepsHash ? source(arguments.getFirst()) : -1;
+        }
+        return value instanceof Expression.Reference copy ? copy.column() : -1;
     }
 
     private static Location copied(Location input, List<Integer> sources) {

@@ -1,6 +1,9 @@
 package dev.tideline.plan.estimate;
 
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -91,7 +94,9 @@ public record Partitioning(int partitions, List<BitSet> key) {
             case Plan.Filter _ -> below;
             case Plan.Window _ -> below;
             case Plan.Project project ->
-                where(project.expressions(), value -> value instanceof Reference copy && below.get(copy.column()));
+                where(
+                        project.expressions(),
+                        value -> withoutIntegerCasts(value) instanceof Reference copy && below.get(copy.column()));
             case Plan.Grouped grouped -> where(grouped.keys(), below::get);
             case Plan.Join join
             when join.kind() != JoinKind.FULL -> {
@@ -105,6 +110,16 @@ public record Partitioning(int partitions, List<BitSet> key) {
             }
             default -> new BitSet();
         };
+    }
+
+    /** Integers of every width are the same long, and so have the same hash. */
+    private static Expression withoutIntegerCasts(Expression value) {
+        return value instanceof Call cast
+                        && cast.function() == Function.CAST
+                        && cast.type().isInteger()
+                        && cast.arguments().getFirst().type().isInteger()
+                ? withoutIntegerCasts(cast.arguments().getFirst())
+                : value;
     }
 
     private static <T> BitSet where(List<T> items, Predicate<T> wanted) {

@@ -140,7 +140,12 @@ final class StageText {
         };
         return add(
                 passesThrough ? node.input().input() : node.input(),
-                sends + (exchange.eager() && !node.isSorted() && !plan.followed().contains(node.id()) ? " as they come" : ""),
+                sends
+                        + (exchange.eager()
+                                        && !node.isSorted()
+                                        && !plan.followed().contains(node.id())
+                                ? " as they come"
+                                : ""),
                 readBy);
     }
 

@@ -11,7 +11,9 @@ public final class ScanProgress {
     /** Whether it does for every table beneath, so that no step on the way waits for a whole one. */
     public static boolean shows(PhysicalNode node, Set<Integer> followed) {
         return !readsTable(node)
-                || passesOn(node, followed) && !isOnlyHopeful(node) && node.inputs().stream().allMatch(input -> shows(input, followed));
+                || passesOn(node, followed)
+                        && !isOnlyHopeful(node)
+                        && node.inputs().stream().allMatch(input -> shows(input, followed));
     }
 
     /** Whether it does once the right inputs of its joins are whole. */

@@ -42,8 +42,6 @@ final class Following {
         Interest inAnyOrder() {
             return new Interest(areResult, new Prospect(prospect.kind(), Prospect.ANY_ORDER));
         }
-
-
     }
 
     private final Map<Plan, Release> releases = new IdentityHashMap<>();
@@ -124,7 +122,8 @@ final class Following {
         Set<Integer> before = Set.copyOf(followed);
         PhysicalNode shuffle = inPasses(node.input(), interest.inAnyOrder());
         if (ScanProgress.mayShow(shuffle, followed)) {
-            ByFrontier onReducers = step instanceof Operation.Window ? ByFrontier.byKeys(seal.keys(), Prospect.NONE) : seal;
+            ByFrontier onReducers =
+                    step instanceof Operation.Window ? ByFrontier.byKeys(seal.keys(), Prospect.NONE) : seal;
             return sealed(node, onReducers.with(interest.prospect), shuffle);
         }
         followed.retainAll(before);
