@@ -89,6 +89,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Quorum reads](quorum-reads.md): a snapshot without the leader, which may be the slow node.
 - [A million segments](a-million-segments.md): packed pages with summaries, shared between snapshots.
 - [A slower freight mix](a-slower-freight-mix.md): a regression of a fifth, two later causes that were removed, and many wrong guesses.
+- [Twice the nodes on one machine](twice-the-nodes-on-one-machine.md): a memory bus that does not double, a client that was the limit, and what still does not scale.
 - [A thousand members](a-thousand-members.md): one tree for commits, reads and pins, and why busy is not dead.
 - [Placement](placement.md): where partitions live, so that load is even and a node has many partners.
 - [Drains and racks](draining-and-racks.md): replaying a cluster's life, and why partitions stay whole on 1,000 nodes.

@@ -93,7 +93,9 @@ They were a few lines each, and were not committed.
 On a noisy machine, compare within one run: give the variants alternate queries, or alternate nodes. And compare plans before profiles.
 
 ## Not tried
-Asking for the seat while the query is laid out, generated code in place of the codec's reflection, bisecting on an idle machine, and starting nodes from a cache of compiled profiles.
+Asking for the seat while the query is laid out, bisecting on an idle machine, and starting nodes from a cache of compiled profiles.
+
+The codec's reflection has [since been replaced](twice-the-nodes-on-one-machine.md#short-queries-wait-for-the-compiler).
 
 ## Pruning 800 pages
 For `max_by_sensor`, about a quarter of the gateway's compute samples were in pruning, which followed several pointers into each of 800 pages. A table now keeps its pages' bounds side by side, two bytes each, as a page does for

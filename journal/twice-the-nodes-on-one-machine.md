@@ -1,0 +1,55 @@
+# Twice the nodes on one machine
+
+2027-01-05
+
+## The problem
+Sixteen nodes should be 1.7 times as fast as eight. At 91acfa45 all 35 queries missed that: from 0.95x to 1.57x, and typically 1.3x ([the figures](../docs/benchmarks.md#twice-the-nodes)).
+We expected to find serial work and idle nodes. But most queries kept both clusters 80 to 95% busy, so the same work was costing about 1.4 times the processor time.
+That held even for groupings that send no rows. Compiling took 1 to 17% of the time on sixteen nodes, a few points more than on eight, which is not enough.
+
+## The machine does not double
+We ran a C loop with no Tideline in it, one pinned copy on each core. Millions of steps a second on each core, as the median of six runs:
+
+| each step | 1 core | 8 cores | 16 cores | 16 against 8, in all |
+|---|--:|--:|--:|--:|
+| updates a random word of 16 KB | 1,200 | 1,210 | 1,090 | 1.8x |
+| of 4 MB | 398 | 341 | 275 | 1.6x |
+| of 256 MB | 82 | 58 | 44 | 1.5x |
+| updates the next word of 256 MB | 1,860 | 843 | 497 | 1.2x |
+
+Eight cores nearly saturate the memory. A node streams much through it: every new array, message and spilled page. Sixteen machines would have sixteen memories.
+
+## What we did
+`doubled` stays as it is, and stays missed. A new row, `twins`, times the eight nodes while a second cluster of eight runs the same queries on the next eight cores. Sixteen cores are then busy in both measurements.
+By that measure 14 of 17 queries reach 1.7x, and the median is 1.87x. It is a control and not the target. It also makes the twins share a disk, which flatters `create_table_as`.
+The real test is on separate machines, and these queries have not had it.
+
+## What really does not scale
+| query | beside a twin | why |
+|---|--:|---|
+| `inner_small` | 1.43x | It takes 113 ms, so the broadcast that comes first counts, and so does compiling: 16% of the time, on each of twice as many JVMs. |
+| `calendar` | 1.45x | Compiling takes 11% on sixteen nodes and 5% on eight, and each node has had half the rows to warm up on. That explains only part, and we did not profile it. |
+| `top_per_depot` | 1.58x | Each node sorts out its own best rows for each of 50,000 depots, however few it reads. More nodes keep more in all. |
+| the two recursions | 1.75x, 1.87x | They pass, but nodes are only 61 to 73% busy. |
+
+We timed the rounds of `shortest_paths` at a fifth of the size, on a busy machine. Of 2.5 s, about 0.2 is the start on the gateway, and 0.4 is 14 narrow rounds that mostly take 15 to 30 ms each. None of this was changed.
+
+## Where the four slow queries' time goes
+**`sort_delivered` waited for its client.** The client's thread was busy for nearly the whole query, and the gateway formatted rows in about 60 ns each. So formatting on workers would have gained nothing.
+`StreamingClient` took several locks for each row, and copied each value twice. It now takes a message that has arrived in one step (39b99aa0), which the shell gains from too.
+A row costs it 55 to 70 ns, against about 130. The benchmark's clock and digest add about 45 for each row, and are unchanged. Those alone are more than DuckDB's whole time.
+
+**`inner_small` looks up 200 million keys, and 0.4% are there.** The ranked bitmap ranked every row, and the join then walked every row again: 28% and 40% of a worker's profile, with and without the compiler.
+We first listed the hits in an array, without branches. That gained nothing; we think that each store's address waited for a load. It was not committed.
+A mask of 64 rows in a register did better, with blocks of absent rows passed over (af3527ff). The gain is about a sixth of the join's time, and the rest of the miss is compiling.
+
+**Stored results have no hot spot.** Of a node's samples in `insert_select`: sorting tiles 18%, half of it gathering rows; the compiler 11%; the collector 7%, and 13% at full size; encoding segments 7%, with statistics 3%;
+sending 7%; saving and syncing 6%; dealing and decoding the shuffle about 8%. Checksums are under 1%. The codec copied a long array three times, and now copies it once (231e1de0).
+As [before](dealing-tiles-to-writers.md), no one cut would halve it.
+
+## Short queries wait for the compiler
+`max_by_sensor` takes 152, 101 and 73 ms in its first three runs, and 41 by its thirtieth. `overheated` goes from 114 to about 33. In their profiles the compiler has 30 to 50% of the samples, and the rest is flat.
+The codec's reflection had 4 to 7% of a worker's, much of it because the JVM makes a class for each accessor after 127 calls. Each record now gets one small class of plain calls (`AccessCompiler`, 231e1de0).
+
+`max_by_sensor` also has a wrong estimate. Its filter is thought to leave two fifths of the rows, from the column's bounds alone, and leaves four in a million. So each partition is cut into 16 key ranges that are nearly empty.
+And no range gives a row before its partition is read, so with four partitions on a node the first row cannot come within a tenth of the time. Both are still so.
