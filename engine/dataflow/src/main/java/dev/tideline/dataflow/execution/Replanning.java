@@ -4,6 +4,8 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.dataflow.host.Durations;
@@ -73,6 +75,12 @@ public final class Replanning {
 
     void follow(PhysicalPlan plan) {
         point = ResumePoint.of(plan);
+        if (past.hasSentRows() && !point.isRepeatable()) {
+            throw new SqlException(
+                    SqlState.RESOURCE_LIMIT,
+                    "The query had to start over after it had sent rows, and its new plan might give others. Give each "
+                            + "LIMIT and each window an ORDER BY, or SET tideline.barriers = 'all'.");
+        }
         query.ifSetBack(this::recover);
         // The gateway cannot watch what workers keep, so if one has no room, every hope about them is given up.
         query.ifOutOfRoom(() -> startOverIfNews(plan.root().subtree().stream().filter(node -> !node.isOnGateway())));

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.frontier;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.plan.Expression;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,7 +33,14 @@ public final class Frontier {
     }
 
     static Frontier of(Stream<Box> boxes) {
-        return new Frontier(boxes.filter(box -> !box.isEmpty()).toList(), false);
+        List<Box> some = new ArrayList<>();
+        boxes.forEachOrdered(box -> {
+            Cancellation.check();
+            if (!box.isEmpty()) {
+                some.add(box);
+            }
+        });
+        return new Frontier(some, false);
     }
 
     public static Frontier union(List<Frontier> frontiers) {
@@ -73,6 +81,7 @@ public final class Frontier {
     Frontier simplified() {
         List<Box> fewer = new ArrayList<>();
         for (Box box : atMost(FEW * FEW, boxes)) {
+            Cancellation.check();
             if (fewer.stream().noneMatch(kept -> kept.covers(box))) {
                 fewer.removeIf(box::covers);
                 fewer.add(box.uncounted());

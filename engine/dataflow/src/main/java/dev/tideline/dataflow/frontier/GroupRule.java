@@ -30,21 +30,22 @@ record GroupRule(Plan.Grouped step, ByFrontier seal, Edge input, Frontier threat
         List<Integer> keys = positions.stream()
                 .map(key -> seal.keys().contains(key) ? step.keys().get(key) : -1)
                 .toList();
+        List<AggregateCall> extremes = seal.byBounds() ? step.calls() : List.of();
+        List<Type> types = step.input().types();
         Frontier threats = input.pending().map(box -> {
-            Box threat = box.rearranged(keys);
-            for (int call = 0; seal.byBounds() && call < step.calls().size(); call++) {
-                threat = threat.narrowed(keys.size() + call, offer(step.calls().get(call), step, box));
-            }
-            return threat;
+            Box admitted = box.rearranged(keys);
+            List<Range> ranges = new ArrayList<>(admitted.ranges());
+            extremes.forEach(call -> ranges.add(offer(call, types, box)));
+            return new Box(ranges, admitted.hashes(), List.of());
         });
         return new GroupRule(step, seal, input, threats.simplified());
     }
 
     /** Only the best value matters. Leaving out the rest makes more boxes cover one another. */
-    private static Range offer(AggregateCall call, Plan.Grouped step, Box box) {
+    private static Range offer(AggregateCall call, List<Type> types, Box box) {
         int compared = call.arguments().getLast();
         Range range = box.range(compared);
-        if (step.input().types().get(compared).equals(Type.BOOLEAN)) {
+        if (types.get(compared).equals(Type.BOOLEAN)) {
             range = range.intersection(new Range(0L, 1L, true, true, false));
         }
         boolean greatest = call.keepsGreatest();
@@ -91,11 +92,11 @@ record GroupRule(Plan.Grouped step, ByFrontier seal, Edge input, Frontier threat
         if (!seal.byBounds()) {
             return Expression.FALSE;
         }
+        List<Type> types = step.input().types();
         List<Expression> each = new ArrayList<>();
         for (AggregateCall call : step.calls()) {
             int column = step.keys().size() + each.size();
-            Expression best = new Reference(
-                    column, step.input().types().get(call.arguments().getLast()));
+            Expression best = new Reference(column, types.get(call.arguments().getLast()));
             Range offer = box.range(column);
             Object bound = call.keepsGreatest() ? offer.high() : offer.low();
             // A row that ties can still win by its other argument, or by the sign of its zero.

@@ -20,6 +20,9 @@ import java.util.Optional;
 final class Inverses {
     private static final long LONGEST_NUMBER_READ = 999_999_999_999_999_999L;
 
+    /** An inverse reads its argument up to three times, so each further function triples the whole. */
+    private static final int MOST_FUNCTIONS = 3;
+
     /** A column of a step's input, and its value as an expression of the step's output. */
     record Recovery(int column, Expression value) {}
 
@@ -27,6 +30,10 @@ final class Inverses {
 
     /** @param output holds the result of the function, for the rows of this box */
     static Optional<Recovery> of(Expression function, Expression output, Box box) {
+        return of(function, output, box, MOST_FUNCTIONS);
+    }
+
+    private static Optional<Recovery> of(Expression function, Expression output, Box box, int mostFunctions) {
         if (function instanceof Reference column) {
             return Optional.of(new Recovery(column.column(), output));
         }
@@ -38,9 +45,11 @@ final class Inverses {
         Expression argument = call.arguments().getFirst();
         if (call.function() == Function.CAST && call.type().isInteger() && argument instanceof Reference) {
             // Integers of every width are the same long, and so have the same hash.
-            return of(argument, output, box);
+            return of(argument, output, box, mostFunctions);
         }
-        return undo(call, output, box).flatMap(undone -> of(argument, undone, box));
+        return mostFunctions == 0
+                ? Optional.empty()
+                : undo(call, output, box).flatMap(undone -> of(argument, undone, box, mostFunctions - 1));
     }
 
     /** The ways to write a part of a hashed key, given the ways to get its one column back. */

@@ -1,8 +1,10 @@
 package dev.tideline.dataflow.frontier;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
@@ -35,6 +37,10 @@ class BoxesTest {
             "to_char(a, 'YYYY-DD')",
             "to_char(a, 'YYYY-MM-DD HH')",
             "to_char(a + INTERVAL '900' DAY, 'YYYY-MM-DD HH24')",
+            "to_char(a + INTERVAL '9000' DAY, 'YYYY')",
+            "extract(year FROM a)",
+            "extract(month FROM a)",
+            "CAST(a + INTERVAL '5' HOUR AS DATE)",
             "a + INTERVAL '1' MONTH",
             "date_trunc('month', a)",
             "DATE '2030-01-01' - CAST(a AS DATE)",
@@ -55,7 +61,15 @@ class BoxesTest {
             "a > 0 AND a <= 200 AND b IS NOT NULL",
             "a < 1 AND a = b");
     private static final List<String> NEAR_TIMES = List.of(
-            "2026-01-30 12:00", "2026-01-31 06:00", "2026-01-31 13:00", "2026-02-01 00:00", "10000-01-01 00:00");
+            "2026-01-30 12:00",
+            "2026-01-31 06:00",
+            "2026-01-31 13:00",
+            "2026-02-01 00:00",
+            "9990-01-01 00:00",
+            "10000-01-01 00:00",
+            "0900-01-01 00:00",
+            "0005-01-01 00:00 BC",
+            "0007-01-01 00:00 BC");
     private static final int PARTITIONS = 5;
 
     private final Random random = new Random(1);
@@ -67,7 +81,7 @@ class BoxesTest {
             for (String sql : Stream.concat(RangesTest.expressions(type).stream(), own.stream())
                     .toList()) {
                 Expression expression = RangesTest.bind(sql, type);
-                for (int trial = 0; trial < 60; trial++) {
+                for (int trial = 0; trial < 200; trial++) {
                     check(sql, expression, type);
                 }
             }
@@ -83,6 +97,21 @@ class BoxesTest {
                     List.of(RangesTest.bind(sql, Type.BIGINT)));
             assertThat(projected.hashes()).as(sql).hasSize(1);
         }
+    }
+
+    @Test
+    void aLongChainOfFunctionsIsNotUndone() {
+        Box projected = RowSteps.projected(
+                boxOf(List.of(List.of(1L, 1L)), Type.BIGINT),
+                List.of(RangesTest.bind("a" + " + 2 - 1".repeat(4), Type.BIGINT)));
+        assertThat(projected.hashes().size()).isZero();
+    }
+
+    @Test
+    void aCancelStopsTheWorkOnAFrontier() {
+        Runnable work = () -> Frontier.UNKNOWN.map(box -> box);
+        assertThatThrownBy(() -> Cancellation.run(Cancellation.when(() -> true), work))
+                .isInstanceOf(SqlException.class);
     }
 
     @Test

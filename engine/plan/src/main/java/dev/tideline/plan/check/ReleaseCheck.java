@@ -67,6 +67,12 @@ final class ReleaseCheck {
                             || sealable instanceof Operation.Window && !seal.byBounds(),
                     node,
                     "be on the gateway to give the start of an order");
+            // Its rows are worked out again as more come, and must come out the same.
+            require(
+                    !(sealable instanceof Operation.Window window)
+                            || window.step().isRepeatable(),
+                    node,
+                    "break all ties to have a seal");
         }
         node.inputs().forEach(input -> verify(input, step));
     }

@@ -162,9 +162,8 @@ final class Following {
     }
 
     private static PhysicalNode sealed(PhysicalNode node, ByFrontier seal, PhysicalNode input) {
-        // The start of a window is worked out again as it grows, and must come out the same.
         Operation operation = node.operation() instanceof Operation.Window window
-                ? new Operation.Window(WindowPlacement.repeatable(window.step()), Optional.of(seal), false)
+                ? new Operation.Window(window.step(), Optional.of(seal), false)
                 : ((Operation.Sealable) node.operation()).sealedBy(Optional.of(seal));
         return PhysicalNode.of(node.id(), operation, List.of(input), node.origin());
     }

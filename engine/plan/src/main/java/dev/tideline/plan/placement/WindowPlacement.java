@@ -106,7 +106,7 @@ final class WindowPlacement {
         boolean keyed = !window.partition().isEmpty();
         // A sorted subquery is the usual way to order OVER ().
         if (!keyed && (input.isOnGateway() || input.isSorted() && window.order().isEmpty() && !window.isRepeatable())) {
-            return node(Plans.detached(window), gather(input, false), Optional.empty());
+            return wholeOnGateway(input);
         }
         if (keyed && (input.gives().keepsTogether(window.partition()) || isWorthCuttingByKey())) {
             Optional<PhysicalNode> together = new CoLocation(planner, true).together(step, input, window.partition());
@@ -135,8 +135,7 @@ final class WindowPlacement {
         if (window.partition().isEmpty()) {
             return isLarge() || planner.isWorthRanges(rows)
                     ? inRanges(input)
-                    : node(Plans.detached(window), gather(input, false), Optional.empty())
-                            .thinkingSmall(List.of(window));
+                    : wholeOnGateway(input).thinkingSmall(List.of(window));
         }
         if (planner.mustStay(input) || !isLarge() && (input.isOnGateway() || planner.isSmall(window.input()))) {
             return node(repeatable(window), gather(input, false), Optional.empty());
@@ -167,6 +166,15 @@ final class WindowPlacement {
                 new Expression.Literal(limit.most(), Type.BIGINT));
         return planner.nodes.helper(
                 new Operation.Filter(Plans.detached(new Plan.Filter(window, wanted))), rows, List.of(numbered));
+    }
+
+    /**
+     * Ties are broken here as they would be anywhere else, since a query that starts over may have sent rows under another
+     * plan. Only OVER () takes its rows as they come.
+     */
+    private PhysicalNode wholeOnGateway(PhysicalNode input) {
+        Plan.Window detached = window.order().isEmpty() ? Plans.detached(window) : repeatable(window);
+        return node(detached, gather(input, false), Optional.empty());
     }
 
     private PhysicalNode inRanges(PhysicalNode input) {
