@@ -40,6 +40,8 @@ class OrderCheckTest {
             max(x) + max(x) > 1          | false
             round(9.9, CAST(count(*) AS INTEGER)) > 1 | false
             coalesce(max(x), 9) > 1      | false
+            max(finite) * -2 < 1         | true
+            max(finite) + max(finite) > 1 | true
             """)
     void thresholds(String condition, boolean accepted) {
         Snapshot snapshot = snapshot("2026-01-01");
@@ -65,12 +67,17 @@ class OrderCheckTest {
     }
 
     private static Snapshot snapshot(String time) {
-        List<Column> columns = List.of(new Column("t", Type.TIMESTAMP, true), new Column("x", Type.DOUBLE, true));
+        List<Column> columns = List.of(
+                new Column("t", Type.TIMESTAMP, true),
+                new Column("x", Type.DOUBLE, true),
+                new Column("finite", Type.DOUBLE, true));
         Dataset dataset = new Dataset();
         dataset.addSegment(
                 new Table(1, "e", columns, List.of(), 1),
                 0,
-                List.of(List.of(ValueText.parse(Type.TIMESTAMP, time), Double.NaN)));
+                List.of(
+                        List.of(ValueText.parse(Type.TIMESTAMP, time), 1.0, 1.0),
+                        List.of(ValueText.parse(Type.TIMESTAMP, time), Double.NaN, 2.0)));
         return dataset.place(_ -> List.of(1));
     }
 }

@@ -39,6 +39,12 @@ record LabelCheck(LocationCheck locations, Set<Integer> followed) {
             case Operation.Aggregate grouping
             when !hasValues(grouping.step())
                     && grouping.seal().filter(LabelCheck::closesKeys).isPresent() -> Wait.STREAMS;
+            // A step that could have streamed has no prospect of its own, but gives its settled keys to a sealed step
+            // above.
+            case Operation.Aggregate grouping
+            when !hasValues(grouping.step())
+                    && !grouping.step().keys().isEmpty()
+                    && grouping.seal().isPresent() -> holding(node, node, true);
             // Its last row leaves only when all the others have.
             case Operation.Sort _, Operation.Barrier _ -> forAllOf(node);
             case Operation.Sealable step ->

@@ -181,6 +181,17 @@ class PhysicalCheckTest {
     }
 
     @Test
+    void aDistinctThatWaitsForItsFrontierDoesNotStream() {
+        Operation sealed = new Operation.Aggregate(
+                new Plan.Aggregate(ROWS, List.of(0), List.of()),
+                false,
+                OnSight.NONE,
+                Optional.of(ByFrontier.byKeys(List.of(0), Prospect.NONE)));
+        PhysicalNode keys = node(sealed, gather(wholePartitions(8)));
+        assertThat(new PhysicalCheck(rootedAt(keys)).leastWait()).isEqualTo(Wait.SEALED);
+    }
+
+    @Test
     void rivalsUnderUsingKeyMustMeet() {
         Plan.Recursion least =
                 new Plan.Recursion(1, ROWS, ROWS, true, COLUMNS, Optional.of(new Plan.Recursion.Best(1, true)));
