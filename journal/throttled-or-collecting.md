@@ -1,6 +1,7 @@
 # Throttled, or only collecting
 
 2027-01-05. This adds to [Finding a slow node](finding-a-slow-node.md), and changes the waits given in [Redo, or a second copy](redo-or-second-copy.md).
+Since [A budget for false alarms](a-budget-for-false-alarms.md), a node can also say itself that it was stopped.
 
 Figures are from eight pinned one-core nodes of 2 GB on a machine of eight processors, at scale 0.25. A ratio is (hindered − 50 ms) / healthy, with one node stopped for 95 ms of
 every 100 and 1% of tasks failing. The target is 1.35. Operators became two to four times as fast on the same day, so later rows have less time to hide a wait in.
