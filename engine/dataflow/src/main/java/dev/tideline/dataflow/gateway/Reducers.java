@@ -27,6 +27,7 @@ final class Reducers {
     /** Fetching and hashing a row costs about as much as scanning this many. */
     static final long WEIGHT_PER_ROW = 8;
 
+    private static final int HOT_TIMES_USUAL = 8;
     private static final int LEAST_WRITERS_PER_CORE = 8;
 
     /** More would only add messages, since a reducer cuts a larger input to fit the cache by itself. */
@@ -133,12 +134,18 @@ final class Reducers {
         int from = 0;
         for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
             List<SplitData.Share> shares = shares(bucket, usualBucket, fairBytes);
-            if (shares.size() > 1 && from < bucket) {
+            boolean staysWhole = shares.size() == 1 && isHot(bucket, usualBucket, fairBytes);
+            if ((shares.size() > 1 || staysWhole) && from < bucket) {
                 work.add(new Buckets(
                         from * Buckets.WIDTH, bucket * Buckets.WIDTH, SplitData.Share.WHOLE, weight, slices));
                 from = bucket;
             }
-            if (shares.size() > 1 || (bucket + 1) * wanted / Buckets.COUNT > bucket * wanted / Buckets.COUNT) {
+            if (staysWhole) {
+                // With the usual weight it would look slow, and be fetched and spilled by one node after another.
+                long itsWeight = (long) (WEIGHT_PER_ROW * rows * bytesIn(bucket) / bytes);
+                work.add(new Buckets(bucket * Buckets.WIDTH, (bucket + 1) * Buckets.WIDTH, SplitData.Share.WHOLE, itsWeight, slices * parts));
+                from = bucket + 1;
+            } else if (shares.size() > 1 || (bucket + 1) * wanted / Buckets.COUNT > bucket * wanted / Buckets.COUNT) {
                 int start = from * Buckets.WIDTH;
                 long width = (long) (bucket + 1 - from) * Buckets.WIDTH;
                 // A hot bucket among empty ones is one key, which finer hashes would not divide.
@@ -157,6 +164,11 @@ final class Reducers {
             }
         }
         return work;
+    }
+
+    /** Whether nearly all of a bucket is a key's or two, which make it far more than a split. */
+    private boolean isHot(int bucket, double usualBytes, double fairBytes) {
+        return usualBytes > 0 && bytesIn(bucket) > Math.max(HOT_TIMES_USUAL * usualBytes, 2 * fairBytes);
     }
 
     /** Goes by the first and last bucket of each piece, which are exact, as its sizes are not. */
