@@ -31,7 +31,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 ## Slow and failing nodes
 - [Counting work once](counting-work-once.md): pieces, the ledger, and spreading a slow node's share.
 - [Finding a slow node](finding-a-slow-node.md): hedging within milliseconds, without blaming a node that is only busy.
-- [A budget for false alarms](a-budget-for-false-alarms.md): a healthy cluster that redid its shuffle eight times over, a node that says it was stopped, and what is left of the tail.
+- [A budget for false alarms](a-budget-for-false-alarms.md): a healthy cluster that kept redoing its own work, a node that says it was stopped, and what is left of the tail.
 - [Throttled, or only collecting](throttled-or-collecting.md): two pauses in a row, stealing at a stage's end, and five ways in which the benchmark misled.
 - [Taking over, or duplicating](taking-over-or-duplicating.md): duplicating does most of the good; both are kept.
 - [Shuffles and late rows](shuffles-and-late-rows.md): workers hold and reducers fetch, and a join makes another pass rather than wait.

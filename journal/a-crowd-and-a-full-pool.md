@@ -76,4 +76,4 @@ Four of them at half the size, on a busy machine, show two costs but not the who
 made a full collection every 0.6 s, of about 100 ms. And healthy nodes were taken for slow ones, with 12 to 669 second attempts in each query. Turning hedging off was faster in one pair of runs and slower in two, so
 hedges are not shown to be the cause. Spilling, which begins in earnest only at the full size, is untested.
 
-Not tried: a query that has given up several different holders could conclude that the cluster is busy, and wait longer each time. It would bound the waste, but might delay the cure for a node that really is slow.
+[A budget for false alarms](a-budget-for-false-alarms.md) has since bounded the second attempts.

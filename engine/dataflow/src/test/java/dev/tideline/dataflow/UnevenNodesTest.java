@@ -130,7 +130,9 @@ class UnevenNodesTest {
     /** A full join cannot share out a key. Each further attempt would fetch half of the shuffle, and spill it. */
     @Test
     void aReducerThatHasAHotKeyIsNotTakenForSlow() {
-        Outcome outcome = run("SELECT count(*), max(a.x + b.x) FROM (SELECT x, CASE WHEN x % 2 = 0 THEN 1 ELSE y END AS y FROM t) a FULL JOIN t b ON a.y = b.x", _ -> {});
+        Outcome outcome = run(
+                "SELECT count(*), max(a.x + b.x) FROM (SELECT x, CASE WHEN x % 2 = 0 THEN 1 ELSE y END AS y FROM t) a FULL JOIN t b ON a.y = b.x",
+                _ -> {});
 
         assertThat(outcome.client().counts().hedges()).isZero();
     }

@@ -143,7 +143,12 @@ final class Reducers {
             if (staysWhole) {
                 // With the usual weight it would look slow, and be fetched and spilled by one node after another.
                 long itsWeight = (long) (WEIGHT_PER_ROW * rows * bytesIn(bucket) / bytes);
-                work.add(new Buckets(bucket * Buckets.WIDTH, (bucket + 1) * Buckets.WIDTH, SplitData.Share.WHOLE, itsWeight, slices * parts));
+                work.add(new Buckets(
+                        bucket * Buckets.WIDTH,
+                        (bucket + 1) * Buckets.WIDTH,
+                        SplitData.Share.WHOLE,
+                        itsWeight,
+                        slices * parts));
                 from = bucket + 1;
             } else if (shares.size() > 1 || (bucket + 1) * wanted / Buckets.COUNT > bucket * wanted / Buckets.COUNT) {
                 int start = from * Buckets.WIDTH;
