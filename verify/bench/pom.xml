@@ -16,6 +16,25 @@
       <artifactId>tpch</artifactId>
       <version>1.4</version>
     </dependency>
+    <!-- Optional, so that the modules that use this one do not hand them to the nodes that they start. -->
+    <dependency>
+      <groupId>io.trino.tpcds</groupId>
+      <artifactId>tpcds</artifactId>
+      <version>1.7</version>
+      <optional>true</optional>
+    </dependency>
+    <dependency>
+      <groupId>net.hydromatic</groupId>
+      <artifactId>tpcds</artifactId>
+      <version>0.4</version>
+      <optional>true</optional>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>dev.tideline</groupId>
       <artifactId>tideline-cli</artifactId>

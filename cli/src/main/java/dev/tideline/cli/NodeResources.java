@@ -115,8 +115,10 @@ record NodeResources(long memoryBytes, int cores) {
         return "-Dtideline.node=" + nodeDirectory;
     }
 
+    /** A tool with libraries of its own, such as the benchmark, names the jars that a node needs. */
     private static String absoluteClassPath() {
-        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        String path = System.getProperty("tideline.nodeClassPath", System.getProperty("java.class.path"));
+        return Arrays.stream(path.split(File.pathSeparator))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
                 .collect(Collectors.joining(File.pathSeparator));
     }

@@ -11,12 +11,14 @@ import dev.tideline.bench.run.Loading;
 import dev.tideline.bench.run.Runner;
 import dev.tideline.bench.run.TimedRun;
 import dev.tideline.bench.run.Venue;
+import dev.tideline.bench.targets.EveryQuery;
 import dev.tideline.bench.targets.Section;
 import dev.tideline.bench.targets.Study;
 import dev.tideline.bench.workload.Freight;
 import dev.tideline.bench.workload.Shop;
 import dev.tideline.bench.workload.Tpch;
 import dev.tideline.bench.workload.Workload;
+import dev.tideline.bench.workload.tpcds.Tpcds;
 import dev.tideline.cli.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +48,8 @@ final class BenchCommand implements Callable<Integer> {
     private enum Schema {
         FREIGHT,
         SHOP,
-        TPCH
+        TPCH,
+        TPCDS
     }
 
     @Mixin
@@ -55,7 +58,8 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--workload",
             description =
-                    "freight; shop: text keys, many groups and large joins; or tpch, at a scale factor of one for each six million rows.")
+                    "freight; shop: text keys, many groups and large joins; tpch, at a scale factor of one for each six million rows;"
+                            + " or tpcds, at one for each 2,880,000, whose last line is how many of its 99 queries were right.")
     private Schema schema = Schema.FREIGHT;
 
     @Option(names = "--rows", description = "Rows in each of the largest tables.")
@@ -86,6 +90,9 @@ final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--per-kind", description = "Queries of each kind in each run.")
     private int perKind = 100;
+
+    @Option(names = "--rounds", description = "For tpcds, in place of --per-kind: how often each query is in each run.")
+    private int rounds = 1;
 
     @Option(names = "--warm-up", description = "Untimed queries before the first run.")
     private int warmUp = 200;
@@ -135,6 +142,7 @@ final class BenchCommand implements Callable<Integer> {
             case FREIGHT -> Freight.workload(rows, seed);
             case SHOP -> Shop.workload(rows, seed);
             case TPCH -> Tpch.workload(rows);
+            case TPCDS -> Tpcds.workload(rows);
         };
         Workload workload = only == null ? whole : whole.only(only);
         try (var _ = venue.open()) {
@@ -155,15 +163,16 @@ final class BenchCommand implements Callable<Integer> {
                 Random random = new Random(querySeed);
                 Runner runner = new Runner(venue, reference, new Runner.Severity(victims, failureRate), random);
                 runner.prepare(workload);
+                int secondary = secondaryPerKind == null ? Math.max(1, perKind / 5) : secondaryPerKind;
+                Study.Effort effort = new Study.Effort(warmUp, perKind, secondary, Duration.ofSeconds(peerSeconds));
+                Study study = new Study(workload, seed, effort, venue, runner, reference, random, new Scorecard(out));
                 String figure;
-                if (sections == null) {
-                    figure = "%.1f".formatted(runConditions(workload, runner, random));
-                } else {
-                    int secondary = secondaryPerKind == null ? Math.max(1, perKind / 5) : secondaryPerKind;
-                    Study.Effort effort = new Study.Effort(warmUp, perKind, secondary, Duration.ofSeconds(peerSeconds));
-                    Study study =
-                            new Study(workload, seed, effort, venue, runner, reference, random, new Scorecard(out));
+                if (sections != null) {
                     figure = "" + Section.measure(sections, study);
+                } else if (schema == Schema.TPCDS) {
+                    figure = "" + new EveryQuery(study, clientCount).measure(conditions, rounds);
+                } else {
+                    figure = "%.1f".formatted(runConditions(workload, runner, random));
                 }
                 runner.save(out.resolve("timings.csv"));
                 System.out.println(runner.wrong() == 0 ? figure : "WRONG ANSWERS");

@@ -3,6 +3,8 @@ package dev.tideline.bench.check;
 import dev.tideline.bench.workload.Template;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -12,6 +14,8 @@ public final class Digest {
 
     private final boolean ordered;
     private final boolean rounded;
+    private final boolean keepsRows;
+    private final List<String[]> kept = new ArrayList<>();
     private long rows;
     private long hash;
 
@@ -20,6 +24,7 @@ public final class Digest {
         String upper = sql.toUpperCase(Locale.ROOT);
         this.ordered = upper.lastIndexOf("ORDER BY") > upper.lastIndexOf(')');
         this.rounded = sql.startsWith(Template.ROUNDED);
+        this.keepsRows = sql.startsWith(Template.ROW_BY_ROW);
     }
 
     /** For a result whose values were not read. */
@@ -39,6 +44,9 @@ public final class Digest {
 
     /** Takes PostgreSQL's text forms. */
     public void add(String[] values) {
+        if (keepsRows) {
+            kept.add(values.clone());
+        }
         long row = ordered ? rows : 0;
         for (String given : values) {
             String value =
@@ -59,6 +67,11 @@ public final class Digest {
 
     public long rows() {
         return rows;
+    }
+
+    /** The rows themselves, if the query is to be compared row by row. */
+    List<String[]> kept() {
+        return kept;
     }
 
     public boolean matches(Digest other) {

@@ -2,6 +2,7 @@ package dev.tideline.bench.check;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.bench.workload.GeneratedTable;
+import dev.tideline.bench.workload.Template;
 import dev.tideline.bench.workload.Workload;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,6 +52,12 @@ public final class Reference implements AutoCloseable {
             CREATE OR REPLACE MACRO exact_SUM(x) AS multiples(x) || ' 1';
             CREATE OR REPLACE MACRO exact_AVG(x) AS multiples(x) || ' ' || count(x)""";
 
+    /** For queries that were not written to mean the same in both dialects. A zero divisor must not end the run. */
+    private static final String AS_POSTGRES = """
+            SET GLOBAL integer_division = true;
+            SET GLOBAL error_on_division_by_zero = false;
+            SET GLOBAL default_null_order = 'nulls_last_on_asc_first_on_desc'""";
+
     private static final int QUERIES_AT_ONCE = 6;
     private static final BigDecimal TWO_TO_THE_64 = BigDecimal.TWO.pow(64);
 
@@ -65,6 +73,9 @@ public final class Reference implements AutoCloseable {
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         execute("SET memory_limit = '%dMB'".formatted(Math.min(memory / 4_000_000, 16_000)));
         execute(EXACT_MACROS);
+        if (workload.templates().stream().anyMatch(query -> query.text().startsWith(Template.ROW_BY_ROW))) {
+            execute(AS_POSTGRES);
+        }
         add(workload);
     }
 
@@ -104,6 +115,21 @@ public final class Reference implements AutoCloseable {
             rows(sql, digest::add);
             return digest;
         });
+    }
+
+    /** Says what is wrong with an answer, if anything. */
+    public Optional<String> objection(String sql, Digest given) {
+        if (!sql.startsWith(Template.ROW_BY_ROW)) {
+            return given.matches(answer(sql))
+                    ? Optional.empty()
+                    : Optional.of("%d rows where DuckDB has %d"
+                            .formatted(given.rows(), answer(sql).rows()));
+        }
+        try (Connection connection = connect()) {
+            return UnlimitedQuery.ask(connection, sql).objection(given.kept());
+        } catch (SQLException failure) {
+            throw new IllegalStateException("DuckDB could not answer " + sql, failure);
+        }
     }
 
     /** Works out these answers a few at a time. Each query uses all the cores, and some use gigabytes. */

@@ -11,7 +11,19 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Analysts, each of whom starts a query as soon as their last has ended. They spread over the gateways. */
 public record Clients(int count, List<String> gateways) {
+    public interface OnError {
+        void handle(Template.Instance query, SQLException failure) throws SQLException;
+    }
+
+    static void giveUp(Template.Instance query, SQLException failure) throws SQLException {
+        throw new SQLException(query.template().name() + ": " + failure.getMessage(), failure);
+    }
+
     public List<Timing> run(List<Template.Instance> queries, String settings) {
+        return run(queries, settings, Clients::giveUp);
+    }
+
+    public List<Timing> run(List<Template.Instance> queries, String settings, OnError onError) {
         Queue<Template.Instance> waiting = new ConcurrentLinkedQueue<>(queries);
         List<Callable<List<Timing>>> clients = new ArrayList<>();
         for (int number = 0; number < count; number++) {
@@ -24,7 +36,7 @@ public record Clients(int count, List<String> gateways) {
                         try {
                             timings.add(Timing.of(query, client::run));
                         } catch (SQLException failure) {
-                            throw new SQLException(query.template().name() + ": " + failure.getMessage(), failure);
+                            onError.handle(query, failure);
                         }
                     }
                 }

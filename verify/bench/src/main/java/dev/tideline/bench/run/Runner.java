@@ -15,7 +15,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /** Runs queries on a cluster under conditions, keeps every timing, and checks every answer once the clock has stopped. */
@@ -26,11 +28,15 @@ public final class Runner {
      */
     public record Severity(int victims, double failureRate) {}
 
+    private static final int MISTAKES_SHOWN = 10;
+
     private final Venue venue;
     private final Reference reference;
     private final Severity severity;
     private final Random random;
     private final Map<String, List<Timing>> record = new LinkedHashMap<>();
+    private final Set<String> missed = ConcurrentHashMap.newKeySet();
+    private Clients.OnError onError = Clients::giveUp;
     private long checked;
     private long wrong;
 
@@ -86,7 +92,7 @@ public final class Runner {
             List<ProcessHandle> nodes = venue.processes();
             double cpuBefore = Meters.cpuSeconds(nodes);
             long start = System.nanoTime();
-            Timings timings = new Timings(analysts.run(queries, condition.settings(severity.failureRate())));
+            Timings timings = new Timings(analysts.run(queries, condition.settings(severity.failureRate()), onError));
             run = new TimedRun(timings, secondsSince(start), Meters.cpuSeconds(nodes) - cpuBefore);
         }
         check(name, run.timings());
@@ -121,19 +127,32 @@ public final class Runner {
     public void check(String name, Timings timings) {
         keep(name, timings);
         reference.workOut(timings.all().stream().map(timing -> timing.query().sql()));
-        List<Timing> mistakes = timings.all().stream()
-                .filter(timing ->
-                        !timing.digest().matches(reference.answer(timing.query().sql())))
-                .toList();
-        mistakes.stream()
-                .limit(5)
-                .forEach(timing -> System.out.printf(
-                        "WRONG: %d rows where DuckDB has %d: %s%n",
-                        timing.digest().rows(),
-                        reference.answer(timing.query().sql()).rows(),
-                        timing.query().sql()));
+        long wrongBefore = wrong;
+        for (Timing timing : timings.all()) {
+            Template.Instance query = timing.query();
+            reference.objection(query.sql(), timing.digest()).ifPresent(objection -> {
+                missed.add(query.template().name());
+                if (wrong++ - wrongBefore < MISTAKES_SHOWN) {
+                    System.out.printf("WRONG %s: %s: %s%n", query.template().name(), objection, query.sql());
+                }
+            });
+        }
         checked += timings.count();
-        wrong += mistakes.size();
+    }
+
+    /** From now on a query that fails is reported, and left out of the timings. */
+    public void carryOnAfterErrors() {
+        onError = (query, failure) -> {
+            missed.add(query.template().name());
+            System.out.printf(
+                    "FAILED %s: %s %s: %s%n",
+                    query.template().name(), failure.getSQLState(), failure.getMessage(), query.sql());
+        };
+    }
+
+    /** Whether this query has ever failed, or been answered wrongly. */
+    public boolean hasMissed(Template query) {
+        return missed.contains(query.name());
     }
 
     public void keep(String name, Timings timings) {

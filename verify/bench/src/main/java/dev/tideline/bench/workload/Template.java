@@ -16,13 +16,27 @@ import java.util.stream.IntStream;
  *
  * @param waits the most waiting that it may do: streams, sealed or barrier
  */
-public record Template(String name, int weight, String waits, String kind, String text) {
+public record Template(String name, int weight, String waits, String kind, String text, Filler filler) {
     /** Begins a query that divides decimals, which DuckDB does only in doubles. */
     public static final String ROUNDED = "/* Long fractions are compared to 12 digits. */ ";
 
+    /** Begins a query that leaves ties open, so that its answer cannot be compared by a hash. */
+    public static final String ROW_BY_ROW = "/* Compared row by row. */ ";
+
+    private static final Filler OWN_PARAMETERS = Template::fill;
     private static final Pattern PARAMETER = Pattern.compile("\\$\\{([^}]*)}");
 
     public record Instance(Template template, String sql) {}
+
+    /** Draws the parameters of a query's text, for a workload of so many rows. */
+    public interface Filler {
+        String fill(String text, RandomGenerator random, long rows);
+    }
+
+    /** With parameters that are written as ${date} or ${1..9}. */
+    public Template(String name, int weight, String waits, String kind, String text) {
+        this(name, weight, waits, kind, text, OWN_PARAMETERS);
+    }
 
     public boolean reads(String table) {
         return Pattern.compile("\\b" + table + "\\b").matcher(text).find();
@@ -34,7 +48,7 @@ public record Template(String name, int weight, String waits, String kind, Strin
     }
 
     Template withText(String other) {
-        return new Template(name, weight, waits, kind, other);
+        return new Template(name, weight, waits, kind, other, filler);
     }
 
     /** Whether it finds a few rows by their key. */
@@ -46,15 +60,17 @@ public record Template(String name, int weight, String waits, String kind, Strin
         return text.contains("RECURSIVE");
     }
 
-    /** A parameter that is written the same way twice gets the same value. */
     public Instance draw(RandomGenerator random, long rows) {
+        return new Instance(this, filler.fill(text, random, rows));
+    }
+
+    /** A parameter that is written the same way twice gets the same value. */
+    private static String fill(String text, RandomGenerator random, long rows) {
         Map<String, String> drawn = new HashMap<>();
-        return new Instance(
-                this,
-                PARAMETER
-                        .matcher(text)
-                        .replaceAll(match ->
-                                drawn.computeIfAbsent(match.group(1), parameter -> value(parameter, random, rows))));
+        return PARAMETER
+                .matcher(text)
+                .replaceAll(
+                        match -> drawn.computeIfAbsent(match.group(1), parameter -> value(parameter, random, rows)));
     }
 
     /** The values that were drawn for one of this query's instances, in the order of the text. */
