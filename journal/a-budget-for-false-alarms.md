@@ -57,16 +57,19 @@ It went wrong twice.
 - `SlowHolderTest` rose to 1.37. A reducer that had been waiting for the redo was hedged, overtaken, and given up as a holder. Lateness in a reduce stage no longer counts against what a node holds.
 
 ## What is left of the tail
+None of this moved the 95th percentile of the row `slow`: 1.49 against 1.50, with a median of 1.13. `killed` went from 1.59 to 1.50, which one run of each cannot tell from noise.
+In our own runs, with one query at a time on warm nodes, it ranged from 1.30 to 1.56, with no trend that we would trust. The gain is that a busy cluster no longer fails its queries.
+
 - **Drift.** The same healthy `top_per_depot` took 1.2 s and then 2.1 s within half a minute, on a virtual machine that ran nothing else, with every node equally slower and no compiling. We suspect the host's memory.
   The benchmark divides by the lower of two medians, so drift counts against us. It now prints the healthy runs' own p95 by that measure.
 - **Memory that the benchmark took.** DuckDB kept up to half of the machine's memory after working out an answer. On a 32 GB machine that leaves Linux none for the nodes' files, which a stand-in must read. It now gives that back.
-  So part of the change between the two measurements may be the benchmark's.
+  We expected that to matter, and the row did not move.
 - **Collections in short queries.** The worst runs of the mix have a full collection, of 60 to 200 ms, on the gateway or on a stand-in.
 - **A write's commit** waits up to 0.9 s for a throttled replica to confirm its files, and up to 1.2 s more in the catalog. We guessed that the question queued behind abandoned files, and gave it a thread of its own.
   Ten waits were 0.04 to 0.44 s, against 0.01 to 0.89 s, with a *higher* median. It was not kept.
 - **Key ranges** move a partition at a time, so two of seven nodes can finish half a second after the rest (`sessions`, 1.31).
 - **A node that turns slow during a collection** still costs the usual pause.
-- **A restarted node** compiles for minutes, which slows every run of the row `killed`, healthy ones too.
+- **A restarted node** is still compiling several runs later, which slows every run of the row `killed`, healthy ones too.
 
 ## A write that gave up too soon
 `StoreFailures` took a deadline without a success for a deadline of failing, though it might have been spent waiting for input. Now each of the three nodes must itself fail again, a deadline after it first did.
