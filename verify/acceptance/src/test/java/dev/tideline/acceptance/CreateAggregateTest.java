@@ -13,11 +13,11 @@ import org.junit.jupiter.api.Test;
 /** Analysts' own aggregates: created through one node, and used through others while tasks fail. */
 class CreateAggregateTest extends SharedCluster {
     @BeforeAll
-    static void createParcels() throws SQLException {
+    static void createCrates() throws SQLException {
         CLUSTER.execute(0, """
-                CREATE TABLE parcels (id INTEGER NOT NULL, depot INTEGER NOT NULL, pieces INTEGER, charge DECIMAL(12,2))
+                CREATE TABLE crates (id INTEGER NOT NULL, depot INTEGER NOT NULL, pieces INTEGER, charge DECIMAL(12,2))
                 PARTITION BY HASH (id) PARTITIONS 16""", """
-                INSERT INTO parcels WITH RECURSIVE n(x) AS (SELECT 1 UNION SELECT x + 1 FROM n WHERE x < 600)
+                INSERT INTO crates WITH RECURSIVE n(x) AS (SELECT 1 UNION SELECT x + 1 FROM n WHERE x < 600)
                 SELECT x, x % 7, NULLIF(x % 5, 0), (x * 37 % 101 - 20) * 0.25 FROM n""");
     }
 
@@ -31,16 +31,16 @@ class CreateAggregateTest extends SharedCluster {
                 FINALIZE (total / NULLIF(weights, 0))""")).startsWith("Proved");
 
         assertSameRows(
-                "SELECT depot, weighted_avg(charge, pieces) FROM parcels GROUP BY depot",
-                "SELECT depot, round(sum(charge * pieces) / sum(pieces), 4) FROM parcels GROUP BY depot");
+                "SELECT depot, weighted_avg(charge, pieces) FROM crates GROUP BY depot",
+                "SELECT depot, round(sum(charge * pieces) / sum(pieces), 4) FROM crates GROUP BY depot");
         assertSameRows(
-                "SELECT weighted_avg(DISTINCT depot, pieces), weighted_avg(id, 1) FILTER (WHERE id < 0) FROM parcels",
+                "SELECT weighted_avg(DISTINCT depot, pieces), weighted_avg(id, 1) FILTER (WHERE id < 0) FROM crates",
                 "SELECT 3.0000, NULL");
         // Both fields of the state pass 64 bits, and only the result has to fit.
         assertSameRows(
-                "SELECT weighted_avg(9223372036854775807, 9223372036854775807) FROM parcels",
+                "SELECT weighted_avg(9223372036854775807, 9223372036854775807) FROM crates",
                 "SELECT 9223372036854775807.0000");
-        assertFails("22003", () -> CLUSTER.query(1, "SELECT weighted_avg(1e26::float8, 1) FROM parcels"));
+        assertFails("22003", () -> CLUSTER.query(1, "SELECT weighted_avg(1e26::float8, 1) FROM crates"));
     }
 
     @Test
@@ -49,8 +49,8 @@ class CreateAggregateTest extends SharedCluster {
                 running_mean(x NUMERIC) RETURNS DECIMAL(38,18) STATE (mean NUMERIC, n BIGINT) LIFT (x, 1)
                 MERGE ((a.mean * a.n + b.mean * b.n) / (a.n + b.n), a.n + b.n) FINALIZE (mean)""")).startsWith("Proved");
         assertSameRows(
-                "SELECT depot, running_mean(charge) FROM parcels GROUP BY depot",
-                "SELECT depot, avg(charge) FROM parcels GROUP BY depot");
+                "SELECT depot, running_mean(charge) FROM crates GROUP BY depot",
+                "SELECT depot, avg(charge) FROM crates GROUP BY depot");
     }
 
     @Test
@@ -58,7 +58,7 @@ class CreateAggregateTest extends SharedCluster {
         assertThat(create("""
                 spread(x NUMERIC) RETURNS DECIMAL(18,2) STATE (low NUMERIC, high NUMERIC) LIFT (x, x)
                 MERGE (least(a.low, b.low), greatest(a.high, b.high)) FINALIZE (high - low)""")).contains("Repeated rows", "only rises");
-        String above = "SELECT depot FROM parcels GROUP BY depot HAVING spread(charge) > 24.75";
+        String above = "SELECT depot FROM crates GROUP BY depot HAVING spread(charge) > 24.75";
         assertThat(explain(above)).containsPattern("^\\{\"waits\": ?\"streams\"");
         assertThat(explain(above.replace('>', '<'))).containsPattern("^\\{\"waits\": ?\"barrier\"");
         assertSameRows(above, above.replace("spread(charge)", "max(charge) - min(charge)"));
@@ -71,8 +71,8 @@ class CreateAggregateTest extends SharedCluster {
                 MERGE ((a.mean + b.mean) / 2) FINALIZE (mean)""")).contains("not associative", "p = (x: ", "ascending order");
         // 1, 2, 3, 4 gives ((1 + 2) / 2 + 3) / 2 and then 3.125; each call sorts by its own argument.
         assertSameRows(
-                "SELECT halving(id), halving(-id) FROM parcels WHERE id <= 4", "SELECT 3.125::float8, -1.875::float8");
-        assertThat(explain("SELECT id FROM parcels GROUP BY id HAVING halving(depot) > 1"))
+                "SELECT halving(id), halving(-id) FROM crates WHERE id <= 4", "SELECT 3.125::float8, -1.875::float8");
+        assertThat(explain("SELECT id FROM crates GROUP BY id HAVING halving(depot) > 1"))
                 .containsPattern("^\\{\"waits\": ?\"barrier\"")
                 .contains("the laws of halving are not proved");
     }
@@ -100,10 +100,9 @@ class CreateAggregateTest extends SharedCluster {
                 LIFT (CASE WHEN NOT skip AND x >= 2 THEN x END, skip OR x <> abs(x))
                 MERGE (least(a.low, b.low), a.skipped OR b.skipped)
                 FINALIZE (CASE WHEN skipped AND low IS NOT NULL THEN -low ELSE coalesce(low, 0) END)""")).startsWith("Proved");
-        assertSameRows(
-                "SELECT id / 3, lowest_unless(pieces, depot <= 1) FROM parcels WHERE pieces > 0 GROUP BY 1", """
+        assertSameRows("SELECT id / 3, lowest_unless(pieces, depot <= 1) FROM crates WHERE pieces > 0 GROUP BY 1", """
                 SELECT id / 3, coalesce(min(pieces) FILTER (WHERE depot > 1 AND pieces >= 2), 0)
-                    * CASE WHEN bool_or(depot <= 1) THEN -1 ELSE 1 END FROM parcels WHERE pieces > 0 GROUP BY 1""");
+                    * CASE WHEN bool_or(depot <= 1) THEN -1 ELSE 1 END FROM crates WHERE pieces > 0 GROUP BY 1""");
     }
 
     @Test
@@ -116,7 +115,7 @@ class CreateAggregateTest extends SharedCluster {
             node.children().forEach(ProcessHandle::destroyForcibly);
         }
         assertThat(creating.get()).startsWith("The solver");
-        assertSameRows("SELECT orphan(id) FROM parcels", "SELECT sum(id) FROM parcels");
+        assertSameRows("SELECT orphan(id) FROM crates", "SELECT sum(id) FROM crates");
     }
 
     @Test
@@ -132,10 +131,10 @@ class CreateAggregateTest extends SharedCluster {
 
         create(shape.formatted("brief", "x"));
         assertFails("42723", () -> create(shape.formatted("brief", "x")));
-        assertFails("42883", () -> CLUSTER.query(1, "SELECT brief(id > 0) FROM parcels"));
+        assertFails("42883", () -> CLUSTER.query(1, "SELECT brief(id > 0) FROM crates"));
         CLUSTER.execute(2, "DROP AGGREGATE brief(bigint)", "DROP AGGREGATE IF EXISTS brief");
         assertFails("42883", () -> CLUSTER.execute(2, "DROP AGGREGATE brief"));
-        assertFails("0A000", () -> CLUSTER.query(3, "SELECT brief(id) FROM parcels"));
+        assertFails("0A000", () -> CLUSTER.query(3, "SELECT brief(id) FROM crates"));
     }
 
     /** Returns what the analyst is told. */
