@@ -26,6 +26,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Bounds while a total waits](bounds-while-waiting.md): certain bounds from row counts and zone maps, and two that were sound but useless.
 - [Distances before the fixpoint](distances-before-the-fixpoint.md): a watermark from the queue and the missing edges, and three more thresholds.
 - [Rewriting without new errors](rewriting-without-new-errors.md): an expression moves only if the data's bounds show that it cannot fail.
+- [Six rewrites for queries that nobody tuned](six-more-rewrites.md): empty branches, outer joins, ranks as keys, grouping sets, `DISTINCT` in one pass, and where two of them lost.
 - [`CREATE AGGREGATE`](create-aggregate.md): proving an analyst's merge while they wait, in exact fractions.
 
 ## Slow and failing nodes

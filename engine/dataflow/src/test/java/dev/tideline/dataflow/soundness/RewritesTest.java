@@ -21,6 +21,8 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rewriting and pruning never change an answer, and never turn one into an error. */
 class RewritesTest {
@@ -36,21 +38,55 @@ class RewritesTest {
             for (int i = 0; i < 20; i++) {
                 Snapshot snapshot =
                         random.nextBoolean() ? tables.snapshot() : enlarged(tables.snapshot(), 1_000_000, random);
-                Plan plan = plans.plan(1 + random.nextInt(4));
-                Plan rewritten = Rewriter.rewrite(plan, snapshot);
-                Certificate certificate = Certifier.certify(rewritten, snapshot, false);
-                Supplier<String> story = story(seed, Certifier.certify(plan, snapshot, false), certificate);
-
-                assertThat(rewritten.columns()).as(story).isEqualTo(plan.columns());
-                assertThat(certificate.reason()).as(story).doesNotContain("rejected");
-                assertThat(Checker.objection(Certifier.certify(rewritten, snapshot, true), snapshot))
-                        .as(story)
-                        .isEmpty();
-                node.answer(plan)
-                        .ifPresent(answer ->
-                                assertThat(node.answer(rewritten)).as(story).contains(answer));
+                assertSameAnswer(plans.plan(1 + random.nextInt(4)), snapshot, node, seed);
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a.key, b.day FROM t0 a FULL JOIN (SELECT * FROM t1 WHERE 1 = 2) b ON a.day = b.day",
+                "SELECT a.key, b.day FROM (SELECT * FROM t1 WHERE 1 = 2) a FULL JOIN t0 b ON a.day = b.day",
+                "SELECT key FROM t0 WHERE day NOT IN (SELECT day FROM t1 WHERE 1 = 2)",
+                "SELECT a.key, c.key FROM t0 a LEFT JOIN t1 b ON a.day = b.day JOIN t2 c ON c.count = b.count",
+                "SELECT a.key, c.key FROM t0 a LEFT JOIN t1 b ON a.day = b.day LEFT JOIN t2 c ON c.count = b.count",
+                "SELECT a.key, c.key FROM t0 a LEFT JOIN t1 b ON a.day = b.day JOIN t2 c ON c.count IS NOT DISTINCT FROM b.count",
+                "SELECT b.key, c.key FROM t0 a FULL JOIN t1 b ON a.day = b.day JOIN t2 c ON c.count = a.count",
+                "SELECT a.key, c.key FROM t0 a FULL JOIN t1 b ON a.day = b.day JOIN t2 c ON c.count = b.count",
+                "SELECT a.key FROM t0 a LEFT JOIN t1 b ON a.day = b.day WHERE b.count IN (SELECT day FROM t2)",
+                "SELECT a.key FROM t0 a LEFT JOIN t1 b ON a.day = b.day WHERE NOT EXISTS (SELECT 1 FROM t2 WHERE day = b.count)",
+                "SELECT key FROM t2 WHERE day NOT IN (SELECT b.count FROM t0 a LEFT JOIN t1 b ON a.day = b.day)",
+                "SELECT key, day, count, grouping(day), count(*), sum(amount + 1) FROM t0 GROUP BY CUBE (key, day, count)",
+                "SELECT key / 2, day, min(8 / amount) FROM t0 GROUP BY ROLLUP (key / 2, day) HAVING day IS NULL",
+                "SELECT day, count(DISTINCT a.key), sum(b.amount), count(*) FROM t0 a JOIN t1 b USING (day) GROUP BY day HAVING max(a.count) > 1",
+                "SELECT count(amount), min(key), sum(DISTINCT day + 1) FROM t0 WHERE count IN (SELECT day FROM t1 WHERE key = 1)",
+                "SELECT day, count(DISTINCT day), count(DISTINCT key), count(*) FROM (SELECT DISTINCT * FROM t0) d GROUP BY ROLLUP (day, count)",
+                "SELECT a.key FROM t0 a JOIN t1 b USING (day) WHERE b.count = (SELECT max(count) FROM t2) AND a.count = b.count",
+                "SELECT a.key FROM t0 a JOIN t1 b USING (day) WHERE b.key BETWEEN (SELECT min(day) FROM t2) AND (SELECT max(day) FROM t2)"
+            })
+    void soDoShapesThatRandomPlansSeldomTake(String sql) {
+        for (int seed = 0; seed < 60; seed++) {
+            Random random = new Random(seed);
+            RandomTables tables = new RandomTables(random);
+            Plan plan = QueriesInEveryOrderTest.plan(sql, tables);
+            assertSameAnswer(plan, enlarged(tables.snapshot(), 1000, random), new SingleNode(tables.rows), seed);
+        }
+    }
+
+    private static void assertSameAnswer(Plan plan, Snapshot snapshot, SingleNode node, int seed) {
+        Plan rewritten = Rewriter.rewrite(plan, snapshot);
+        Certificate certificate = Certifier.certify(rewritten, snapshot, false);
+        Supplier<String> story = story(seed, Certifier.certify(plan, snapshot, false), certificate);
+
+        assertThat(rewritten.columns()).as(story).isEqualTo(plan.columns());
+        assertThat(certificate.reason()).as(story).doesNotContain("rejected");
+        assertThat(Checker.objection(Certifier.certify(rewritten, snapshot, true), snapshot))
+                .as(story)
+                .isEmpty();
+        node.answer(plan)
+                .ifPresent(
+                        answer -> assertThat(node.answer(rewritten)).as(story).contains(answer));
     }
 
     @Test

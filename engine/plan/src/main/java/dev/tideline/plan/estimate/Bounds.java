@@ -10,6 +10,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.WindowCall;
 import dev.tideline.plan.source.StoredSource;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +19,9 @@ import java.util.Set;
 public record Bounds(Snapshot snapshot) {
     private static final Set<BuiltIn> NEVER_FAIL =
             Set.of(BuiltIn.COUNT, BuiltIn.MIN, BuiltIn.MAX, BuiltIn.BOOL_AND, BuiltIn.BOOL_OR);
+
+    /** A rank counts rows that were really read, and 2^62 of them would take a century. So {@code rank + 1} cannot fail. */
+    private static final Range ROW_POSITIONS = new Range(1L, 1L << 62, true, false, false);
 
     /** The range of an expression over the plan's rows. */
     public Range of(Plan plan, Expression expression) {
@@ -40,7 +44,7 @@ public record Bounds(Snapshot snapshot) {
             case Plan.Grouped grouped -> grouped(grouped, column);
             case Plan.Sort sort -> column(sort.input(), column);
             case Plan.Window window ->
-                column < Plans.width(window.input()) ? column(window.input(), column) : Range.ANY;
+                column < Plans.width(window.input()) ? column(window.input(), column) : computed(window, column);
             case Plan.Limit limit -> column(limit.input(), column);
             case Plan.Join join -> joined(join, column);
             case Plan.Union union ->
@@ -157,6 +161,12 @@ public record Bounds(Snapshot snapshot) {
             return grouped.keys().isEmpty() ? argument.withNullable(true) : argument;
         }
         return Range.ANY;
+    }
+
+    private static Range computed(Plan.Window window, int column) {
+        return window.calls().get(column - Plans.width(window.input())) instanceof WindowCall.Position
+                ? ROW_POSITIONS
+                : Range.ANY;
     }
 
     private Range joined(Plan.Join join, int column) {

@@ -35,6 +35,11 @@ final class GroupBeforeJoin {
     /** A right side of up to this many rows is taken to be broadcast, so that the left rows stay where they are. */
     private static final double MOST_BROADCAST_ROWS = 200_000;
 
+    /** With this many grouping sets, one more grouping is worth the risk that it merges few rows. */
+    private static final int MANY_COPIES = 4;
+
+    private static final double LEAST_ROWS_PER_COPIED_GROUP = 4;
+
     private GroupBeforeJoin() {}
 
     static Plan whereItPays(Plan plan, Bounds bounds, Estimates estimates) {
@@ -75,7 +80,9 @@ final class GroupBeforeJoin {
         for (AggregateCall call : grouping.calls()) {
             List<Expression> arguments = Lists.map(call.arguments(), between.expressions()::get);
             for (Expression argument : arguments) {
-                if (!Expressions.readsOnly(argument, 0, leftWidth) || bounds.mayFail(join.left(), argument)) {
+                // It must not fail on a row that the join drops.
+                if (!Expressions.readsOnly(argument, 0, leftWidth)
+                        || copies(join) == 0 && bounds.mayFail(join.left(), argument)) {
                     return plan;
                 }
             }
@@ -113,6 +120,22 @@ final class GroupBeforeJoin {
         boolean shrinks = staysInPartitions
                 ? rows >= groups * LEAST_ROWS_PER_LOCAL_GROUP
                 : groups <= MOST_GROUPS && rows >= groups * LEAST_ROWS_PER_GROUP;
-        return shrinks && estimates.rows(join) >= rows * LEAST_SHARE_MATCHED;
+        return sparesCopies(join, keys, estimates) || shrinks && estimates.rows(join) >= rows * LEAST_SHARE_MATCHED;
+    }
+
+    /** The guess for several keys errs far too high. So before many copies, only a key that is nearly unique by itself deters. */
+    private static boolean sparesCopies(Plan.Join join, List<Integer> keys, Estimates estimates) {
+        double fewGroups = estimates.rows(join.left()) / LEAST_ROWS_PER_COPIED_GROUP;
+        if (copies(join) < MANY_COPIES) {
+            return copies(join) > 1 && estimates.distinct(join.left(), keys) <= fewGroups;
+        }
+        return keys.stream().allMatch(key -> estimates.domain(join.left(), key) <= Math.max(MOST_GROUPS, fewGroups));
+    }
+
+    /** How many times the join is sure to repeat every left row. ROLLUP and CUBE repeat it for each grouping set. */
+    private static int copies(Plan.Join join) {
+        return join.keys().isEmpty() && Expressions.isTrue(join.residual()) && join.right() instanceof Plan.Rows sets
+                ? sets.rows().size()
+                : 0;
     }
 }

@@ -59,6 +59,17 @@ final class JoinGraph {
         return new Part(join, layout, estimates.rows(join), left.recursive() || right.recursive());
     }
 
+    /** Whether a key or a condition compares the two, and needs no other input. */
+    boolean links(Part left, Part right) {
+        List<Integer> layout = Lists.join(left.layout(), right.layout());
+        return !keys(left, right).isEmpty()
+                || conditions.stream()
+                        .map(condition -> Lists.of(Expressions.columnsUsed(condition)))
+                        .anyMatch(used -> layout.containsAll(used)
+                                && !left.layout().containsAll(used)
+                                && !right.layout().containsAll(used));
+    }
+
     List<Plan.Join.Key> keys(Part left, Part right) {
         List<Plan.Join.Key> keys = new ArrayList<>();
         for (BitSet equal : equalColumns) {

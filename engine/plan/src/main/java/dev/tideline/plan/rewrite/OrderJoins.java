@@ -29,7 +29,7 @@ record OrderJoins(Estimates estimates) {
     }
 
     private static Part greedily(JoinGraph graph) {
-        List<Part> inputs = new ArrayList<>(graph.inputs);
+        List<Part> inputs = withScalarFilters(graph);
         // A recursion's found rows keep coming, so they must probe and never be built.
         Part joined =
                 Collections.max(inputs, Comparator.comparing(Part::recursive).thenComparingDouble(Part::rows));
@@ -50,6 +50,34 @@ record OrderJoins(Estimates estimates) {
             inputs.removeIf(sameAs(added));
         }
         return joined;
+    }
+
+    /**
+     * A join with the one row of a scalar subquery only filters. So it goes straight onto the input that it tests,
+     * before that input is built. The largest input is never built, and its other joins may drop more rows.
+     */
+    private static List<Part> withScalarFilters(JoinGraph graph) {
+        List<Part> inputs = new ArrayList<>(graph.inputs);
+        Part largest = Collections.max(inputs, Comparator.comparingDouble(Part::rows));
+        for (Part scalar : graph.inputs) {
+            if (!isScalar(scalar.plan())) {
+                continue;
+            }
+            for (Part input : inputs) {
+                if (input != largest && !isScalar(input.plan()) && !input.recursive() && graph.links(input, scalar)) {
+                    inputs.replaceAll(other -> other == input ? graph.join(input, scalar) : other);
+                    inputs.removeIf(sameAs(scalar));
+                    break;
+                }
+            }
+        }
+        return inputs;
+    }
+
+    private static boolean isScalar(Plan plan) {
+        return Plans.isRowByRow(plan)
+                ? isScalar(plan.inputs().getFirst())
+                : plan instanceof Plan.Aggregate grouping && grouping.keys().isEmpty();
     }
 
     private static Predicate<Part> sameAs(Part part) {

@@ -21,10 +21,20 @@ public final class Rewriter {
 
     public static Plan rewrite(Plan original, Snapshot snapshot) {
         Bounds bounds = new Bounds(snapshot);
+        Plan best = rewrite(original, snapshot, bounds);
+        Plan onePass = Plans.transformUp(original, step -> DistinctInOnePass.apply(step, bounds));
+        if (onePass != original) {
+            best = unlessItCostsAStream(best, rewrite(onePass, snapshot, bounds), snapshot);
+        }
+        return named(best, original.columns());
+    }
+
+    private static Plan rewrite(Plan original, Snapshot snapshot, Bounds bounds) {
         Estimates estimates = new Estimates(snapshot);
 
         Plan plan = Plans.transformUp(original, step -> NotInAsAntiJoin.apply(SortRemoval.apply(step), bounds));
-        plan = new PushFilters(bounds).apply(plan);
+        plan = new PushFilters(bounds).apply(SimplifyOuterJoins.apply(plan));
+        plan = unlessItCostsAStream(plan, Plans.transformUp(plan, DropEmptyInputs::apply), snapshot);
         plan = Plans.transformUp(plan, step -> FuseGroupings.apply(MergeProjections.apply(step), bounds));
         plan = Plans.transformUp(plan, step -> FilterBeforeExtreme.apply(step, bounds));
         plan = Plans.transformUp(plan, new SemiJoinReduction(snapshot, estimates)::apply);
@@ -40,7 +50,11 @@ public final class Rewriter {
             Plan streaming = groupedEarlyUnlessItStreams(sideBySide, snapshot, estimates);
             usual = Streams.areLost(streaming, usual, snapshot) ? streaming : usual;
         }
-        return named(usual, original.columns());
+        return usual;
+    }
+
+    private static Plan unlessItCostsAStream(Plan plan, Plan cheaper, Snapshot snapshot) {
+        return cheaper == plan || Streams.areLost(plan, cheaper, snapshot) ? plan : cheaper;
     }
 
     /** A grouping beneath a join saves probes, but waits for all its input. Only sparing a shuffle is worth a stream. */

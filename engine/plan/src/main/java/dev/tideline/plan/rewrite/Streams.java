@@ -15,7 +15,8 @@ public final class Streams {
     public static boolean areLost(Plan before, Plan after, Snapshot snapshot) {
         Certificate first = Certifier.certify(before, snapshot, false);
         Certificate second = Certifier.certify(after, snapshot, false);
-        return second.waits().compareTo(first.waits()) > 0 || flows(first) && !flows(second);
+        boolean holdsRowsBack = !flows(second) && !DropEmptyInputs.isEmpty(after);
+        return second.waits().compareTo(first.waits()) > 0 || flows(first) && holdsRowsBack;
     }
 
     /** Whether some table's rows get through without waiting for all of that table. */

@@ -144,17 +144,18 @@ final class GroupBy {
             descriptions.add(description);
         }
         Relation described = Relation.of(scope.binding(), new Plan.Rows(columns, descriptions));
+        Relation.With keyed = rows.compute(keys);
         List<Expression> masked = new ArrayList<>(described.variables());
         for (int key = 0; key < keys.size(); key++) {
             masked.set(
                     key,
                     Conditions.choose(
                             masked.get(key),
-                            keys.get(key),
+                            keyed.values().get(key),
                             new Literal(null, keys.get(key).type())));
         }
-        Relation.With groups =
-                Aggregation.byValue(rows.join(JoinKind.INNER, described, Expression.TRUE), masked, measures);
+        Relation.With groups = Aggregation.byValue(
+                keyed.relation().join(JoinKind.INNER, described, Expression.TRUE), masked, measures);
         List<Expression> values = new ArrayList<>(groups.values().subList(0, keys.size()));
         values.addAll(groups.values().subList(masked.size(), groups.values().size()));
         values.addAll(groups.values().subList(keys.size(), masked.size() - 1));
