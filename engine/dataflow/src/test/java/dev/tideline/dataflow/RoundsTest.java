@@ -43,6 +43,13 @@ class RoundsTest {
               UNION SELECT origin, dst, total + cost FROM r JOIN edges ON src = n WHERE total + cost < 30)
             """;
 
+    /** One recursion gives another its seed, or its edges. */
+    private static final String ON_PAIRS = "WITH RECURSIVE pairs AS (" + PAIRS + "SELECT origin, n FROM r), " + """
+            further(origin, n) AS (
+                SELECT origin, n FROM %s seed
+                UNION SELECT f.origin, e.n FROM further f JOIN %s e ON e.origin = f.n)
+            SELECT origin, n FROM further""";
+
     private static final String COUNTING = pairs("SELECT origin, n + 1 FROM r WHERE n < 330");
 
     static final List<String> WITH_A_PARTITION_HELD = List.of(
@@ -75,6 +82,8 @@ class RoundsTest {
                             pairs(
                                     "(SELECT origin, dst FROM r JOIN edges ON src = n UNION SELECT cost, src FROM edges WHERE dst = 5)"),
                             COUNTING,
+                            ON_PAIRS.formatted("pairs", "(SELECT src AS origin, dst AS n FROM edges)"),
+                            ON_PAIRS.formatted("(SELECT src AS origin, dst AS n FROM edges WHERE src < 40)", "pairs"),
                             PAIRS + "SELECT origin, count(*), max(n) FROM r GROUP BY origin",
                             PAIRS + "SELECT n, count(*) FROM r GROUP BY n",
                             """

@@ -72,6 +72,10 @@ public final class Rounds {
     /** Call while wiring, with every stage of the seed and the step, each after those that feed it. */
     public void drive(List<Stage> stages) {
         for (Stage stage : stages) {
+            if (stage.isDriven()) {
+                // It belongs to a recursion beneath, and never finishes. The stage that reads that recursion's rows does.
+                continue;
+            }
             if (stage != stages.getLast() && stage.sides().noneMatch(withinCircle::contains)) {
                 feeders.add(stage);
                 stage.whenIdle(this::advanceSoon);

@@ -109,6 +109,10 @@ public final class Stage {
         return outputConsumer;
     }
 
+    boolean isDriven() {
+        return driven;
+    }
+
     boolean isRunning() {
         return !running.isEmpty();
     }

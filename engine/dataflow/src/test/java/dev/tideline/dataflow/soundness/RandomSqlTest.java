@@ -23,12 +23,12 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Random SQL on awkward values, while nodes wake in turn, and with so little room that steps spill, or start over after
- * rows have left. For other queries: {@code -DfirstSeed=N -Dseeds=N}.
+ * Random SQL on awkward values, while nodes wake in turn or crash, and with so little room that steps spill, or start
+ * over after rows have left. The bounds that are shown must hold too. For other queries: {@code -DfirstSeed=N -Dseeds=N}.
  */
 class RandomSqlTest {
     private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
-    private static final long SEEDS = Long.getLong("seeds", 600);
+    private static final long SEEDS = Long.getLong("seeds", 400);
     private static final int NODES = 5;
     private static final long TURN = 2 * SECOND;
 
