@@ -24,6 +24,9 @@ public final class Frontier {
     /** Each box of a condition costs a test of every row that waits, and a join pairs each of one side's with each of the other's. */
     private static final int FEW = 16;
 
+    /** Wide boxes are fewer still. Sixty joins of sixteen each would keep the gateway from its rows for many seconds. */
+    private static final int MOST_RANGES = 512;
+
     private final List<Box> boxes;
     private final boolean ended;
 
@@ -79,15 +82,27 @@ public final class Frontier {
 
     /** The same rows, and perhaps more, in a few boxes that do not count them. It loses nothing if there are few already. */
     Frontier simplified() {
+        int few = few();
         List<Box> fewer = new ArrayList<>();
-        for (Box box : atMost(FEW * FEW, boxes)) {
+        for (Box box : atMost(few * few, boxes)) {
             Cancellation.check();
             if (fewer.stream().noneMatch(kept -> kept.covers(box))) {
                 fewer.removeIf(box::covers);
                 fewer.add(box.uncounted());
             }
         }
-        return new Frontier(fewer.size() <= FEW ? fewer : atMost(FEW, withoutOverlaps(fewer)), false);
+        return new Frontier(fewer.size() <= few ? fewer : atMost(few, withoutOverlaps(fewer)), false);
+    }
+
+    /** In no more boxes than one join makes, so that they do not pile up along a chain of outer joins. */
+    Frontier capped() {
+        int few = few();
+        return new Frontier(atMost(4 * few * few, boxes), ended);
+    }
+
+    private int few() {
+        int width = stream().mapToInt(box -> box.ranges().size()).max().orElse(0);
+        return Math.clamp(MOST_RANGES / Math.max(1, width), 2, FEW);
     }
 
     /** Keeps the gaps between ranges, and the sets of partitions, but not which range belongs to which partition. */

@@ -55,7 +55,7 @@ record JoinRule(Plan.Join step, Edge left, Edge right, boolean releasesUnmatched
                         unmatched(true).map(box -> beside(box, noRight)),
                         unmatched(false).map(box -> beside(noLeft, box)));
         };
-        return Frontier.union(parts).map(Box::uncounted);
+        return Frontier.union(parts).capped().map(Box::uncounted);
     }
 
     private Frontier matches() {

@@ -73,7 +73,8 @@ public final class Rounds {
     public void drive(List<Stage> stages) {
         for (Stage stage : stages) {
             if (stage.isDriven()) {
-                // It belongs to a recursion beneath, and never finishes. The stage that reads that recursion's rows does.
+                // It belongs to a recursion beneath, and never finishes. The stage that reads that recursion's rows
+                // does.
                 continue;
             }
             if (stage != stages.getLast() && stage.sides().noneMatch(withinCircle::contains)) {

@@ -17,10 +17,12 @@ import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.estimate.Range;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -105,6 +107,15 @@ class BoxesTest {
                 boxOf(List.of(List.of(1L, 1L)), Type.BIGINT),
                 List.of(RangesTest.bind("a" + " + 2 - 1".repeat(4), Type.BIGINT)));
         assertThat(projected.hashes().size()).isZero();
+    }
+
+    @Test
+    void wideBoxesAreKeptFew() {
+        Frontier wide = Frontier.of(
+                LongStream.range(0, 1000).mapToObj(value -> new Box(Collections.nCopies(300, Range.exactly(value)))));
+        assertThat(wide.simplified().stream().count()).isEqualTo(2);
+        assertThat(wide.capped().stream().count()).isEqualTo(16);
+        assertThat(wide.capped().covers(wide)).isTrue();
     }
 
     @Test

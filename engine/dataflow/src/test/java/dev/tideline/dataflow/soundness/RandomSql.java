@@ -56,9 +56,10 @@ final class RandomSql {
                     case 6, 7, 8 -> join(input, other);
                     case 9 -> lookUp(input, other);
                     case 10 -> setOperation(input, other);
-case 12 -> shortestDistances(input);
-case 13 -> "WITH twice AS %s %s".formatted("(SELECT * FROM " + input + " z)", join("twice", "twice"));
-case 14 -> join(input, listed());
+                    case 12 -> shortestDistances(input);
+                    case 13 ->
+                        "WITH twice AS %s %s".formatted("(SELECT * FROM " + input + " z)", join("twice", "twice"));
+                    case 14 -> join(input, listed());
                     case 11 -> "SELECT * FROM %s z UNION ALL SELECT * FROM %s z".formatted(input, other);
                     default ->
                         "SELECT * FROM %s z ORDER BY %s, %s LIMIT %s"
@@ -186,25 +187,34 @@ case 14 -> join(input, listed());
     }
 
     /** Rows are edges from k to n. A step multiplies rows, so the number of hops is bounded. */
-private String shortestDistances(String edges) {
-    String column = oneOf("d", "m", "x");
-    String weight = column.equals("d") ? oneOf("e.d", "1", "abs(e.n)", "e.n") : oneOf("abs(e.?)", "e.d", "e.?").replace("?", column);
-    String type = column.equals("d") ? "BIGINT" : column.equals("m") ? "DECIMAL(34,3)" : "DOUBLE PRECISION";
-    return ("WITH RECURSIVE way(k, ?, hops) AS (SELECT CAST(k AS BIGINT), CAST(? AS %s), 0 FROM c WHERE %s"
-            + " UNION SELECT CAST(e.n AS BIGINT), CAST(way.? + %s AS %1$s), hops + 1 FROM way JOIN %s e ON e.k = way.k WHERE hops < 3)"
-            + " SELECT %s FROM way GROUP BY k")
-        .replace("?", column)
-        .formatted(type, condition(), weight, edges,
-            each(other -> other.equals("k") ? "k" : other.equals(column) ? "min(" + column + ")" : constant(other)));
-}
+    private String shortestDistances(String edges) {
+        String column = oneOf("d", "m", "x");
+        String weight = column.equals("d")
+                ? oneOf("e.d", "1", "abs(e.n)", "e.n")
+                : oneOf("abs(e.?)", "e.d", "e.?").replace("?", column);
+        String type = column.equals("d") ? "BIGINT" : column.equals("m") ? "DECIMAL(34,3)" : "DOUBLE PRECISION";
+        return ("WITH RECURSIVE way(k, ?, hops) AS (SELECT CAST(k AS BIGINT), CAST(? AS %s), 0 FROM c WHERE %s"
+                        + " UNION SELECT CAST(e.n AS BIGINT), CAST(way.? + %s AS %1$s), hops + 1 FROM way JOIN %s e ON e.k = way.k WHERE hops < 3)"
+                        + " SELECT %s FROM way GROUP BY k")
+                .replace("?", column)
+                .formatted(
+                        type,
+                        condition(),
+                        weight,
+                        edges,
+                        each(other -> other.equals("k")
+                                ? "k"
+                                : other.equals(column) ? "min(" + column + ")" : constant(other)));
+    }
 
-private String listed() {
-    return "(SELECT %s FROM %s v(k))".formatted(
-        each(column -> column.equals("k") ? column : constant(column)),
-        oneOf("generate_series(0, 9)", "(VALUES (1), (7), (NULL))"));
-}
+    private String listed() {
+        return "(SELECT %s FROM %s v(k))"
+                .formatted(
+                        each(column -> column.equals("k") ? column : constant(column)),
+                        oneOf("generate_series(0, 9)", "(VALUES (1), (7), (NULL))"));
+    }
 
-private String condition() {
+    private String condition() {
         String column = column();
         return random.nextInt(3) == 0
                 ? oneOf("k = n", "k = d", "b", "NOT b", "x IS NULL", "k IS NOT NULL", "d IN (0, 3)", "d < 2 OR n > 0")

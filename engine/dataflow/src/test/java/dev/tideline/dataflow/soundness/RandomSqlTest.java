@@ -11,6 +11,7 @@ import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.SimulatedCluster;
 import dev.tideline.dataflow.simulation.SimulatedCluster.Network;
+import dev.tideline.dataflow.simulation.SimulatedNode;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.rewrite.Rewriter;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.Test;
  */
 class RandomSqlTest {
     private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
-    private static final long SEEDS = Long.getLong("seeds", 400);
+    private static final long SEEDS = Long.getLong("seeds", 600);
     private static final int NODES = 5;
     private static final long TURN = 2 * SECOND;
 
@@ -61,13 +62,23 @@ class RandomSqlTest {
                     .map(draw -> draw < NODES ? Math.max(1, draw) : 1)
                     .toArray();
             int by = random.nextInt(3);
-            Snapshot snapshot = tables.dataset.place(
-                    segment -> List.of(nodes[by == 0 ? segment.partition() : (int) segment.id() / (by == 1 ? 1 : 4)]));
+            // Enough nodes for relays and combiners, now and then. They wake in as many turns as a few would.
+            int copies = random.nextInt(12) == 0 ? 9 : 1;
+            Snapshot snapshot = tables.dataset.place(segment ->
+                    List.of(nodes[by == 0 ? segment.partition() : (int) segment.id() / (by == 1 ? 1 : 4)]
+                            + NODES * (segment.partition() % copies)));
             Sizes sizes = sizes(random);
             var cluster = new SimulatedCluster(
-                    random.nextLong(), NODES, tables.dataset, snapshot, sizes, new Network(0, 0.2, 0));
-            for (int node = 2; node < NODES; node++) {
-                cluster.node(node).pause((node - 1) * TURN);
+                    random.nextLong(), NODES * copies, tables.dataset, snapshot, sizes, new Network(0, 0.2, 0));
+            for (int node = 0; node < NODES * copies; node++) {
+                cluster.node(node).pause(Math.max(0, node % NODES - 1) * TURN);
+            }
+            for (int crashes = random.nextInt(3); crashes > 0; crashes--) {
+                // What it held for reducers is made again.
+                SimulatedNode node = cluster.node(1 + random.nextInt(2));
+                long at = random.nextLong(3 * TURN);
+                cluster.after(at, node::crash);
+                cluster.after(at + 300 * MILLISECOND, node::restart);
             }
             Certificate certificate = Certifier.certify(
                     Rewriter.rewrite(AwkwardTables.plan(query.sql(), tables.dataset), snapshot), snapshot, false);
@@ -86,6 +97,10 @@ class RandomSqlTest {
             assertThat(comparable(client.rows(), query))
                     .as("%s, %s", client.tactics(), sizes)
                     .isEqualTo(answer);
+            if (deal == 0 && copies == 1) {
+                WatchedRun.of(certificate, tables.dataset, snapshot, List.of(1, 2, 3, 4), sizes, random.nextLong())
+                        .check(-1, () -> "bounds");
+            }
         }
         return leftEarly;
     }
