@@ -39,9 +39,9 @@ We timed the rounds of `shortest_paths` at a fifth of the size, on a busy machin
 `StreamingClient` took several locks for each row, and copied each value twice. It now takes a message that has arrived in one step (39b99aa0), which the shell gains from too.
 A row costs it 55 to 70 ns, against about 130. The benchmark's clock and digest add about 45 for each row, and are unchanged. Those alone are more than DuckDB's whole time.
 
-**`inner_small` looks up 200 million keys, and 0.4% are there.** The ranked bitmap ranked every row, and the join then walked every row again: 28% and 40% of a worker's profile, with and without the compiler.
-We first listed the hits in an array, without branches. That gained nothing; we think that each store's address waited for a load. It was not committed.
-A mask of 64 rows in a register did better, with blocks of absent rows passed over (af3527ff). The gain is about a sixth of the join's time, and the rest of the miss is compiling.
+**`inner_small` looks up 200 million keys, and 0.4% are there.** The ranked bitmap ranked every row, and the join then walked every row again: 29% of a worker's profile.
+We first listed the hits in an array, without branches. That gained little; we think that each store's address waited for a load. It was not committed.
+A mask of 64 rows in a register did better, with blocks of absent rows passed over (af3527ff). Against the time spent decoding, in one profile of each, those two steps shrank by a sixth, and the rest of the miss is compiling.
 
 **Stored results have no hot spot.** Of a node's samples in `insert_select`: sorting tiles 18%, half of it gathering rows; the compiler 11%; the collector 7%, and 13% at full size; encoding segments 7%, with statistics 3%;
 sending 7%; saving and syncing 6%; dealing and decoding the shuffle about 8%. Checksums are under 1%. The codec copied a long array three times, and now copies it once (231e1de0).
@@ -49,7 +49,7 @@ As [before](dealing-tiles-to-writers.md), no one cut would halve it.
 
 ## Short queries wait for the compiler
 `max_by_sensor` takes 152, 101 and 73 ms in its first three runs, and 41 by its thirtieth. `overheated` goes from 114 to about 33. In their profiles the compiler has 30 to 50% of the samples, and the rest is flat.
-The codec's reflection had 4 to 7% of a worker's, much of it because the JVM makes a class for each accessor after 127 calls. Each record now gets one small class of plain calls (`AccessCompiler`, 231e1de0).
+The codec's reflection had 4 to 7% of a worker's, much of it because the JVM makes a class for each accessor after 127 calls. Each record now gets one small class of plain calls (`AccessCompiler`, 231e1de0), which has 2%.
 
 `max_by_sensor` also has a wrong estimate. Its filter is thought to leave two fifths of the rows, from the column's bounds alone, and leaves four in a million. So each partition is cut into 16 key ranges that are nearly empty.
 And no range gives a row before its partition is read, so with four partitions on a node the first row cannot come within a tenth of the time. Both are still so.
