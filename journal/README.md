@@ -135,3 +135,4 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Auditing the new stages](auditing-the-new-stages.md): ties, recursions and writes under power loss, and tests that had been loosened.
 - [Reviewing key ranges, tiles and percentiles](reviewing-key-ranges-and-tiles.md): 17,000 right answers, a spill that doubled rows, and wide batches that halted nodes.
 - [Faults while tiling and upgrading](faults-while-tiling-and-upgrading.md): nothing lost or wrong, but a rolling upgrade hung a query, so `WIRE` is 4.
+- [Attacking the frontiers](attacking-the-frontiers.md): no row left too soon, but tied rows were numbered twice after starting over, and three queries hung or stalled.
