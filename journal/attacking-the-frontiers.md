@@ -76,4 +76,4 @@ We found no box that was too narrow, no row that left too soon, and no bound tha
 ## Not covered
 - Real nodes with frozen partitions, and a transaction's own segments. The simulation's reference shares the engine's operators, so only `QueryFuzzTest` was independent of them.
 - Tables of thousands of segments, and `ArrivalOrdersTest`, which takes no first seed.
-- From reading only: after starting over, `SentRows` passes rows through a set operation, which would turn minus zero into zero.
+- From reading only: after starting over, `SentRows` passed rows through a set operation, which turned minus zero into zero. `SentRowsTest` has since shown that, and doubles are now compared by their bits.

@@ -56,13 +56,16 @@ public final class SentRows {
         if (count == 0) {
             return out;
         }
-        Plan rows = new Plan.RemoteSource(0, columns);
+        DoublesAsBits bits = new DoublesAsBits(columns);
+        Plan rows = new Plan.RemoteSource(0, bits.encodedColumns());
         // These rows were few enough to remember, and a spill would hold back all that follow them.
-        SetOperator except =
-                new SetOperator(new Plan.SetOperation(Plan.SetOperation.Kind.EXCEPT, rows, rows), budget.pinned(), out);
-        batches.forEach(except.right()::accept);
+        SetOperator except = new SetOperator(
+                new Plan.SetOperation(Plan.SetOperation.Kind.EXCEPT, rows, rows),
+                budget.pinned(),
+                Sink.of(rest -> out.accept(bits.decode(rest)), out::finish));
+        batches.forEach(sent -> except.right().accept(bits.encode(sent)));
         except.right().finish();
-        return except.left();
+        return Sink.of(batch -> except.left().accept(bits.encode(batch)), except.left()::finish);
     }
 
     /** Passes on all but the first rows. A digest confirms that those are the ones that have been sent. */
