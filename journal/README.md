@@ -8,6 +8,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Measuring fairly](measuring-fairly.md): how the first benchmark leaned our way, and what was changed.
 - [A benchmark for large partitions](a-benchmark-for-large-partitions.md): checksums that cannot be skipped, failures as results, and what the old engine did with it.
 - [A benchmark for many machines](a-benchmark-for-many-machines.md): answers for billions of rows in one pass, and loading without small segments.
+- [Adding TPC-DS](adding-tpc-ds.md): ties and quotients against DuckDB, 99 of 99 right at scale 1, and the ten slowest plans.
 
 ## When a row may leave
 - [What monotonicity changed](what-monotonicity-changed.md): one bit for each operator is not enough; merging, leaving and finishing are separate questions.
