@@ -79,8 +79,12 @@ G1 ran while the machine was at its busiest, and before the leak was found, so i
 
 Keeping the cache and held rows off the heap was not built. The heap's size is fixed, so the pool would be split in two, and neither a large hash table nor a large cache could then have all of it. It would not shorten the marking either.
 
+## A lookup that lost its turn
+Some slow lookups met no collection. With a cold cache a lookup outlasts its first turn, or waits for a read, and then goes behind every heavy job's next task. For its first 200 ms a job that looks for listed partition keys now keeps
+its core and reads for itself (f6f69374). In one run the p90 was 78 ms, against 90 and 117 in two without. The p99 did not clearly move.
+
 ## What is left
-- Taking turns, the four queries of the row `memory` never need 60% of a node. That row now runs them with `tideline.wait_for_memory = off`. One shuffle alone still gets only two fifths of the pool: a window that shuffles 1.3 GB for each node
+- Taking turns, the four queries of the row `memory` never need 60% of a node, and side by side they held 56%. That row now runs six, with `tideline.wait_for_memory = off`. One shuffle alone still gets only two fifths of the pool: a window that shuffles 1.3 GB for each node
   held 650 MB and took 15 to 18 s, and with that limit raised to half of the pool, 740 MB and 17 s.
 - An estimate is never corrected by what the query turns out to hold. Texts count as 16 bytes, whatever their length.
 - Lookups beside a crowd on nodes that have just started are still slow, as the fifth row shows.
