@@ -72,7 +72,8 @@ record NodeResources(long memoryBytes, int cores) {
                 "-XX:TargetSurvivorRatio=90",
                 "-XX:InitialTenuringThreshold=2",
                 "-XX:MaxTenuringThreshold=2",
-                cores <= 2 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
+                // The serial collector would leave a second core idle for up to a third of a shuffle.
+                cores == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
                 "-XX:ActiveProcessorCount=" + cores,
                 // Without this, each step of the class metadata's growth costs a full collection.
                 "-XX:MetaspaceSize=256m",
