@@ -82,6 +82,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Sorting by packed keys](sorting-by-packed-keys.md): several keys in one word, a batched search for ranges, prefix sums, and where ordered queries still lose.
 - [Percentiles by brackets](percentiles-by-brackets.md): a sample and an exact count rule most values out.
 - [Windows from merges](windows-from-merges.md): windows, percentiles and best-per-key recursion, with one new step.
+- [Why nodes of several cores stand idle](idle-cores.md): the collector on two cores, options that did not help three, and a slow disk that did not show.
 
 ## Keeping data
 - [The fence](the-fence.md): Raft with voters whose disks may be old or empty.
