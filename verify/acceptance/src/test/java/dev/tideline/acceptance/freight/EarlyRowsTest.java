@@ -1,6 +1,7 @@
 package dev.tideline.acceptance.freight;
 
 import static dev.tideline.acceptance.freight.FreightCluster.WORKLOAD;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,6 +63,10 @@ class EarlyRowsTest {
     private static Reference others;
     private static List<Integer> gateways;
     private static long heldBackShipment;
+
+    /** For each held-back partition, the rows of max_by_depot that its bounds show it cannot change. */
+    private static final List<String> BEYOND_BOUNDS = new ArrayList<>();
+
     private static int started;
 
     @BeforeAll
@@ -125,7 +130,10 @@ class EarlyRowsTest {
                 tests.add(expectFinal(template.name() + ", pruned", sql));
                 sql = sql.substring(0, sql.indexOf(HOT)) + HOT + "16";
             }
-            if (template.waits().equals("barrier")) {
+            if (template.name().equals("max_by_depot")) {
+                tests.add(expect(template.name(), "needed", sql, settledDepots(sql)));
+                tests.add(expect(template.name() + ", the conventional way", "all", sql, List.of()));
+            } else if (template.waits().equals("barrier")) {
                 tests.add(expect(template.name(), "needed", sql, List.of()));
             } else {
                 tests.add(expect(template.name(), "needed", sql, rows(others, sql)));
@@ -135,6 +143,14 @@ class EarlyRowsTest {
         tests.add(expect("a join", "needed", JOIN, rows(others, JOIN)));
         tests.add(expect("a join of two large tables", "needed", LARGE_JOIN, rows(others, LARGE_JOIN)));
         return tests;
+    }
+
+    /** Most depots wait, but not one that each held-back partition either cannot hold or cannot make worse. */
+    private static List<String> settledDepots(String sql) {
+        List<String> settled =
+                rows(others, "SELECT * FROM (%s) WHERE %s".formatted(sql, String.join(" AND ", BEYOND_BOUNDS)));
+        assertThat(rows(freight.reference(), sql)).containsAll(settled);
+        return settled;
     }
 
     /** A query that has no need of the held-back partitions. */
@@ -200,21 +216,27 @@ class EarlyRowsTest {
     private static void deleteHeldBackRows(Partitioning table) throws SQLException {
         try (Connection duckDb = others.connect();
                 Statement statement = duckDb.createStatement()) {
-            String keys = TestCluster.query(
+            Map<Integer, String> keysByPartition = TestCluster.query(
                             duckDb, "SELECT DISTINCT %s FROM %s ORDER BY 1".formatted(table.key(), table.table()))
                     .stream()
-                    .filter(key -> {
-                        LongVector value = new LongVector(new long[] {Long.parseLong(key)}, null, 1);
-                        int partition = RowHash.partition(RowHash.of(List.of(value), 1)[0], table.partitions());
-                        return HELD_BACK.get(table.table()).contains(partition);
-                    })
-                    .collect(joining(", "));
-            if (!keys.isEmpty()) {
-                statement.execute("DELETE FROM %s WHERE %s IN (%s)".formatted(table.table(), table.key(), keys));
-            }
-            if (table.key().equals("shipment_id")) {
-                heldBackShipment = Long.parseLong(keys.split(", ")[10]);
+                    .collect(groupingBy(key -> partitionOf(key, table), joining(", ")));
+            keysByPartition.keySet().retainAll(HELD_BACK.get(table.table()));
+            for (String keys : keysByPartition.values()) {
+                String rows = " FROM %s WHERE %s IN (%s)".formatted(table.table(), table.key(), keys);
+                if (table.key().equals("shipment_id")) {
+                    heldBackShipment = Long.parseLong(keys.split(", ")[10]);
+                    String bounds = "SELECT min(depot_id), max(depot_id), max(delay_minutes)" + rows;
+                    Object[] values =
+                            TestCluster.query(duckDb, bounds).getFirst().split("\\|");
+                    BEYOND_BOUNDS.add("(depot_id NOT BETWEEN %s AND %s OR worst >= %s)".formatted(values));
+                }
+                statement.execute("DELETE" + rows);
             }
         }
+    }
+
+    private static int partitionOf(String key, Partitioning table) {
+        LongVector value = new LongVector(new long[] {Long.parseLong(key)}, null, 1);
+        return RowHash.partition(RowHash.of(List.of(value), 1)[0], table.partitions());
     }
 }
