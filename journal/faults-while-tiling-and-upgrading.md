@@ -60,6 +60,24 @@ correlated aggregates, and groupings and windows over joins and unions. Tables h
 | Plan the old way until every node is upgraded | No full stop. | Keeps a second plan for each new step, which nothing else would run. Frontiers were about to remove old ones. |
 | Raise `WIRE` (chosen) | True at once. It also keeps an old build away from tiled folders, on which it used to start. | One full stop. |
 
+## Repeated after frontiers
+At daf6e8e5, with new seeds, another independent review read the results. No write was lost or doubled, and no answer was wrong.
+
+| story | seed | faults | writes acknowledged | final answers |
+|---|---|---|---|---|
+| `./tideline drill --heavy --seconds 0 --teams 3` | 26985255 | 17 | 972 | 2,780 |
+| tiling | 46687108 | 12 | 248 | 419 |
+| a slow node while workers write | 2464811848 | 10 | 261 | 589 |
+| folders of 43ed0e0 and eec923f; bad disks | | scripted | 96 | 298 |
+| frozen partitions, against PostgreSQL | 2151626648 | | | 932 |
+
+Two stories failed first, by mistakes of their own. Each was corrected, checked by someone else, and run again with the same seed.
+The tiling story looked for a large segment before any had been merged. And two answers differed from PostgreSQL's where `min` or `max` had to choose between equal intervals, such as
+`1 year 336 days` and `10 mons 396 days`. PostgreSQL goes by the order of the rows, so it was taught our rule.
+
+`EarlyRowsTest` expected no early row from `max_by_depot`, and frontiers gave three: one delay that no paused partition could beat, and two depots beyond all their ranges.
+It now expects exactly the rows that DuckDB finds to be so. An independent review checked that change.
+
 ## Not checked
 - Still no automatic test runs two builds together, so nothing notices when the planner next uses a new step for an old query. CONTRIBUTING.md now has the rule.
 - These kills are of processes. No unsynced write was dropped, no link cut, and no disk filled.

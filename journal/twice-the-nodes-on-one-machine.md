@@ -22,7 +22,11 @@ Eight cores nearly saturate the memory. A node streams much through it: every ne
 ## What we did
 `doubled` stays as it is, and stays missed. A new row, `twins`, times the eight nodes while a second cluster of eight runs the same queries on the next eight cores. Sixteen cores are then busy in both measurements.
 By that measure 14 of 17 queries reach 1.7x, and the median is 1.87x. It is a control and not the target. It also makes the twins share a disk, which flatters `create_table_as`.
-The real test is on separate machines, and these queries have not had it.
+
+The real test is on separate machines, and we expected it to agree with `twins`. On one set of one-core VMs it did not: 1 of 30 queries reached 1.7x, and the geometric mean was 1.34x.
+On a fresh set, 7 of 10 did, where the same ten had had 1.36x and now had 1.72x ([the figures](../docs/benchmarks.md#twice-the-nodes)). There the processor time of a query was the same at both sizes within a tenth,
+but for the sort (19% more) and `many_groups` (11%). So the work divides, and what is lost is waiting, most of all in queries of under a second. In shuffles the VMs' hosts took back a tenth or more of each
+processor, and their tunnels used as much again. The first set may have had busier hosts, but we recorded nothing there that would show it. One trial on such VMs settles nothing.
 
 ## What really does not scale
 | query | beside a twin | why |

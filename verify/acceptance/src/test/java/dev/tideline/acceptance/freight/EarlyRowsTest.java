@@ -107,6 +107,7 @@ class EarlyRowsTest {
     List<DynamicTest> eachQueryGivesWhatIsProvenAndThenFails() {
         Random random = new Random(2);
         List<DynamicTest> tests = new ArrayList<>();
+        String maxByDepot = null;
         for (Template template : WORKLOAD.templates()) {
             String sql = FreightCluster.withRows(template, others, random);
             if (template.name().equals("filter_one_shipment")) {
@@ -132,7 +133,7 @@ class EarlyRowsTest {
             }
             if (template.name().equals("max_by_depot")) {
                 tests.add(expect(template.name(), "needed", sql, settledDepots(sql)));
-                tests.add(expect(template.name() + ", the conventional way", "all", sql, List.of()));
+                maxByDepot = sql;
             } else if (template.waits().equals("barrier")) {
                 tests.add(expect(template.name(), "needed", sql, List.of()));
             } else {
@@ -142,6 +143,7 @@ class EarlyRowsTest {
         }
         tests.add(expect("a join", "needed", JOIN, rows(others, JOIN)));
         tests.add(expect("a join of two large tables", "needed", LARGE_JOIN, rows(others, LARGE_JOIN)));
+        tests.add(expect("max_by_depot, the conventional way", "all", maxByDepot, List.of()));
         return tests;
     }
 
@@ -221,10 +223,16 @@ class EarlyRowsTest {
                     .stream()
                     .collect(groupingBy(key -> partitionOf(key, table), joining(", ")));
             keysByPartition.keySet().retainAll(HELD_BACK.get(table.table()));
+            if (table.key().equals("shipment_id")) {
+                heldBackShipment = keysByPartition.values().stream()
+                        .flatMap(keys -> Arrays.stream(keys.split(", ")))
+                        .mapToLong(Long::parseLong)
+                        .sorted()
+                        .toArray()[10];
+            }
             for (String keys : keysByPartition.values()) {
                 String rows = " FROM %s WHERE %s IN (%s)".formatted(table.table(), table.key(), keys);
                 if (table.key().equals("shipment_id")) {
-                    heldBackShipment = Long.parseLong(keys.split(", ")[10]);
                     String bounds = "SELECT min(depot_id), max(depot_id), max(delay_minutes)" + rows;
                     Object[] values =
                             TestCluster.query(duckDb, bounds).getFirst().split("\\|");
