@@ -71,6 +71,8 @@ At daf6e8e5, with new seeds, another independent review read the results. No wri
 | folders of 43ed0e0 and eec923f; bad disks | | scripted | 96 | 298 |
 | frozen partitions, against PostgreSQL | 2151626648 | | | 932 |
 
+All but the old folders passed once more at 6ca2e9f7, where their two-core nodes have the parallel collector (the drill's seed was 3028211515).
+
 Two stories failed first, by mistakes of their own. Each was corrected, checked by someone else, and run again with the same seed.
 The tiling story looked for a large segment before any had been merged. And two answers differed from PostgreSQL's where `min` or `max` had to choose between equal intervals, such as
 `1 year 336 days` and `10 mons 396 days`. PostgreSQL goes by the order of the rows, so it was taught our rule.

@@ -16,8 +16,8 @@ import java.util.concurrent.locks.LockSupport;
 final class IdleQueries {
     private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** Beyond this fraction of the pool they run ahead a little. Workers hold about twice as much for a broadcast. */
-    private static final int MODEST_SHARE = 32;
+    /** Beyond this fraction of the pool they run ahead a little. It is small, since the worker on this node holds about twice as much again for a broadcast. */
+    private static final int MODEST_SHARE = 64;
 
     /** Beyond this one they run until they end, or fail for having too many unread rows. */
     private static final int LARGEST_SHARE = 8;
