@@ -62,5 +62,5 @@ They now begin to run on at a thirty-second.
 
 ## Idle cursors, again (2027-01-05)
 `IdleCursorsTest` failed once under load: fifteen cursors went on holding 19.9 MB, against its limit of 16.8. Idle queries were allowed a thirty-second of the pool for their operators on the gateway.
-But the gateway is a worker too, and holds about twice as much again for their broadcasts. How much stayed depended on where each query had stopped. We did not see the failure again, but in fifteen runs
+The likely cause, which we did not measure apart: the gateway is a worker too, and holds about twice as much again for their broadcasts. How much stayed depended on where each query had stopped. We did not see the failure again, but in fifteen runs
 what stayed ranged from nothing to 16.77 MB. With a sixty-fourth, fifteen runs stayed under 9.9 MB. The cost is that idle queries run on to the disk sooner. The test is unchanged.
