@@ -138,3 +138,28 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Reviewing key ranges, tiles and percentiles](reviewing-key-ranges-and-tiles.md): 17,000 right answers, a spill that doubled rows, and wide batches that halted nodes.
 - [Faults while tiling and upgrading](faults-while-tiling-and-upgrading.md): nothing lost or wrong, but a rolling upgrade hung a query, so `WIRE` is 4.
 - [Attacking the frontiers](attacking-the-frontiers.md): no row left too soon, but tied rows were numbered twice after starting over, and three queries hung or stalled.
+
+## Bugs
+One entry for each: how it showed, its cause, the fix, its test and its cost. Those still open are also in [the known issues](../README.md#known-issues).
+
+### The catalog's log and its voters
+
+### The catalog's rules, and rights
+
+### Copies on disks
+
+### Load ids and the commands
+
+### Connections and the protocol
+
+### Rows lost or added by execution
+
+### SQL that was misread
+
+### Numbers, times and text
+
+### Limits on statements
+
+### Statements that never ended
+
+### Queries refused for their size

@@ -6,7 +6,7 @@ package dev.tideline.columns.wire;
  */
 public final class Versions {
     /** Messages between nodes. Every connection begins with it, and both ends must have the same. */
-    public static final int WIRE = 4;
+    public static final int WIRE = 5;
 
     /** A node's folder. Each entry of the catalog's log, and each of its snapshots, begins with it too. */
     public static final int DISK = 3;
@@ -15,7 +15,7 @@ public final class Versions {
     public static final int OLDEST_DISK = 2;
 
     /** Rises when something is added to what is stored. See {@link Since}. */
-    public static final int REVISION = 1;
+    public static final int REVISION = 2;
 
     private Versions() {}
 }
