@@ -64,7 +64,8 @@ public final class Node {
         try {
             Heap.guard();
             PrivateFolder.createOnlyPrivateFiles();
-            start(NodeOptions.fromArguments(arguments), Runtime.getRuntime()::addShutdownHook);
+            var catalog = start(NodeOptions.fromArguments(arguments), Runtime.getRuntime()::addShutdownHook);
+            Watchdog.ofNetworkThread(catalog.transport()::execute).start();
         } catch (Exception | Error e) {
             LOG.error("The node could not start", e);
             System.exit(1);

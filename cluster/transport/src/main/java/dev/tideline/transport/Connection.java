@@ -3,17 +3,18 @@ package dev.tideline.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One socket. A frame is a four-byte length, a channel number and the message, which is read
- * straight into the array that the receiver gets. TLS, if any, is a handler in front of this one.
+ * One socket. After the {@link Hello}, a frame is a {@link FrameHeader} and the message, which is read straight into the
+ * array that the receiver gets. Damage ends the connection. TLS, if any, is a handler in front of this one.
  */
-final class Connection extends ChannelInboundHandlerAdapter {
-    static final int HEADER_BYTES = 5;
+final class Connection extends ChannelInboundHandlerAdapter implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
     private final Transport transport;
@@ -21,8 +22,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private Link link;
     private Hello peer;
     private long greetedNanos;
-    private long header;
-    private int headerBytes;
+    private final byte[] prefix = new byte[FrameHeader.BYTES];
+    private int prefixBytes;
+    private FrameHeader header;
     private byte[] message;
     private int filled;
     /** What is left of a message for which there was no room. */
@@ -45,11 +47,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
                         || System.nanoTime() - greetedNanos > Sockets.CONNECT_TIMEOUT.toNanos());
     }
 
+    /** Before any TLS handshake, which a stranger may never finish. */
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        this.context = context;
+        if (link == null && context.channel().remoteAddress() instanceof InetSocketAddress from) {
+            transport.anonymous.add(this, from.getAddress());
+        }
+    }
+
+    @Override
+    public void close() {
+        context.close();
+    }
+
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        this.context = context;
         if (link != null) {
-            write(link.hello().encode());
+            write(link.hello().frame());
             link.dialled(this);
         }
     }
@@ -74,42 +89,52 @@ final class Connection extends ChannelInboundHandlerAdapter {
             toSkip -= skipped;
             return;
         }
-        if (message == null) {
-            header = header << 8 | in.readUnsignedByte();
-            if (++headerBytes < HEADER_BYTES) {
-                return;
-            }
-            long length = header >>> 8;
-            if (length > (peer == null || link == null ? Hello.MAX_BYTES : Transport.MAX_MESSAGE_BYTES)) {
-                throw new Hello.RefusedException("it sent a frame of " + length + " bytes");
-            }
-            if (peer != null
-                    && !peer.bulk()
-                    && !transport.allowance.mayReceive(this, (int) length, System.nanoTime())) {
-                toSkip = (int) length;
-                header = headerBytes = 0;
-                return;
-            }
-            message = new byte[(int) length];
+        if (message == null && !readHeader(in)) {
+            return;
         }
         int count = Math.min(in.readableBytes(), message.length - filled);
         in.readBytes(message, filled, count);
         filled += count;
         if (filled == message.length) {
             byte[] whole = message;
-            int channel = (int) (header & (Channel.COUNT - 1));
             message = null;
+            filled = 0;
             transport.allowance.received(this);
-            header = headerBytes = filled = 0;
-            receive(channel, whole);
+            receive(whole);
         }
     }
 
-    private void receive(int channel, byte[] whole) throws IOException {
+    /** Whether a message is now to be read. */
+    private boolean readHeader(ByteBuf in) throws IOException {
+        int wanted = peer == null ? Hello.PREFIX_BYTES : FrameHeader.BYTES;
+        int count = Math.min(in.readableBytes(), wanted - prefixBytes);
+        in.readBytes(prefix, prefixBytes, count);
+        prefixBytes += count;
+        if (prefixBytes < wanted) {
+            return false;
+        }
+        prefixBytes = 0;
+        if (peer == null) {
+            message = new byte[Hello.lengthIn(prefix)];
+            return true;
+        }
+        header = FrameHeader.decode(prefix, link == null ? Hello.MAX_BYTES : Transport.MAX_MESSAGE_BYTES);
+        if (!peer.bulk() && !transport.allowance.mayReceive(this, header.length(), System.nanoTime())) {
+            toSkip = header.length();
+            return false;
+        }
+        message = new byte[header.length()];
+        return true;
+    }
+
+    private void receive(byte[] whole) throws IOException {
         if (peer == null) {
             greet(Hello.decode(whole));
-        } else if (link != null) {
-            transport.deliver(peer.from(), channel, whole);
+            return;
+        }
+        header.verify(whole);
+        if (link != null) {
+            transport.deliver(peer.from(), header.channel(), whole);
         } else {
             transport
                     .answerStranger(whole)
@@ -122,22 +147,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
         peer = hello;
         greetedNanos = System.nanoTime();
         if (link == null && hello.from() != Hello.STRANGER) {
+            transport.anonymous.remove(this);
             link = transport.link(hello.from(), hello.bulk());
-            write(link.hello().encode());
+            write(link.hello().frame());
             link.accepted(this, hello);
         }
     }
 
     private void answerAndClose(byte[] answer) {
         if (answer != null) {
-            write(answer);
+            write(FrameHeader.frame(answer));
         }
         context.close();
     }
 
-    private void write(byte[] small) {
-        ByteBuf frame = context.alloc().ioBuffer(HEADER_BYTES + small.length);
-        context.writeAndFlush(frame.writeInt(small.length).writeByte(0).writeBytes(small));
+    private void write(byte[] frame) {
+        context.writeAndFlush(context.alloc().ioBuffer(frame.length).writeBytes(frame));
     }
 
     @Override
@@ -150,6 +175,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         transport.allowance.received(this);
+        transport.anonymous.remove(this);
         if (link != null) {
             link.closed(this);
         }

@@ -6,7 +6,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
 /**
- * The first frame each way on a connection.
+ * The first frame each way on a connection. Builds of every version must read as far as the version, so it has no {@link
+ * FrameHeader}: only a length and a zero go before it, and its checksum comes last.
  *
  * @param incarnation differs each time that the sender starts
  */
@@ -15,20 +16,38 @@ record Hello(String cluster, int from, int to, long incarnation, boolean bulk) {
     static final int STRANGER = -1;
 
     static final int MAX_BYTES = 1024;
+    static final int PREFIX_BYTES = 5;
     private static final int MAGIC = 0x54494445;
     private static final int FIXED_BYTES = 25;
 
     byte[] encode() {
         byte[] name = cluster.getBytes(StandardCharsets.UTF_8);
-        return ByteBuffer.allocate(FIXED_BYTES + name.length)
+        ByteBuffer out = ByteBuffer.allocate(FIXED_BYTES + name.length + Integer.BYTES)
                 .putInt(MAGIC)
                 .putInt(Versions.WIRE)
                 .putInt(from)
                 .putInt(to)
                 .putLong(incarnation)
                 .put((byte) (bulk ? 1 : 0))
-                .put(name)
+                .put(name);
+        return out.putInt(FrameHeader.checksum(out.array(), out.position())).array();
+    }
+
+    byte[] frame() {
+        byte[] body = encode();
+        return ByteBuffer.allocate(PREFIX_BYTES + body.length)
+                .putInt(body.length)
+                .put((byte) 0)
+                .put(body)
                 .array();
+    }
+
+    static int lengthIn(byte[] prefix) throws IOException {
+        int length = ByteBuffer.wrap(prefix).getInt();
+        if (length < 0 || length > MAX_BYTES) {
+            throw new RefusedException("it sent a frame of " + length + " bytes");
+        }
+        return length;
     }
 
     static Hello decode(byte[] bytes) throws IOException {
@@ -40,7 +59,11 @@ record Hello(String cluster, int from, int to, long incarnation, boolean bulk) {
         if (version != Versions.WIRE) {
             throw new RefusedException("it speaks version " + version + ", and we speak " + Versions.WIRE);
         }
-        String cluster = new String(bytes, FIXED_BYTES, bytes.length - FIXED_BYTES, StandardCharsets.UTF_8);
+        int checked = bytes.length - Integer.BYTES;
+        if (checked < FIXED_BYTES || in.getInt(checked) != FrameHeader.checksum(bytes, checked)) {
+            throw new RefusedException("its greeting was damaged on its way");
+        }
+        String cluster = new String(bytes, FIXED_BYTES, checked - FIXED_BYTES, StandardCharsets.UTF_8);
         return new Hello(cluster, in.getInt(), in.getInt(), in.getLong(), in.get() != 0);
     }
 

@@ -22,7 +22,7 @@ final class Link {
     private static final int BOOKKEEPING_BYTES = 64;
     private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private record Outgoing(int channel, byte[] bytes) {}
+    private record Outgoing(FrameHeader header, byte[] bytes) {}
 
     private final Transport transport;
     private final Hello hello;
@@ -57,7 +57,7 @@ final class Link {
             return false;
         }
         count(message.length + BOOKKEEPING_BYTES);
-        queue.add(new Outgoing(channel.number(), message));
+        queue.add(new Outgoing(FrameHeader.of(channel.number(), message), message));
         if (transport.inLoop()) {
             pump();
         } else {
@@ -107,9 +107,9 @@ final class Link {
     private ByteBuf nextSlice(ChannelHandlerContext context) {
         Outgoing first = queue.element();
         int count = Math.min(SLICE_BYTES, first.bytes().length - sentOfFirst);
-        ByteBuf slice = context.alloc().ioBuffer(Connection.HEADER_BYTES + count);
+        ByteBuf slice = context.alloc().ioBuffer(FrameHeader.BYTES + count);
         if (sentOfFirst == 0) {
-            slice.writeInt(first.bytes().length).writeByte(first.channel());
+            slice.writeBytes(first.header().encode());
         }
         slice.writeBytes(first.bytes(), sentOfFirst, count);
         sentOfFirst += count;

@@ -3,11 +3,9 @@ package dev.tideline.transport;
 import dev.tideline.transport.tls.Credentials;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 
 /** How a node that has no number yet, and so no transport, asks a member one short question. */
@@ -20,22 +18,17 @@ public final class Stranger {
         try (Socket socket = credentials.isPresent() ? secured(credentials.get()) : new Socket()) {
             socket.connect(member.resolve(), (int) Sockets.CONNECT_TIMEOUT.toMillis());
             socket.setSoTimeout((int) timeout.toMillis());
-            var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
-            byte[] hello = new Hello(cluster, Hello.STRANGER, Hello.STRANGER, 0, false).encode();
-            for (byte[] frame : List.of(hello, question)) {
-                out.writeInt(frame.length);
-                out.writeByte(0);
-                out.write(frame);
-            }
+            var out = new BufferedOutputStream(socket.getOutputStream());
+            out.write(new Hello(cluster, Hello.STRANGER, Hello.STRANGER, 0, false).frame());
+            out.write(FrameHeader.frame(question));
             out.flush();
             var in = new DataInputStream(socket.getInputStream());
-            int length = in.readInt();
-            in.readByte();
-            if (length < 0 || length > Hello.MAX_BYTES) {
-                throw new IOException(member + " sent a frame of " + length + " bytes");
-            }
-            byte[] answer = new byte[length];
+            byte[] prefix = new byte[FrameHeader.BYTES];
+            in.readFully(prefix);
+            FrameHeader header = FrameHeader.decode(prefix, Hello.MAX_BYTES);
+            byte[] answer = new byte[header.length()];
             in.readFully(answer);
+            header.verify(answer);
             return answer;
         }
     }

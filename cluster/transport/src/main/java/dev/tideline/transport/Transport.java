@@ -38,6 +38,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class Transport implements AutoCloseable {
     public static final int MAX_MESSAGE_BYTES = 256 << 20;
+
+    /** Connections that have not shown themselves to be a node's. Each takes a descriptor that storage may need. */
+    static final int MOST_ANONYMOUS = 1024;
+
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
 
     private final String cluster;
@@ -49,6 +53,7 @@ public final class Transport implements AutoCloseable {
             Thread.ofPlatform().name("resolver").daemon().factory());
     private final Map<Integer, Address> addresses = new ConcurrentHashMap<>();
     final Allowance allowance = new Allowance(Runtime.getRuntime().maxMemory() / 16);
+    final AnonymousConnections anonymous = new AnonymousConnections(MOST_ANONYMOUS);
     private final Map<Integer, Link> urgentLinks = new ConcurrentHashMap<>();
     private final Map<Integer, Link> bulkLinks = new ConcurrentHashMap<>();
     private final AtomicReferenceArray<Receiver> receivers = new AtomicReferenceArray<>(Channel.COUNT);

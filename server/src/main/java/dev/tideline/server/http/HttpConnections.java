@@ -1,7 +1,7 @@
 package dev.tideline.server.http;
 
 import com.sun.net.httpserver.HttpExchange;
-import dev.tideline.server.access.AnonymousConnections;
+import dev.tideline.transport.AnonymousConnections;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.Map;

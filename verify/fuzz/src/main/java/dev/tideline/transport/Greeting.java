@@ -7,11 +7,10 @@ public final class Greeting {
     private Greeting() {}
 
     public static byte[] of(Transport sender, int receiver) {
-        byte[] hello = sender.link(receiver, true).hello().encode();
-        return ByteBuffer.allocate(2 * Connection.HEADER_BYTES + hello.length)
-                .putInt(hello.length)
-                .put((byte) 0)
+        byte[] hello = sender.link(receiver, true).hello().frame();
+        return ByteBuffer.allocate(hello.length + FrameHeader.BYTES)
                 .put(hello)
+                .put(FrameHeader.frame(new byte[0]))
                 .array();
     }
 }

@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -17,12 +19,27 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
-/** The leader's end of a proposal: stamps it with the catalog's clock, checks it and hands it to Ratis. Network thread only. */
+/**
+ * The leader's end of a proposal: stamps it with the catalog's clock, checks it and hands it to Ratis. Ratis makes its
+ * caller wait for its locks, and fails requests while it holds them. So it is called on a thread of its own, and under no
+ * lock of ours.
+ */
 final class Leading {
     private record Key(long term, String id, int part) {}
 
     private final LocalCatalog copy;
     private final Map<Key, CompletableFuture<Long>> underWay = new ConcurrentHashMap<>();
+    private long termUnderWay = -1;
+
+    /** One thread, which owns the fields below. It ends when idle, so there is nothing to close. */
+    private final Executor proposer = new ThreadPoolExecutor(
+            0,
+            1,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("raft-propose").daemon().factory());
+
     private ClientId client;
     private long term = -1;
     private long leadership;
@@ -33,24 +50,35 @@ final class Leading {
         this.copy = copy;
     }
 
-    /** Gives the version that the entry made. A second attempt at an entry shares the first one's fate. */
+    /** Gives the version that the entry made. A second attempt at an entry shares the first one's fate. Network thread only. */
     CompletableFuture<Long> append(RaftRun run, Entry entry) {
         long now = run.division().getInfo().getCurrentTerm();
-        if (now != term) {
-            term = now;
+        if (now != termUnderWay) {
+            termUnderWay = now;
+            underWay.clear();
+        }
+        Key key = new Key(now, entry.id(), entry.part());
+        var admitted = new CompletableFuture<Void>();
+        CompletableFuture<Long> version = admitted.thenComposeAsync(_ -> submit(run, now, entry), proposer);
+        if (underWay.putIfAbsent(key, version) instanceof CompletableFuture<Long> first) {
+            return first;
+        }
+        version.whenComplete((_, _) -> underWay.remove(key));
+        admitted.complete(null);
+        return version;
+    }
+
+    private CompletableFuture<Long> submit(RaftRun run, long proposedIn, Entry entry) {
+        if (proposedIn != run.division().getInfo().getCurrentTerm()) {
+            return CompletableFuture.failedFuture(new IOException("the term ended before the entry's turn"));
+        }
+        if (proposedIn != term) {
+            term = proposedIn;
             client = ClientId.randomId();
             leadership = new SecureRandom().nextLong() | 1;
             termBeganMillis = copy.state().clockMillis();
             termBeganNanos = System.nanoTime();
-            underWay.clear();
         }
-        Key key = new Key(term, entry.id(), entry.part());
-        CompletableFuture<Long> version = underWay.computeIfAbsent(key, _ -> submit(run, entry));
-        version.whenComplete((_, _) -> underWay.remove(key));
-        return version;
-    }
-
-    private CompletableFuture<Long> submit(RaftRun run, Entry entry) {
         // Elapsed time only, so that no setting of any wall clock can expire a load id.
         long clockMillis = termBeganMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - termBeganNanos);
         byte[] bytes = Entry.CODEC.encode(entry.stamped(clockMillis, new Entry.Stamp(leadership, run.last())));

@@ -1,7 +1,7 @@
 package dev.tideline.algebra.fold;
 
-import static dev.tideline.algebra.term.Term.ONE;
-import static dev.tideline.algebra.term.Term.ZERO;
+import static dev.tideline.algebra.term.Term.Constant.ONE;
+import static dev.tideline.algebra.term.Term.Constant.ZERO;
 
 import dev.tideline.algebra.term.Fold;
 import dev.tideline.algebra.term.Shortcut;

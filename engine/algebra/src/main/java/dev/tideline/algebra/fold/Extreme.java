@@ -26,7 +26,7 @@ public record Extreme(boolean greatest, List<Key> keys) {
             input += key.words();
         }
         if (keys.getFirst() == Key.LONG) {
-            lift.addFirst(Term.ZERO); // Any long is a value, so "no rows" needs a word of its own.
+            lift.addFirst(Term.Constant.ZERO); // Any long is a value, so "no rows" needs a word of its own.
         }
         return new Fold(name(), Collections.nCopies(lift.size(), EMPTY), greater(lift.size()), lift);
     }

@@ -27,7 +27,7 @@ public record Fold(
     }
 
     public Fold(String name, List<Long> identity, List<Term> merge, List<Term> lift) {
-        this(name, identity, merge, lift, Term.ZERO);
+        this(name, identity, merge, lift, Term.Constant.ZERO);
     }
 
     public Fold with(Shortcut cheaper) {

@@ -20,7 +20,7 @@ public record Shortcut(Fold brief, int mostRows, List<Term> widen, boolean helps
     /** Merges into full states just those rows that the brief fold left out. */
     public Fold leftovers(Fold full) {
         List<Term> lift = IntStream.range(0, full.words())
-                .mapToObj(word -> Term.ZERO.ifBelow(
+                .mapToObj(word -> Term.Constant.ZERO.ifBelow(
                         brief.escapes(),
                         full.lift().get(word),
                         Term.of(full.identity().get(word))))

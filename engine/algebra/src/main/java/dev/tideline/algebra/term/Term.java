@@ -5,10 +5,10 @@ import java.util.stream.IntStream;
 
 /** A 64-bit word computed from others. It cannot fail or loop, so a solver can decide claims about it. */
 public sealed interface Term {
-    Term ZERO = new Constant(0);
-    Term ONE = new Constant(1);
-
-    record Constant(long value) implements Term {}
+    record Constant(long value) implements Term {
+        public static final Term ZERO = new Constant(0);
+        public static final Term ONE = new Constant(1);
+    }
 
     /** A word of the first state in a merge. */
     record Left(int word) implements Term {}

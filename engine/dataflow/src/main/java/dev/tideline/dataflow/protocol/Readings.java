@@ -4,16 +4,21 @@ package dev.tideline.dataflow.protocol;
 public sealed interface Readings {
     Readings NONE = new None();
 
-    record None() implements Readings {}
+    Readings plus(Readings other);
+
+    record None() implements Readings {
+        @Override
+        public Readings plus(Readings other) {
+            return other;
+        }
+    }
 
     /** The rows that each of a job's operators gave for the piece's splits, and the time that it took. */
-    record Taken(long[] rows, long[] nanos) implements Readings {}
-
-    default Readings plus(Readings other) {
-        if (this instanceof Taken these && other instanceof Taken those) {
-            return new Taken(sum(these.rows(), those.rows()), sum(these.nanos(), those.nanos()));
+    record Taken(long[] rows, long[] nanos) implements Readings {
+        @Override
+        public Readings plus(Readings other) {
+            return other instanceof Taken those ? new Taken(sum(rows, those.rows), sum(nanos, those.nanos)) : this;
         }
-        return this instanceof Taken ? this : other;
     }
 
     private static long[] sum(long[] left, long[] right) {

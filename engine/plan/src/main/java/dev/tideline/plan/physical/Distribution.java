@@ -38,10 +38,10 @@ public sealed interface Distribution {
     }
 
     /** Whether one task sees all the rows that agree on these columns at once. A hash of some of them will do. */
-    default boolean keepsTogether(List<Integer> columns) {
-        return this instanceof Single
+    static boolean keepsTogether(Distribution rows, List<Integer> columns) {
+        return rows instanceof Single
                 || !columns.isEmpty()
-                        && this instanceof Hashed hashed
+                        && rows instanceof Hashed hashed
                         && !hashed.inPasses
                         && hashed.partitioning.keepsTogether(columns);
     }

@@ -5,6 +5,7 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Bounds;
+import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Distribution.Hashed;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.Operation.Join.Method;
@@ -36,9 +37,9 @@ record CoLocation(PhysicalPlanner planner, boolean mayDivide) {
             return Optional.empty();
         }
         return Optional.of(input)
-                .filter(rows -> rows.gives().keepsTogether(keys))
+                .filter(rows -> Distribution.keepsTogether(rows.gives(), keys))
                 .or(() -> byKey(input)
-                        .filter(rows -> rows.gives().keepsTogether(keys))
+                        .filter(rows -> Distribution.keepsTogether(rows.gives(), keys))
                         .flatMap(rows -> cut(rows, sizes(rows), List.of(rows))))
                 .filter(rows -> !step.early() || byKey(rows).isPresent() && resultFits(step.plan(), rows));
     }

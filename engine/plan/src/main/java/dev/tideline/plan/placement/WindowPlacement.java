@@ -12,6 +12,7 @@ import dev.tideline.plan.WindowCall;
 import dev.tideline.plan.certificate.Prospect;
 import dev.tideline.plan.certificate.Release.ByFrontier;
 import dev.tideline.plan.certify.PartitionKeys;
+import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PhysicalNode;
@@ -108,7 +109,7 @@ final class WindowPlacement {
         if (!keyed && (input.isOnGateway() || input.isSorted() && window.order().isEmpty() && !window.isRepeatable())) {
             return wholeOnGateway(input);
         }
-        if (keyed && (input.gives().keepsTogether(window.partition()) || isWorthCuttingByKey())) {
+        if (keyed && (Distribution.keepsTogether(input.gives(), window.partition()) || isWorthCuttingByKey())) {
             Optional<PhysicalNode> together = new CoLocation(planner, true).together(step, input, window.partition());
             if (together.isPresent()) {
                 return node(repeatable(window), together.get(), Optional.empty());

@@ -39,7 +39,7 @@ class ClassicMistakesTest {
 
     @Test
     void anAverageOfAveragesDependsOnTheGrouping() {
-        FoldSubject average = subject(A.plus(B).shiftRight(Term.ONE));
+        FoldSubject average = subject(A.plus(B).shiftRight(Term.Constant.ONE));
         // Small multiples of four, so that neither overflow nor truncation is to blame.
         BoolExpr tame = z3.mkAnd(Stream.of("a", "b", "c")
                 .map(name -> average.is(z3.mkBVAND(first(average, name), average.word(~0x3fcL)), 0))

@@ -1,4 +1,4 @@
-package dev.tideline.server.access;
+package dev.tideline.transport;
 
 import java.io.Closeable;
 import java.io.IOException;
