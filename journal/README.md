@@ -145,6 +145,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### The catalog's log and its voters
 
 ### The catalog's rules, and rights
+- [A cancelled COMMIT left one node with another catalog](cancelled-commit-splits-one-nodes-catalog.md): entries were applied on the statement's thread.
 
 ### Copies on disks
 
@@ -161,5 +162,6 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Limits on statements
 
 ### Statements that never ended
+- [DDL ignored its timeout](ddl-ignores-its-timeout.md): waiting for the voters could not be cancelled.
 
 ### Queries refused for their size

@@ -34,7 +34,10 @@ public interface Catalog {
     /** This node's copy, at once. All of it is committed, but it may be behind, or empty just after a start. */
     CatalogState local();
 
-    /** Applies a command at most once, retrying inside. Blocks. Once it is saved, {@link #local} holds it. */
+    /**
+     * Applies a command at most once, retrying inside. Blocks. Once it is saved, {@link #local} holds it. If this throws,
+     * as it does when the caller's work is cancelled in time, nothing is saved but perhaps the beginning of an upload.
+     */
     Outcome submit(Command command);
 
     /** Whether a node was serving lately. A hint, and free. */

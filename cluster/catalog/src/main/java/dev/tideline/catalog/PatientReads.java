@@ -6,6 +6,7 @@ import dev.tideline.catalog.copy.QuorumReads;
 import dev.tideline.catalog.copy.SharedReads;
 import dev.tideline.catalog.copy.Tree;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.time.Duration;
@@ -87,6 +88,7 @@ record PatientReads(
             for (long waited = 0;
                     waited < patience.toMillis() && !closed.getAsBoolean() && copy.fork() == null;
                     waited += POLL_MILLIS) {
+                Cancellation.checkBeforeWaiting();
                 try {
                     CatalogState state = read.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
                     if (copy.mayShow(state)) {

@@ -19,7 +19,6 @@ import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Outcome;
-import dev.tideline.catalog.state.Revisions;
 import dev.tideline.columns.wire.Versions;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Transport;
@@ -233,38 +232,10 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         return state.voters().isEmpty() ? new Tree(FOUNDERS, settings.seeds().size()) : Tree.of(state);
     }
 
-    /** Reads first, so that a node that is cut off can say "not saved"; and again after, so that later reads see it. */
     @Override
     public Outcome submit(Command command) {
-        boolean lastPartSent = false;
-        try {
-            if (!(fresh.tryReadUnhurried() instanceof CatalogState before)) {
-                return new Outcome.NotSaved(fresh.unreachable());
-            }
-            if (Revisions.refusal(before, command).orElse(null) instanceof Outcome refusal) {
-                return refusal;
-            }
-            List<Entry> entries = Entry.of(command, before.version());
-            for (Entry entry : entries) {
-                lastPartSent = entry == entries.getLast();
-                Fate fate = proposals.commit(entry, tree().hasFarNodes() ? WRITE_PATIENCE_AMONG_MANY : WRITE_PATIENCE);
-                if (fate != Fate.APPLIED) {
-                    return failed(lastPartSent && fate == Fate.UNKNOWN, "the catalog has no leader within reach");
-                }
-            }
-            Outcome outcome = copy.history().outcome(entries.getLast().id()).orElse(null);
-            if (outcome == null) {
-                return failed(true, "the catalog moved on too far during the write");
-            }
-            return fresh.tryReadUnhurried() == null ? failed(true, fresh.unreachable()) : outcome;
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            return failed(lastPartSent, "interrupted while writing to the catalog");
-        }
-    }
-
-    private static Outcome failed(boolean inDoubt, String why) {
-        return inDoubt ? new Outcome.Unknown(why + "; the write may or may not be saved") : new Outcome.NotSaved(why);
+        return new Submission(copy, fresh, proposals, tree().hasFarNodes() ? WRITE_PATIENCE_AMONG_MANY : WRITE_PATIENCE)
+                .submit(command);
     }
 
     @Override

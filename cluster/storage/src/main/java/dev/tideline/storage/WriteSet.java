@@ -4,6 +4,7 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.TransactionStep;
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
@@ -92,7 +93,7 @@ public final class WriteSet implements AutoCloseable {
             CatalogState state = from.state().preview(steps.subList(from.steps(), steps.size()));
             preview = new Preview(committed, steps.size(), state);
             return state;
-        } catch (SqlException refusal) {
+        } catch (Refusal refusal) {
             throw conflict(refusal.getMessage());
         }
     }

@@ -11,6 +11,11 @@ public final class Cancellation {
     /** Throws a {@link SqlException} if the work should stop. It is asked often, so it should only read a field or two. */
     public interface Signal {
         void throwIfCancelled();
+
+        /** The same, for work that asks seldom, and so can afford a thorough look. */
+        default void throwIfCancelledByNow() {
+            throwIfCancelled();
+        }
     }
 
     /** For what cannot be thrown away half done, such as the control thread's decisions. It is never stopped. */
@@ -51,6 +56,11 @@ public final class Cancellation {
         }
     }
 
+    /** Runs a part of some work that must come to its end once it has begun. */
+    public static <T, X extends Throwable> T withoutStopping(ScopedValue.CallableOp<T, X> part) throws X {
+        return ScopedValue.where(CURRENT, UNSTOPPABLE).call(part);
+    }
+
     /** Some records {@link #check} in their accessors, and a record pattern wraps whatever an accessor throws. */
     public static Throwable unwrap(Throwable failure) {
         return failure instanceof MatchException && failure.getCause() != null ? failure.getCause() : failure;
@@ -76,8 +86,13 @@ public final class Cancellation {
         }
     }
 
+    /** For a loop that sleeps. Throws if this thread's work was cancelled, or its time is up. */
+    public static void checkBeforeWaiting() {
+        CURRENT.orElse(UNSTOPPABLE).signal.throwIfCancelledByNow();
+    }
+
     static boolean isStoppable() {
-        return CURRENT.isBound();
+        return CURRENT.orElse(UNSTOPPABLE) != UNSTOPPABLE;
     }
 
     private void throwIfStopped() {

@@ -50,7 +50,7 @@ public final class Interruption {
 
     /** Runs work on the session's thread. Its parsing, planning and evaluating then stop for any of the three reasons. */
     public void run(Work work) throws IOException {
-        Cancellation.call(this::look, () -> {
+        Cancellation.call(new Looks(), () -> {
             work.run();
             return null;
         });
@@ -120,6 +120,18 @@ public final class Interruption {
         long now = System.nanoTime();
         long left = timing && timeoutNanos > 0 ? startNanos + timeoutNanos - now : Long.MAX_VALUE;
         return Duration.ofNanos(Math.clamp(left, 0, CHECK_MILLIS * 1_000_000L));
+    }
+
+    private final class Looks implements Cancellation.Signal {
+        @Override
+        public void throwIfCancelled() {
+            look();
+        }
+
+        @Override
+        public void throwIfCancelledByNow() {
+            check();
+        }
     }
 
     private void look() {

@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +67,14 @@ public final class CatchUp implements AutoCloseable {
     private final Semaphore wanted = new Semaphore(0);
     private final ExecutorService encoder = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("catalog-image").daemon().factory());
+    private final ExecutorService applier = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("catalog-receipts").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
     private final Thread puller =
             Thread.ofPlatform().name("catalog-catch-up").daemon().unstarted(this::run);
 
@@ -95,6 +104,16 @@ public final class CatchUp implements AutoCloseable {
         if (version > copy.version()) {
             versions.merge(node, version, Math::max);
             wanted.release();
+        }
+    }
+
+    /**
+     * Applies entries that came with a reply. Never blocks: entries are applied on the catalog's own threads, where no
+     * statement's cancel or lack of memory can reach them.
+     */
+    public void take(Deltas deltas) {
+        if (!deltas.entries().isEmpty()) {
+            applier.execute(() -> copy.apply(deltas));
         }
     }
 
@@ -246,6 +265,7 @@ public final class CatchUp implements AutoCloseable {
     @Override
     public void close() {
         puller.interrupt();
+        applier.shutdownNow();
         encoder.shutdownNow();
     }
 }

@@ -1,6 +1,7 @@
 package dev.tideline.catalog.copy;
 
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
@@ -63,8 +65,9 @@ public final class SharedReads {
         for (int failures = 0; tree.get().isFar(self) && deadline - System.nanoTime() > 0; ) {
             int uplink = tree.get().uplink(self, failures, isUp);
             try {
-                long held = ask(uplink).get();
+                long held = await(ask(uplink));
                 while (fresh == null && deadline - System.nanoTime() > 0) {
+                    Cancellation.checkBeforeWaiting();
                     catchUp.heard(uplink, held);
                     fresh = copy.await(held, POLL_MILLIS) ? copy.state() : null;
                 }
@@ -79,6 +82,17 @@ public final class SharedReads {
             }
         }
         return null;
+    }
+
+    private static long await(CompletableFuture<Long> answer) throws ExecutionException, InterruptedException {
+        while (true) {
+            Cancellation.checkBeforeWaiting();
+            try {
+                return answer.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException _) {
+                // The call has a time limit of its own.
+            }
+        }
     }
 
     private CompletableFuture<Long> ask(int node) {

@@ -7,6 +7,7 @@ import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.Tree;
 import dev.tideline.catalog.liveness.Liveness;
 import dev.tideline.catalog.state.Entry;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
@@ -19,6 +20,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Gets an entry into the log from any node: straight to the leader or, if that is silent, by way of other voters. A far node sends it up the {@link Tree} first. */
@@ -81,8 +83,18 @@ public final class Proposals {
         this.calls = new Calls(transport, CHANNEL, (_, bytes) -> serve(PROPOSALS.decode(bytes)));
     }
 
-    /** Patience is counted in polls rather than by the clock, so a pause of this process does not use it up. A far node has it twice: for the tree, and for the voters. */
+    /** For an entry that does no harm if it is left in doubt. The caller's work can be cancelled meanwhile. */
     public Fate commit(Entry entry, Duration patience) throws InterruptedException {
+        return commit(entry, patience, _ -> Cancellation.checkBeforeWaiting());
+    }
+
+    /**
+     * Patience is counted in polls rather than by the clock, so a pause of this process does not use it up. A far node
+     * has it twice: for the tree, and for the voters.
+     *
+     * @param beforeWaiting is told the entry's fate so far, and may throw to give up
+     */
+    public Fate commit(Entry entry, Duration patience, Consumer<Fate> beforeWaiting) throws InterruptedException {
         boolean far = tree.get().isFar(self);
         byte[] proposal = PROPOSALS.encode(new Proposal(entry, far ? WANTS_NO_DELTAS : copy.version(), false));
         long polls = patience.toMillis() / POLL_MILLIS;
@@ -98,6 +110,7 @@ public final class Proposals {
             if (copy.history().outcome(entry.id()).isPresent()) {
                 return Fate.APPLIED;
             }
+            beforeWaiting.accept(inDoubt == 0 ? Fate.NEVER_LOGGED : Fate.UNKNOWN);
             if (leader != liveness.lastLeader()) {
                 leader = liveness.lastLeader();
                 waitingOn.clear();
@@ -140,9 +153,10 @@ public final class Proposals {
     }
 
     private boolean catchUpWith(Receipt receipt, boolean far, Duration patience) throws InterruptedException {
-        copy.apply(receipt.deltas());
+        catchUp.take(receipt.deltas());
+        boolean broughtAll = receipt.deltas().through() >= receipt.version();
         for (long poll = 0; poll < patience.toMillis() / POLL_MILLIS; poll++) {
-            if (!far || poll * POLL_MILLIS > CALL_TIMEOUT.toMillis()) {
+            if (far ? poll * POLL_MILLIS > CALL_TIMEOUT.toMillis() : poll > 0 || !broughtAll) {
                 catchUp.heard(receipt.leader(), receipt.version());
             }
             if (copy.await(receipt.version(), POLL_MILLIS)) {

@@ -29,7 +29,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 
-/** What each command does. A rule refuses by throwing, which discards all that it had changed. */
+/** What each command does. A rule throws a {@link Refusal}, which discards all that it had changed. */
 final class CommandRules {
     private static final Duration LOAD_IDS_KEPT = Duration.ofDays(8);
 
@@ -68,14 +68,24 @@ final class CommandRules {
             WellFormed.check(command);
             CommandRules commandRules = new CommandRules(before, clockMillis);
             return commandRules.finish(commandRules.run(command));
-        } catch (SqlException refusal) {
-            return new CommandRules(before, clockMillis)
-                    .finish(new Outcome.Refused(refusal.state(), refusal.getMessage()));
+        } catch (Refusal refusal) {
+            return new CommandRules(before, clockMillis).finish(refusal.outcome());
         } catch (RuntimeException bug) {
-            // A logged command is replayed for ever, so it must never stop a node.
+            if (isThisNodesTrouble(bug)) {
+                throw bug;
+            }
+            // A logged command is replayed for ever, so it must never stop a node. Should the bug be this node's alone,
+            // its lineage will differ from the others'.
             String message = "a malformed command raised " + bug.getClass().getName();
             return new CommandRules(before, clockMillis).finish(new Outcome.Refused(SqlState.INTERNAL, message));
         }
+    }
+
+    private static boolean isThisNodesTrouble(Throwable failure) {
+        return failure instanceof VirtualMachineError
+                || failure instanceof SqlException error
+                        && (error.state() == SqlState.CANCELLED || error.state() == SqlState.RESOURCE_LIMIT)
+                || failure.getCause() != null && isThisNodesTrouble(failure.getCause());
     }
 
     static CatalogState preview(CatalogState before, List<TransactionStep> steps) {
@@ -157,7 +167,7 @@ final class CommandRules {
 
     private void requireStillTrue(Premise premise) {
         if (!premise.holdsIn(state())) {
-            throw new SqlException(SqlState.CONCURRENT_CHANGE, "\"" + premise.name() + "\" has changed");
+            throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + premise.name() + "\" has changed");
         }
     }
 
@@ -176,7 +186,7 @@ final class CommandRules {
 
     private long create(CreateTable create, long id) {
         if (tables.ids().containsKey(create.name()) || views.byName().containsKey(create.name())) {
-            throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
+            throw new Refusal(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
         }
         require(
                 create.partitions() > 0
@@ -196,9 +206,9 @@ final class CommandRules {
             if (table != null) {
                 tables = tables.drop(table);
             } else if (views.byName().containsKey(name)) {
-                throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table. Use DROP VIEW.");
+                throw new Refusal(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table. Use DROP VIEW.");
             } else if (!ifExists) {
-                throw new SqlException(SqlState.UNDEFINED_TABLE, "table \"" + name + "\" does not exist");
+                throw new Refusal(SqlState.UNDEFINED_TABLE, "table \"" + name + "\" does not exist");
             }
         }
         views = views.dropRelations(names, cascade, version);
@@ -208,7 +218,7 @@ final class CommandRules {
     private Outcome createView(Command.CreateView create) {
         String name = create.view().name();
         if (tables.ids().containsKey(name)) {
-            throw new SqlException(
+            throw new Refusal(
                     create.replace() ? SqlState.WRONG_OBJECT_TYPE : SqlState.DUPLICATE_TABLE,
                     "table \"" + name + "\" already exists");
         }
@@ -219,10 +229,10 @@ final class CommandRules {
     private Outcome dropViews(Command.DropView drop) {
         for (String name : drop.names()) {
             if (tables.ids().containsKey(name)) {
-                throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a view. Use DROP TABLE.");
+                throw new Refusal(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a view. Use DROP TABLE.");
             }
             if (!views.byName().containsKey(name) && !drop.ifExists()) {
-                throw new SqlException(SqlState.UNDEFINED_TABLE, "view \"" + name + "\" does not exist");
+                throw new Refusal(SqlState.UNDEFINED_TABLE, "view \"" + name + "\" does not exist");
             }
         }
         views = views.dropRelations(drop.names(), drop.cascade(), version);
@@ -231,7 +241,7 @@ final class CommandRules {
 
     private Outcome createAggregate(String name, byte[] definition) {
         if (aggregates.containsKey(name)) {
-            throw new SqlException(SqlState.DUPLICATE_FUNCTION, "aggregate \"" + name + "\" already exists");
+            throw new Refusal(SqlState.DUPLICATE_FUNCTION, "aggregate \"" + name + "\" already exists");
         }
         aggregates = aggregates.plus(name, definition);
         return saved(0);
@@ -239,7 +249,7 @@ final class CommandRules {
 
     private Outcome dropAggregate(String name, boolean ifExists) {
         if (!aggregates.containsKey(name) && !ifExists) {
-            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "aggregate \"" + name + "\" does not exist");
+            throw new Refusal(SqlState.UNDEFINED_FUNCTION, "aggregate \"" + name + "\" does not exist");
         }
         aggregates = aggregates.minus(name);
         views = views.dropAggregate(name, version);
@@ -296,7 +306,7 @@ final class CommandRules {
 
     private void requireTable(long table) {
         if (!tables.byId().containsKey(table)) {
-            throw new SqlException(SqlState.UNDEFINED_TABLE, "the table was dropped during the write");
+            throw new Refusal(SqlState.UNDEFINED_TABLE, "the table was dropped during the write");
         }
     }
 
@@ -317,7 +327,7 @@ final class CommandRules {
 
     private void end(long upload) {
         if (!uploads.containsKey(upload)) {
-            throw new SqlException(SqlState.UNREACHABLE, "the write was abandoned before it could commit");
+            throw new Refusal(SqlState.UNREACHABLE, "the write was abandoned before it could commit");
         }
         uploads = uploads.minus(upload);
     }
@@ -370,7 +380,7 @@ final class CommandRules {
 
     static void require(boolean condition, String otherwise) {
         if (!condition) {
-            throw new SqlException(SqlState.INTERNAL, otherwise);
+            throw new Refusal(SqlState.INTERNAL, otherwise);
         }
     }
 }

@@ -97,7 +97,12 @@ public final class History {
                 step.state(),
                 remembered.plus(entry.id(), step.outcome(), version() + 1),
                 open.minus(entry.id()),
-                chained);
+                step.outcome() instanceof Outcome.Refused && chainsRefusals(entry) ? chained.refused() : chained);
+    }
+
+    /** Earlier builds hashed the entries alone, and what they logged must keep its hash. */
+    private boolean chainsRefusals(Entry entry) {
+        return entry.stamp() != null && Revisions.allHave(state, 2);
     }
 
     private PSortedMap<String, Unfinished> unfinishedSince(long horizon) {

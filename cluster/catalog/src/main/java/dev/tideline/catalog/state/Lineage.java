@@ -50,6 +50,11 @@ public record Lineage(Tip tip, PSortedMap<Long, Long> leaders) {
                 all.size() > MOST_LEADERS ? all.minusFirstEntry() : all);
     }
 
+    /** The last entry was refused. A node that saved it has another catalog, and so must have another hash. */
+    Lineage refused() {
+        return new Lineage(new Tip(tip.version(), ~tip.hash(), tip.leader(), tip.position()), leaders);
+    }
+
     /** Whether the two have certainly forked. Of a later version little can be said, but its holder can say it of this one. */
     public boolean contradicts(Tip other) {
         if (other.version() > tip.version()) {

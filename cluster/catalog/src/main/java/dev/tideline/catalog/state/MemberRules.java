@@ -1,7 +1,6 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.catalog.state.Member.Duty;
-import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +12,7 @@ record MemberRules(List<Member> members, long version) {
 
     List<Member> after(Command.Repost command) {
         if (command.node() < 0 || command.node() >= members.size()) {
-            throw new SqlException(SqlState.INVALID_PARAMETER, "there is no node " + command.node());
+            throw new Refusal(SqlState.INVALID_PARAMETER, "there is no node " + command.node());
         }
         Member old = members.get(command.node());
         Member changed = switch (command) {
@@ -36,13 +35,13 @@ record MemberRules(List<Member> members, long version) {
                 .filter(member -> member.isActive() && member != leaver)
                 .toList();
         if (left.size() < FEWEST_ACTIVE) {
-            throw new SqlException(
+            throw new Refusal(
                     SqlState.WRONG_STATE,
                     "draining node %d would leave %d nodes, and a cluster needs five; add a node first"
                             .formatted(leaver.number(), left.size()));
         }
         if (left.stream().noneMatch(Member::isSeed)) {
-            throw new SqlException(
+            throw new Refusal(
                     SqlState.WRONG_STATE,
                     "node %d is the last of the seeds, through which other nodes find the cluster"
                             .formatted(leaver.number()));

@@ -5,7 +5,7 @@ import dev.tideline.catalog.fence.Position;
 /**
  * Names one version of one history. A version number alone does not, since two histories that have forked count alike.
  *
- * @param hash of every entry up to this version
+ * @param hash of every entry up to this version, and of which were refused
  * @param leader the {@linkplain Entry.Stamp#leader leadership} that logged the last of them
  * @param position Raft's log is committed at least this far
  */

@@ -1,7 +1,6 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.catalog.state.User.Role;
-import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -58,7 +57,7 @@ public record Users(Map<String, User> byName, List<Limit> limits) {
             }
             case Create(String name, Optional<String> verifier, List<Role> roles) -> {
                 if (next.put(name, new User(newId, name, verifier, rolesWhere(roles::contains))) != null) {
-                    throw new SqlException(SqlState.DUPLICATE_OBJECT, "user \"" + name + "\" already exists");
+                    throw new Refusal(SqlState.DUPLICATE_OBJECT, "user \"" + name + "\" already exists");
                 }
             }
             case Drop(List<String> names, boolean ifExists) ->
@@ -88,7 +87,7 @@ public record Users(Map<String, User> byName, List<Limit> limits) {
 
     private User existing(String name) {
         return find(name)
-                .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_OBJECT, "user \"" + name + "\" does not exist"));
+                .orElseThrow(() -> new Refusal(SqlState.UNDEFINED_OBJECT, "user \"" + name + "\" does not exist"));
     }
 
     private static List<Role> rolesWhere(Predicate<Role> held) {

@@ -1,7 +1,6 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Column;
-import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -22,11 +21,11 @@ record Views(Map<String, StoredView> byName, long lastLoss) {
     Views create(Command.CreateView command, long version) {
         StoredView view = command.view();
         if (lastLoss > command.checkedAt()) {
-            throw new SqlException(SqlState.CONCURRENT_CHANGE, "something was dropped while the view was checked");
+            throw new Refusal(SqlState.CONCURRENT_CHANGE, "something was dropped while the view was checked");
         }
         StoredView old = byName.get(view.name());
         if (old != null && !command.replace()) {
-            throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + view.name() + "\" already exists");
+            throw new Refusal(SqlState.DUPLICATE_TABLE, "relation \"" + view.name() + "\" already exists");
         }
         if (old != null) {
             checkReplacement(old, view);
@@ -36,12 +35,12 @@ record Views(Map<String, StoredView> byName, long lastLoss) {
 
     private void checkReplacement(StoredView old, StoredView view) {
         if (view.columns().size() < old.columns().size()) {
-            throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
+            throw new Refusal(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
         }
         for (int index = 0; index < old.columns().size(); index++) {
             Column column = old.columns().get(index);
             if (!column.orNull().equals(view.columns().get(index).orNull())) {
-                throw new SqlException(
+                throw new Refusal(
                         SqlState.INVALID_TABLE_DEFINITION,
                         "cannot change the name or the type of view column \"" + column.name() + "\"");
             }
@@ -50,11 +49,12 @@ record Views(Map<String, StoredView> byName, long lastLoss) {
         if (view.relations().stream()
                 .anyMatch(name ->
                         name.equals(old.name()) || byName.containsKey(name) && !independent.byName.containsKey(name))) {
-            throw new SqlException(SqlState.CIRCULAR_DEFINITION, "view \"" + view.name() + "\" would depend on itself");
+            throw new Refusal(SqlState.CIRCULAR_DEFINITION, "view \"" + view.name() + "\" would depend on itself");
         }
         // The others are kept as text, in which a star would come to mean more.
         if (view.columns().size() > old.columns().size() && independent.byName.size() < byName.size()) {
-            throw SqlException.notSupported("Adding columns to a view that other views depend on");
+            throw new Refusal(
+                    SqlState.NOT_SUPPORTED, "Adding columns to a view that other views depend on is not supported");
         }
     }
 
@@ -77,7 +77,7 @@ record Views(Map<String, StoredView> byName, long lastLoss) {
         Deque<StoredView> users =
                 new ArrayDeque<>(left.values().stream().filter(uses).toList());
         if (refusedFor != null && !users.isEmpty()) {
-            throw new SqlException(
+            throw new Refusal(
                     SqlState.DEPENDENT_OBJECTS,
                     "cannot drop %s because view %s depends on it. Drop the view first."
                             .formatted(refusedFor, users.peek().name()));

@@ -1,6 +1,5 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.wire.Since;
@@ -14,7 +13,7 @@ final class WellFormed {
 
     static void check(Object value) {
         switch (value) {
-            case null -> throw new SqlException(SqlState.INTERNAL, "a command is incomplete");
+            case null -> throw new Refusal(SqlState.INTERNAL, "a command is incomplete");
             // Packing a segment into its page reads all of it, inside the rule.
             case Segment _ -> {}
             case List<?> list -> list.forEach(WellFormed::check);

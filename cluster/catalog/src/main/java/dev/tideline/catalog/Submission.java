@@ -1,0 +1,104 @@
+package dev.tideline.catalog;
+
+import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.raft.Proposals;
+import dev.tideline.catalog.raft.Proposals.Fate;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Entry;
+import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Revisions;
+import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.Heap;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One command on its way into the catalog. It reads first, so that a node that is cut off can say "not saved"; and again
+ * after, so that later reads see it. The caller can be cancelled only while the command cannot have been saved. From
+ * then on it hears the catalog's own verdict, or that the outcome is unknown, whatever goes wrong.
+ */
+final class Submission {
+    private static final Logger LOG = LoggerFactory.getLogger(Submission.class);
+    private static final String NO_LEADER = "the catalog has no leader within reach";
+
+    private final LocalCatalog copy;
+    private final PatientReads fresh;
+    private final Proposals proposals;
+    private final Duration patience;
+    private boolean mayBeSaved;
+
+    Submission(LocalCatalog copy, PatientReads fresh, Proposals proposals, Duration patience) {
+        this.copy = copy;
+        this.fresh = fresh;
+        this.proposals = proposals;
+        this.patience = patience;
+    }
+
+    Outcome submit(Command command) {
+        try {
+            if (!(fresh.tryReadUnhurried() instanceof CatalogState before)) {
+                return failed(fresh.unreachable());
+            }
+            if (Revisions.refusal(before, command).orElse(null) instanceof Outcome refusal) {
+                return refusal;
+            }
+            return log(command, Entry.of(command, before.version()));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return failed("interrupted while writing to the catalog");
+        } catch (RuntimeException | Error e) {
+            if (!mayBeSaved) {
+                throw e;
+            }
+            Throwable why = e instanceof OutOfMemoryError fullHeap ? Heap.survive(fullHeap) : e;
+            LOG.warn("Lost track of a write to the catalog", why);
+            return failed("this node failed during the write");
+        }
+    }
+
+    private Outcome log(Command command, List<Entry> entries) throws InterruptedException {
+        for (Entry part : entries.subList(0, entries.size() - 1)) {
+            if (proposals.commit(part, patience) != Fate.APPLIED) {
+                return failed(NO_LEADER);
+            }
+        }
+        Entry last = entries.getLast();
+        // An upload that nobody has heard of is aborted soon after, so one may be left in doubt.
+        if (command instanceof Command.BeginUpload) {
+            return conclude(last, proposals.commit(last, patience));
+        }
+        Fate fate = proposals.commit(last, patience, this::stopIfThereIsTime);
+        return Cancellation.withoutStopping(() -> conclude(last, fate));
+    }
+
+    private void stopIfThereIsTime(Fate soFar) {
+        if (soFar == Fate.NEVER_LOGGED) {
+            mayBeSaved = false;
+            Cancellation.checkBeforeWaiting();
+        }
+        mayBeSaved = true;
+    }
+
+    private Outcome conclude(Entry last, Fate fate) throws InterruptedException {
+        if (fate != Fate.APPLIED) {
+            mayBeSaved = fate == Fate.UNKNOWN;
+            return failed(NO_LEADER);
+        }
+        Outcome outcome = copy.history().outcome(last.id()).orElse(null);
+        if (outcome == null) {
+            return unknown("the catalog moved on too far during the write");
+        }
+        return fresh.tryReadUnhurried() == null ? unknown(fresh.unreachable()) : outcome;
+    }
+
+    private Outcome failed(String why) {
+        return mayBeSaved ? unknown(why) : new Outcome.NotSaved(why);
+    }
+
+    private static Outcome unknown(String why) {
+        return new Outcome.Unknown(why + "; the write may or may not be saved");
+    }
+}
