@@ -145,6 +145,11 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### The catalog's log and its voters
 
 ### The catalog's rules, and rights
+- [A dropped user made an admin](dropped-user-comes-back-as-admin.md): a write could wait between its check and its commit.
+- [A revoked reader still read, through an error](revoked-reader-still-reads.md): roles were checked only after a query had run.
+- [Empty tables of many partitions stopped the cluster for good](many-partitions-stop-cluster-for-good.md): the catalog now has a budget.
+- [Large views stopped every voter for good](large-views-stop-cluster-for-good.md): no snapshot could be written.
+- [A user with no role stopped the cluster by changing its password](password-changes-stop-the-cluster.md): a transaction's steps, and unfinished commands, had no bound.
 - [A cancelled COMMIT left one node with another catalog](cancelled-commit-splits-one-nodes-catalog.md): entries were applied on the statement's thread.
 
 ### Copies on disks

@@ -125,6 +125,7 @@ public final class Node {
         LOG.info("Node {} is catching up with its cluster", catalog.self());
         catalog.awaitReady(provenance::check);
         catalog.recordRevision();
+        catalog.recordHeap(Runtime.getRuntime().maxMemory());
         catalog.nameRack(options.rack());
         try {
             storage.reconcile();

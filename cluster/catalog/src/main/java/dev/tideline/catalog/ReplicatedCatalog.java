@@ -19,6 +19,7 @@ import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Revisions;
 import dev.tideline.columns.wire.Versions;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Transport;
@@ -67,6 +68,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private final Thread upkeep =
             Thread.ofPlatform().name("catalog-upkeep").daemon().unstarted(this::keepUp);
     private int addressesKnown;
+    private volatile long heapBytes;
     private volatile boolean closed;
 
     /** Returns at once on a seed. Any other node first waits to be given a number. */
@@ -191,6 +193,11 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         }
     }
 
+    /** Has this node's heap recorded, for the catalog's budget, as soon as every node can read that. Returns at once. */
+    public void recordHeap(long bytes) {
+        heapBytes = bytes;
+    }
+
     /** Before a planned stop: spares the cluster an election, if this node leads. Blocks. */
     public void handOverLead() throws IOException {
         succession.handOverLead();
@@ -282,11 +289,19 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 Thread.sleep(ThreadLocalRandom.current().nextLong(UPKEEP_MILLIS / 2, UPKEEP_MILLIS * 3 / 2));
                 slowLeaders.step();
                 succession.step();
+                recordHeapIfNews();
             } catch (InterruptedException closing) {
                 return;
             } catch (IOException | RuntimeException e) {
                 LOG.warn("Will try again to look after the voters: {}", e.toString());
             }
+        }
+    }
+
+    private void recordHeapIfNews() {
+        long bytes = heapBytes;
+        if (bytes > 0 && local().members().get(self()).heapBytes() != bytes && Revisions.allHave(local(), 2)) {
+            submit(new Command.SetHeap(self(), bytes));
         }
     }
 

@@ -6,12 +6,15 @@ import dev.tideline.catalog.raft.Proposals.Fate;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
+import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Outcome;
-import dev.tideline.catalog.state.Revisions;
+import dev.tideline.catalog.state.Refusal;
+import dev.tideline.catalog.state.Screening;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Heap;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +25,8 @@ import org.slf4j.LoggerFactory;
  */
 final class Submission {
     private static final Logger LOG = LoggerFactory.getLogger(Submission.class);
+    private static final int MOST_RETRIES = 8;
+    private static final long NAP_MILLIS = 100;
     private static final String NO_LEADER = "the catalog has no leader within reach";
 
     private final LocalCatalog copy;
@@ -39,13 +44,15 @@ final class Submission {
 
     Outcome submit(Command command) {
         try {
-            if (!(fresh.tryReadUnhurried() instanceof CatalogState before)) {
-                return failed(fresh.unreachable());
+            Outcome outcome = attempt(command);
+            for (int retry = 0; retry < MOST_RETRIES && outcome.equals(History.CROWDED_OUT); retry++) {
+                mayBeSaved = false;
+                backOff(retry);
+                outcome = attempt(command);
             }
-            if (Revisions.refusal(before, command).orElse(null) instanceof Outcome refusal) {
-                return refusal;
-            }
-            return log(command, Entry.of(command, before.version()));
+            return outcome;
+        } catch (Refusal beforeTheLog) {
+            return beforeTheLog.outcome();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             return failed("interrupted while writing to the catalog");
@@ -59,7 +66,11 @@ final class Submission {
         }
     }
 
-    private Outcome log(Command command, List<Entry> entries) throws InterruptedException {
+    private Outcome attempt(Command command) throws InterruptedException {
+        if (!(fresh.tryReadUnhurried() instanceof CatalogState before)) {
+            return failed(fresh.unreachable());
+        }
+        List<Entry> entries = Screening.entries(command, before);
         for (Entry part : entries.subList(0, entries.size() - 1)) {
             if (proposals.commit(part, patience) != Fate.APPLIED) {
                 return failed(NO_LEADER);
@@ -72,6 +83,13 @@ final class Submission {
         }
         Fate fate = proposals.commit(last, patience, this::stopIfThereIsTime);
         return Cancellation.withoutStopping(() -> conclude(last, fate));
+    }
+
+    private static void backOff(int retry) throws InterruptedException {
+        for (int naps = ThreadLocalRandom.current().nextInt(4 << retry); naps > 0; naps--) {
+            Cancellation.checkBeforeWaiting();
+            Thread.sleep(NAP_MILLIS);
+        }
     }
 
     private void stopIfThereIsTime(Fate soFar) {

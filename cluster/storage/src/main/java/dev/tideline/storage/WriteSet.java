@@ -1,10 +1,13 @@
 package dev.tideline.storage;
 
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.Budget;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Footprint;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Refusal;
+import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.TransactionStep;
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
@@ -50,6 +53,11 @@ public final class WriteSet implements AutoCloseable {
     /** Every table that has been given rows, by id. */
     private final Map<Long, Table> written = new HashMap<>();
 
+    /** Null unless the transaction is a client's. */
+    private Rights rights;
+
+    private int definitions;
+    private long definitionBytes;
     private Preview preview;
     private String loadId;
     private boolean repeat;
@@ -74,6 +82,16 @@ public final class WriteSet implements AutoCloseable {
     public boolean isRepeat(CatalogState committed) {
         repeat |= loadId != null && committed.hasLoad(loadId);
         return repeat;
+    }
+
+    /** Adds to what the catalog will ask of the transaction's user when it commits. */
+    public void require(Rights needed) {
+        rights = rights == null ? needed : rights.and(needed);
+    }
+
+    /** Roughly what its CREATEs, DROPs and changes of users take. */
+    public long definitionBytes() {
+        return definitionBytes;
     }
 
     public boolean isEmpty() {
@@ -102,8 +120,12 @@ public final class WriteSet implements AutoCloseable {
     public void define(Command command, CatalogState committed) {
         CatalogState before = over(committed);
         Define step = Define.of(command, before, staging::nextObjectId);
+        long bytes = definitionBytes + Footprint.of(step);
+        Budget.seenFromHere(committed).checkTransaction(definitions + 1, bytes);
         CatalogState after = before.preview(List.of(step));
         steps.add(step);
+        definitions++;
+        definitionBytes = bytes;
         preview = new Preview(committed, steps.size(), after);
         if (command instanceof Command.DropTable) {
             for (long table : List.copyOf(open.keySet())) {
@@ -160,7 +182,10 @@ public final class WriteSet implements AutoCloseable {
     public void rollBackTo(Mark mark) {
         closeWrites();
         staging.discard();
-        steps.subList(mark.steps(), steps.size()).clear();
+        List<TransactionStep> undone = steps.subList(mark.steps(), steps.size());
+        definitions -= (int) undone.stream().filter(Define.class::isInstance).count();
+        definitionBytes -= undone.stream().mapToLong(Footprint::of).sum();
+        undone.clear();
         preview = null;
         loadId = mark.loadId();
         repeat = mark.repeat();
@@ -177,7 +202,7 @@ public final class WriteSet implements AutoCloseable {
             }
             Set<Long> justShipped = stage(List.copyOf(open.values()));
             List<TransactionStep> safe = withLostCopiesRestored(justShipped);
-            return catalog.submit(new Command.CommitTransaction(staging.upload(), safe, loadId));
+            return submit(new Command.CommitTransaction(staging.upload(), safe, loadId));
         } finally {
             close();
         }
@@ -196,6 +221,10 @@ public final class WriteSet implements AutoCloseable {
                 SqlState.CONCURRENT_CHANGE,
                 "This transaction conflicts with another, which committed first: %s. Nothing was saved. Repeat it."
                         .formatted(why));
+    }
+
+    private Outcome submit(Command commit) {
+        return catalog.submit(rights == null ? commit : new Command.OnBehalf(rights, commit));
     }
 
     private void closeWrites() {

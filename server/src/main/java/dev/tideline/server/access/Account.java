@@ -1,12 +1,8 @@
 package dev.tideline.server.access;
 
 import dev.tideline.catalog.Catalog;
-import dev.tideline.catalog.state.User;
+import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.User.Role;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 
 /** Whoever has logged in. Roles are looked up at each use, so a REVOKE or DROP USER reaches open sessions. */
@@ -48,26 +44,20 @@ public final class Account {
         return userId == id || has(Role.ADMIN);
     }
 
-    /** Heeds every GRANT and REVOKE that was acknowledged before the call. Costs a read of the catalog. */
-    public void require(Role role) {
-        if (!latest().has(role)) {
-            throw new SqlException(
-                    SqlState.NO_PRIVILEGE,
-                    "permission denied: user \"%s\" needs the role %s"
-                            .formatted(name, role.name().toLowerCase(Locale.ROOT)));
-        }
+    /** @param role empty if it is enough to be this user still */
+    public Rights rights(Optional<Role> role) {
+        return this == BUILT_IN ? Rights.OPERATOR : new Rights(name, id, role);
     }
 
-    /** Refuses a user who has been dropped. */
-    User latest() {
-        if (this == BUILT_IN) {
-            return new User(id, name, Optional.empty(), List.of(Role.ADMIN));
+    /** Heeds every GRANT and REVOKE that was acknowledged before the call. Costs a read of the catalog. */
+    public void require(Role role) {
+        require(rights(Optional.of(role)));
+    }
+
+    /** Likewise. */
+    public void require(Rights rights) {
+        if (this != BUILT_IN) {
+            rights.check(catalog.read().users());
         }
-        return catalog.read()
-                .users()
-                .find(name)
-                .filter(user -> user.id() == id)
-                .orElseThrow(() -> new SqlException(
-                        SqlState.NO_PRIVILEGE, "permission denied: user \"" + name + "\" has been dropped"));
     }
 }

@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Runs the statements about users. A password goes no further than here: the catalog gets a {@link Verifier}. */
+/** Runs the statements about users, once their rights have been checked. A password goes no further than here: the catalog gets a {@link Verifier}. */
 public final class UserChanges {
     private static final int LONGEST_NAME = 63;
 
@@ -24,8 +24,7 @@ public final class UserChanges {
         this.transaction = transaction;
     }
 
-    public void create(AboutUsers.Create create, Account by) {
-        by.require(Role.ADMIN);
+    public void create(AboutUsers.Create create) {
         String name = changeable(create.name());
         if (role(name).isPresent()) {
             throw new SqlException(SqlState.DUPLICATE_OBJECT, "role \"" + name + "\" already exists");
@@ -36,29 +35,22 @@ public final class UserChanges {
         submit(new Users.Create(name, verifier(create.password()), roles(create.roles())));
     }
 
-    /** Anyone may change their own. */
     public void setPassword(AboutUsers.SetPassword change, Account by) {
         String name = change.name().orElse(by.name());
-        if (!name.equals(by.latest().name())) {
-            by.require(Role.ADMIN);
-        }
         submit(new Users.SetPassword(changeable(name), verifier(change.password())));
     }
 
-    public void drop(AboutUsers.Drop drop, Account by) {
-        by.require(Role.ADMIN);
+    public void drop(AboutUsers.Drop drop) {
         drop.names().forEach(UserChanges::changeable);
         submit(new Users.Drop(drop.names(), drop.ifExists()));
     }
 
-    public void grant(AboutUsers.Grant grant, Account by) {
-        by.require(Role.ADMIN);
+    public void grant(AboutUsers.Grant grant) {
         grant.names().forEach(UserChanges::changeable);
         submit(new Users.Grant(grant.names(), roles(grant.roles()), grant.granted()));
     }
 
-    public void setLimit(AboutUsers.SetLimit change, Account by) {
-        by.require(Role.ADMIN);
+    public void setLimit(AboutUsers.SetLimit change) {
         Limit.Kind kind = Limit.Kind.valueOf(change.limit().toUpperCase(Locale.ROOT));
         if (kind != Limit.Kind.QUEUED_QUERIES && change.value().orElse(1) < 1) {
             throw new SqlException(SqlState.INVALID_PARAMETER, change.limit() + " must be at least 1.");

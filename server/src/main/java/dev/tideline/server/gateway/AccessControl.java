@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.User.Role;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
@@ -9,54 +10,52 @@ import dev.tideline.server.session.Transaction;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statement.AboutUsers;
 import java.io.IOException;
-import java.util.EnumSet;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
-/** Stands before a transaction, and lets through only what the caller's roles allow. */
+/**
+ * Stands before a transaction, and lets through only what the caller's roles allow. That is the first of three checks.
+ * The same {@link Rights} are asked of any snapshot that a statement takes, and by the catalog when a write commits.
+ */
 final class AccessControl implements Transaction {
     private final Transaction transaction;
-
-    /** Those that its writes needed. They are asked for again at the commit, which may come long after a REVOKE. */
-    private final Set<Role> used = EnumSet.noneOf(Role.class);
 
     AccessControl(Transaction transaction) {
         this.transaction = transaction;
     }
 
-    @Override
-    public Signature describe(Request request, Caller caller) {
-        checkReaderFirst(caller);
-        Signature shape = transaction.describe(request, caller);
-        checkReader(caller);
-        return shape;
+    static Rights toRead(Caller caller) {
+        return caller.account().rights(Optional.of(Role.READER));
     }
 
-    /** Planning takes a snapshot, which brings any REVOKE with it. So checking again costs no round trip. */
+    /** Anyone may change their own password. */
+    static Rights toWrite(Statement statement, Caller caller) {
+        boolean isOwnPassword = statement instanceof AboutUsers.SetPassword change
+                && change.name().map(caller.account().name()::equals).orElse(true);
+        return caller.account().rights(isOwnPassword ? Optional.empty() : Optional.of(needed(statement)));
+    }
+
+    @Override
+    public Signature describe(Request request, Caller caller) {
+        checkReader(caller);
+        return transaction.describe(request, caller);
+    }
+
     @Override
     public Rows read(Request request, Caller caller) {
-        checkReaderFirst(caller);
-        Rows rows = transaction.read(request, caller);
-        try {
-            checkReader(caller);
-            return rows;
-        } catch (RuntimeException refusal) {
-            rows.close();
-            throw refusal;
-        }
+        checkReader(caller);
+        return transaction.read(request, caller);
     }
 
     @Override
     public String write(Request request, BooleanSupplier alone, Caller caller) throws IOException {
-        Statement statement = request.statement();
-        boolean isOpenToAll = statement instanceof AboutUsers.CancelQuery
-                || statement instanceof AboutUsers.SetPassword change
-                        && change.name().map(caller.account().name()::equals).orElse(true);
-        if (!isOpenToAll) {
-            require(needed(statement), caller);
-            used.add(needed(statement));
-        }
+        require(toWrite(request.statement(), caller), caller);
         return transaction.write(request, alone, caller);
+    }
+
+    @Override
+    public long heldBytes() {
+        return transaction.heldBytes();
     }
 
     @Override
@@ -76,9 +75,6 @@ final class AccessControl implements Transaction {
 
     @Override
     public void commit(Caller caller) {
-        if (hasUnsavedChanges()) {
-            used.forEach(role -> require(role, caller));
-        }
         transaction.commit(caller);
     }
 
@@ -100,30 +96,25 @@ final class AccessControl implements Transaction {
                     Statement.DropView _,
                     Statement.CreateAggregate _,
                     Statement.DropAggregate _ -> Role.WRITER;
+            case AboutUsers.CancelQuery _ -> Role.READER;
             default -> Role.ADMIN;
         };
     }
 
-    /** Under REPEATABLE READ, planning takes no new snapshot. */
-    private static void checkReaderFirst(Caller caller) {
-        if (caller.settings().repeatableRead()) {
-            require(Role.READER, caller);
-        } else {
-            checkReader(caller);
-        }
-    }
-
+    /**
+     * This node's copy will do, since planning takes a snapshot, which brings any REVOKE with it. But the copy may not
+     * have heard of a GRANT yet, and under REPEATABLE READ the snapshot may be an old one.
+     */
     private static void checkReader(Caller caller) {
-        if (!caller.account().has(Role.READER)) {
-            // This node may not have heard of a GRANT yet.
-            require(Role.READER, caller);
+        if (caller.settings().repeatableRead() || !caller.account().has(Role.READER)) {
+            require(toRead(caller), caller);
         }
     }
 
-    private static void require(Role role, Caller caller) {
+    private static void require(Rights rights, Caller caller) {
         caller.interruption().whileWatching(() -> {
-            caller.account().require(role);
-            return role;
+            caller.account().require(rights);
+            return rights;
         });
     }
 }

@@ -86,7 +86,7 @@ public final class Gateway implements Database {
                 return new Signature(
                         describe(request.part(subject), caller).parameterTypes(), Optional.of(PLAN_COLUMNS));
             }
-            try (StatementSnapshot view = snapshots.next(caller)) {
+            try (StatementSnapshot view = snapshots.next(caller, AccessControl.toRead(caller))) {
                 if (request.statement() instanceof Statement.Insert insert) {
                     return new Signature(
                             planner.describe(insert, view.context(request)).parameterTypes(), Optional.empty());
@@ -99,7 +99,7 @@ public final class Gateway implements Database {
 
         @Override
         public Rows read(Request request, Caller caller) {
-            StatementSnapshot view = snapshots.next(caller);
+            StatementSnapshot view = snapshots.next(caller, AccessControl.toRead(caller));
             if (request.statement() instanceof Statement.Explain explain) {
                 try (view) {
                     return explain(explain, request, view, caller);
@@ -112,7 +112,13 @@ public final class Gateway implements Database {
 
         @Override
         public String write(Request request, BooleanSupplier alone, Caller caller) throws IOException {
+            changes.require(AccessControl.toWrite(request.statement(), caller));
             return writes.run(request, snapshots, alone, caller);
+        }
+
+        @Override
+        public long heldBytes() {
+            return changes.definitionBytes();
         }
 
         @Override
@@ -140,7 +146,9 @@ public final class Gateway implements Database {
             caller.interruption().check();
             Outcome outcome = changes.commit();
             // Each step was allowed when it was taken, so what a rule now objects to is another transaction's doing.
-            if (outcome instanceof Outcome.Refused(SqlState state, String why) && !SqlState.isTrouble(state.code())) {
+            if (outcome instanceof Outcome.Refused(SqlState state, String why)
+                    && !SqlState.isTrouble(state.code())
+                    && state != SqlState.NO_PRIVILEGE) {
                 throw WriteSet.conflict(why);
             }
             outcome.orThrow();

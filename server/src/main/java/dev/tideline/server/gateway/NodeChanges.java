@@ -8,15 +8,15 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.Statement;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** {@code ALTER NODE}. It only records the wish; the maintenance loops and the catalog's leader do the work. */
-record NodeChanges(Catalog catalog) {
+record NodeChanges(Catalog catalog, Consumer<Command> submit) {
     String run(Statement.AlterNode statement) {
         if (statement.drain()) {
             requireEnoughUp(statement.node());
         }
-        catalog.submit(statement.drain() ? new Command.Drain(statement.node()) : new Command.Resume(statement.node()))
-                .orThrow();
+        submit.accept(statement.drain() ? new Command.Drain(statement.node()) : new Command.Resume(statement.node()));
         return "ALTER NODE";
     }
 

@@ -1,6 +1,7 @@
 package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.Rights;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
@@ -22,13 +23,14 @@ final class Snapshots implements AutoCloseable {
         this.changes = changes;
     }
 
-    StatementSnapshot next(Caller caller) {
+    /** @param rights what the statement needs. Whatever snapshot is taken for it must grant them. */
+    StatementSnapshot next(Caller caller, Rights rights) {
         // As in PostgreSQL, even SELECT 1 fixes it.
         if (repeated == null && caller.settings().repeatableRead()) {
-            repeated = caller.interruption().whileWatching(storage::pinSnapshot);
+            repeated = StatementSnapshot.pin(storage, caller.interruption(), rights);
         }
         return new StatementSnapshot(
-                catalog, storage, changes, repeated == null ? null : repeated.state(), now, caller);
+                catalog, storage, changes, repeated == null ? null : repeated.state(), now, caller, rights);
     }
 
     @Override

@@ -3,6 +3,8 @@ package dev.tideline.server.gateway;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Refusal;
+import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Snapshot;
@@ -38,6 +40,7 @@ final class StatementSnapshot implements AutoCloseable {
     private final Storage storage;
     private final Interruption interruption;
     private final String user;
+    private final Rights rights;
     private final WriteSet changes;
     private final String timeZone;
     private final Instant now;
@@ -46,7 +49,14 @@ final class StatementSnapshot implements AutoCloseable {
 
     /** @param committed the transaction's snapshot, which it keeps pinned; null to take a new one */
     StatementSnapshot(
-            Catalog catalog, Storage storage, WriteSet changes, CatalogState committed, Instant now, Caller caller) {
+            Catalog catalog,
+            Storage storage,
+            WriteSet changes,
+            CatalogState committed,
+            Instant now,
+            Caller caller,
+            Rights rights) {
+        this.rights = rights;
         this.now = now;
         this.changes = changes;
         this.committed = committed;
@@ -55,6 +65,18 @@ final class StatementSnapshot implements AutoCloseable {
         this.interruption = caller.interruption();
         this.user = caller.account().name();
         this.timeZone = caller.settings().timeZone();
+    }
+
+    /** Nothing of a snapshot, not even by way of an error, may reach a user whose rights it has taken away. */
+    static PinnedSnapshot pin(Storage storage, Interruption interruption, Rights rights) {
+        PinnedSnapshot pinned = interruption.whileWatching(storage::pinSnapshot);
+        try {
+            rights.check(pinned.state().users());
+            return pinned;
+        } catch (Refusal refusal) {
+            pinned.close();
+            throw refusal;
+        }
     }
 
     Planner.Context context(Request request) {
@@ -88,7 +110,9 @@ final class StatementSnapshot implements AutoCloseable {
     /** For a load, which reads no rows and which every node may be starting at once. It keeps no files from deletion. */
     void takeUnhurried() {
         if (committed == null) {
-            committed = interruption.whileWatching(catalog::readUnhurried);
+            CatalogState fresh = interruption.whileWatching(catalog::readUnhurried);
+            rights.check(fresh.users());
+            committed = fresh;
         }
     }
 
@@ -105,7 +129,7 @@ final class StatementSnapshot implements AutoCloseable {
     /** Without the transaction's own changes. */
     CatalogState committed() {
         if (committed == null) {
-            pinned = interruption.whileWatching(storage::pinSnapshot);
+            pinned = pin(storage, interruption, rights);
             committed = pinned.state();
         }
         return committed;

@@ -2,6 +2,7 @@ package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
@@ -19,8 +20,9 @@ import java.util.function.Consumer;
  * and if another has got there first, it fails as if it had run later, and not with 40001.
  *
  * @param alone see {@link Transaction#write}
+ * @param rights what it needs. The catalog checks them as it commits, which may be long after a REVOKE.
  */
-record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier alone, Caller caller) {
+record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier alone, Caller caller, Rights rights) {
     interface Source {
         /** Returns the segments of any rows that workers have stored instead. */
         List<Segment> writeTo(Consumer<Batch> out) throws IOException;
@@ -33,11 +35,16 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
 
     void define(Command command) {
         if (alone.getAsBoolean()) {
-            caller.interruption().check();
-            catalog.submit(command).orThrow();
+            submit(command);
         } else if (!isRepeat()) {
             view.changes().define(command, view.committed());
         }
+    }
+
+    /** For a statement that is the whole transaction. */
+    void submit(Command command) {
+        caller.interruption().check();
+        catalog.submit(new Command.OnBehalf(rights, command)).orThrow();
     }
 
     /** Returns how many rows were added: none, if the load id turns out to have been committed. */

@@ -6,8 +6,8 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.StoredView;
-import dev.tideline.catalog.state.User.Role;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -61,9 +61,10 @@ final class Writes {
 
     /** Returns the command tag. */
     String run(Request request, Snapshots snapshots, BooleanSupplier alone, Caller caller) throws IOException {
+        Rights rights = AccessControl.toWrite(request.statement(), caller);
         while (true) {
-            try (StatementSnapshot view = snapshots.next(caller)) {
-                return run(request, new WriteStatement(catalog, view, alone, caller));
+            try (StatementSnapshot view = snapshots.next(caller, rights)) {
+                return run(request, new WriteStatement(catalog, view, alone, caller, rights));
             } catch (SqlException e) {
                 // If something was dropped between a lone view's check and its commit, the view is checked again.
                 boolean again = request.statement() instanceof Statement.CreateView
@@ -114,7 +115,7 @@ final class Writes {
                             SqlState.ACTIVE_TRANSACTION,
                             "ALTER NODE cannot run inside a transaction block. Send it by itself.");
                 }
-                yield new NodeChanges(catalog).run(alter);
+                yield new NodeChanges(catalog, write::submit).run(alter);
             }
             case Statement.Insert insert -> "INSERT 0 " + (write.isRepeat() ? 0 : insert(insert, request, write));
             case Statement.CopyFrom copy -> "COPY " + copyText(copy, write);
@@ -126,7 +127,7 @@ final class Writes {
     private String run(AboutUsers statement, UserChanges users, Account by) {
         return switch (statement) {
             case AboutUsers.Create create -> {
-                users.create(create, by);
+                users.create(create);
                 yield "CREATE ROLE";
             }
             case AboutUsers.SetPassword change -> {
@@ -134,19 +135,18 @@ final class Writes {
                 yield "ALTER ROLE";
             }
             case AboutUsers.Drop drop -> {
-                users.drop(drop, by);
+                users.drop(drop);
                 yield "DROP ROLE";
             }
             case AboutUsers.Grant grant -> {
-                users.grant(grant, by);
+                users.grant(grant);
                 yield grant.granted() ? "GRANT ROLE" : "REVOKE ROLE";
             }
             case AboutUsers.SetLimit change -> {
-                users.setLimit(change, by);
+                users.setLimit(change);
                 yield change.limit().equals("seats") ? "ALTER SYSTEM" : "ALTER ROLE";
             }
             case AboutUsers.CancelQuery(int query, int node) -> {
-                by.require(Role.READER);
                 log.cancel(node, query, by);
                 yield "CANCEL QUERY";
             }

@@ -62,9 +62,9 @@ public final class Session implements AutoCloseable {
         return block().scope();
     }
 
-    /** Roughly what its savepoints and its cursors' plans take. */
+    /** Roughly what its transaction's definitions, its savepoints and its cursors' plans take. */
     public long heldBytes() {
-        return (block == null ? 0 : block.savepointBytes())
+        return (block == null ? 0 : block.heldBytes())
                 + cursors.values().stream()
                         .mapToLong(cursor -> cursor.rows().planBytes())
                         .sum();

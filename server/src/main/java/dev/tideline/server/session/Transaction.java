@@ -25,6 +25,11 @@ public interface Transaction extends AutoCloseable {
 
     boolean hasUnsavedChanges();
 
+    /** Roughly what it holds that is charged to nothing else. */
+    default long heldBytes() {
+        return 0;
+    }
+
     /** Returns what undoes the changes made after now, as often as it is run. */
     Runnable savepoint();
 

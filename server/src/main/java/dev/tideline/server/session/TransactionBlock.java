@@ -120,11 +120,12 @@ final class TransactionBlock {
         }
     }
 
-    long savepointBytes() {
-        return savepoints.stream()
-                .mapToLong(
-                        point -> 2L * point.name().length() + point.settings().bytes())
-                .sum();
+    long heldBytes() {
+        return transaction.heldBytes()
+                + savepoints.stream()
+                        .mapToLong(point ->
+                                2L * point.name().length() + point.settings().bytes())
+                        .sum();
     }
 
     void savepoint(String name) {

@@ -8,7 +8,6 @@ import dev.tideline.server.access.Account;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -20,7 +19,8 @@ final class SystemTable<T> {
     private final BiFunction<SystemTables, Supplier<CatalogState>, Stream<T>> things;
     private final List<Column> columns = new ArrayList<>();
     private final List<Function<T, Object>> values = new ArrayList<>();
-    private BiPredicate<Account, T> visible = (_, _) -> true;
+    /** Null if every reader sees every row. */
+    private ToLongFunction<T> owner;
 
     SystemTable(String name, BiFunction<SystemTables, Supplier<CatalogState>, Stream<T>> things) {
         this.name = name;
@@ -35,7 +35,7 @@ final class SystemTable<T> {
 
     /** A row about a user is for that user, and for admins. */
     SystemTable<T> ownedBy(ToLongFunction<T> userId) {
-        visible = (account, thing) -> account.oversees(userId.applyAsLong(thing));
+        owner = userId;
         return this;
     }
 
@@ -48,8 +48,12 @@ final class SystemTable<T> {
     }
 
     List<List<Object>> rows(SystemTables system, Supplier<CatalogState> state, Account account) {
+        if (owner != null && account != Account.BUILT_IN) {
+            // Taking the snapshot brings this node any REVOKE that it has missed.
+            state.get();
+        }
         return things.apply(system, state)
-                .filter(thing -> visible.test(account, thing))
+                .filter(thing -> owner == null || account.oversees(owner.applyAsLong(thing)))
                 .map(thing ->
                         values.stream().map(value -> boxed(value.apply(thing))).toList())
                 .toList();

@@ -294,8 +294,8 @@ final class ConnectionHandler implements AutoCloseable {
                 memory.charge(new Held(Kind.SESSION, UNNAMED), session.heldBytes() + 2L * name.length());
             }
             String tag = session.execute(portal.request(), isLast);
-            if (statement instanceof Statement.Declare) {
-                // If it does not fit, the block fails, and the cursor goes with the rollback that must follow.
+            if (statement instanceof Statement.Declare || session.hasUnsavedChanges()) {
+                // If it does not fit, the block fails, and it goes with the rollback that must follow.
                 memory.charge(new Held(Kind.SESSION, UNNAMED), session.heldBytes());
             }
             followUp(statement);

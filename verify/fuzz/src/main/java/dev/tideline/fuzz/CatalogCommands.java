@@ -5,6 +5,7 @@ import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Premise;
+import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.catalog.state.TransactionStep;
 import dev.tideline.catalog.state.Upload;
@@ -44,6 +45,7 @@ final class CatalogCommands implements Target {
         savedId = saved.id();
         run(new Command.CommitLoad(first, table, List.of(saved), "load"));
         run(new Command.ChangeUsers(new Users.Create("ada", Optional.of("x"), List.of(User.Role.READER))));
+        long ada = history.version();
         long open = run(new Command.BeginUpload(1));
         var other = new Command.CreateTable("u", Sample.COLUMNS, List.of(), 2);
         List.of(
@@ -65,6 +67,8 @@ final class CatalogCommands implements Target {
                                                 List.of(new Premise.SameTable("t", table)))),
                                 "block"),
                         new Command.Join("new", 1),
+                        new Command.SetHeap(1, 1 << 20),
+                        new Command.OnBehalf(new Rights("ada", ada, Optional.of(User.Role.READER)), other),
                         new Command.NameRack(1, "rack"),
                         new Command.ChangeVoter(List.of(0, 1, 2, 3, 4), 4, false),
                         new Command.CreateAggregate("a", new byte[3]),

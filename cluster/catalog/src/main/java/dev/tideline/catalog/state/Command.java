@@ -2,9 +2,10 @@ package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.wire.Since;
 import java.util.List;
 
-/** A change to the catalog: all or nothing, and of any size. {@link CommandRules} says what each does. */
+/** A change to the catalog: all or nothing, however large. {@link CommandRules} says what each does. */
 public sealed interface Command {
     /** Changes nothing. Once it is saved, so is all that was committed before it. */
     record Nothing() implements Command {}
@@ -63,6 +64,10 @@ public sealed interface Command {
     /** The node has started with a build of another revision. */
     record SetRevision(int node, int revision) implements Repost {}
 
+    /** The node has started with a heap of another size, on which the {@link Budget} may depend. */
+    @Since(2)
+    record SetHeap(int node, long bytes) implements Repost {}
+
     /** Refused if too few nodes would be left. */
     record Drain(int node) implements Repost {}
 
@@ -86,6 +91,10 @@ public sealed interface Command {
     record DropView(List<String> names, boolean ifExists, boolean cascade) implements Command {}
 
     record ChangeUsers(Users.Change change) implements Command {}
+
+    /** What a client asks for. Refused unless its user has the rights at that moment, and it keeps to the {@link Budget}. */
+    @Since(2)
+    record OnBehalf(Rights rights, Command command) implements Command {}
 
     /**
      * Takes all the steps or none, and ends the upload, unless that is 0. The load id may be null; a known one is saved

@@ -135,7 +135,16 @@ final class CommandRules {
             case Command.DropView drop -> dropViews(drop);
             case Command.CommitTransaction commit when isKnown(commit.loadId()) -> repeat(commit.upload());
             case Command.CommitTransaction commit -> commit(commit);
+            case Command.OnBehalf(Rights rights, Command change) -> onBehalf(rights, change);
         };
+    }
+
+    private Outcome onBehalf(Rights rights, Command change) {
+        rights.check(users);
+        CatalogState before = state();
+        Outcome outcome = run(change);
+        Budget.of(members).checkGrowth(before, state());
+        return outcome;
     }
 
     private Outcome commit(Command.CommitTransaction commit) {
@@ -351,7 +360,7 @@ final class CommandRules {
         var posting = new Member.Posting(version, Member.NO_RACK, Member.Duty.ACTIVE);
         // Until it says otherwise, so that a newcomer holds nobody back.
         int revision = Member.commonRevision(members);
-        grown.add(new Member(members.size(), host, port, false, List.of(posting), revision));
+        grown.add(new Member(members.size(), host, port, false, List.of(posting), revision, 0));
         members = List.copyOf(grown);
         return saved(members.size() - 1);
     }

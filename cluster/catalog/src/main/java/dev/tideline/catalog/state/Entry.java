@@ -3,6 +3,7 @@ package dev.tideline.catalog.state;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.columns.wire.MalformedException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,6 +52,13 @@ public record Entry(String id, long since, int part, int parts, byte[] bytes, lo
             entries.add(new Entry(id, since, part, parts, bytes, 0, null));
         }
         return entries;
+    }
+
+    static byte[] joined(List<byte[]> parts) {
+        var whole = ByteBuffer.allocate(
+                Math.toIntExact(parts.stream().mapToLong(part -> part.length).sum()));
+        parts.forEach(whole::put);
+        return whole.array();
     }
 
     public Entry stamped(long clockMillis, Stamp stamp) {

@@ -1,7 +1,8 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.wire.MalformedException;
-import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.pcollections.PSortedMap;
@@ -15,6 +16,9 @@ import org.pcollections.TreePVector;
 public final class History {
     public static final History EMPTY =
             new History(CatalogState.EMPTY, Recent.empty(), TreePMap.empty(), Lineage.EMPTY);
+
+    /** The outcome of a large command whose first parts had to make way for those of others. It may be sent anew. */
+    public static final Outcome CROWDED_OUT = new Outcome.NotSaved("the catalog is busy with other large commits");
 
     /** For how many versions an outcome is kept. A retry that comes later is not applied. */
     static final int REMEMBERED_VERSIONS = 10_000;
@@ -82,6 +86,10 @@ public final class History {
         long horizon = version() - REMEMBERED_VERSIONS;
         Recent<String, Outcome> remembered = outcomes.forgetBefore(horizon);
         PSortedMap<String, Unfinished> open = unfinishedSince(horizon);
+        for (String id : beyondBudget(open)) {
+            open = open.minus(id);
+            remembered = remembered.plus(id, CROWDED_OUT, version() + 1);
+        }
         List<byte[]> earlier = earlierParts(open, entry);
         Lineage chained = lineage.after(entry);
         if (entry.since() < horizon || remembered.get(entry.id()) != null || entry.part() != earlier.size()) {
@@ -115,6 +123,23 @@ public final class History {
         return open;
     }
 
+    /** The commands that must make way. The oldest go first, since their senders may have died. */
+    private List<String> beyondBudget(PSortedMap<String, Unfinished> open) {
+        if (open.isEmpty()) {
+            return List.of();
+        }
+        List<String> newestFirst = new ArrayList<>(open.keySet());
+        newestFirst.sort(Comparator.comparingLong(id -> -open.get(id).since()));
+        long room = Budget.of(state.members()).mostUnfinishedParts();
+        for (int kept = 0; kept < newestFirst.size(); kept++) {
+            room -= open.get(newestFirst.get(kept)).parts().size();
+            if (room < 0) {
+                return newestFirst.subList(kept, newestFirst.size());
+            }
+        }
+        return List.of();
+    }
+
     private CatalogState tick(Entry entry) {
         return state.apply(new Command.Nothing(), entry.clockMillis()).state();
     }
@@ -124,8 +149,6 @@ public final class History {
     }
 
     private static Command command(List<byte[]> parts) {
-        var whole = new ByteArrayOutputStream();
-        parts.forEach(whole::writeBytes);
-        return Entry.COMMANDS.decode(whole.toByteArray());
+        return Entry.COMMANDS.decode(Entry.joined(parts));
     }
 }

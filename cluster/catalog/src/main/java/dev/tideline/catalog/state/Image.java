@@ -5,7 +5,6 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.columns.wire.MalformedException;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -53,12 +52,12 @@ record Image(
     }
 
     static History decode(List<byte[]> parts) {
-        var head = new ByteArrayOutputStream();
+        List<byte[]> head = new ArrayList<>();
         Iterator<byte[]> rest = parts.iterator();
         for (byte[] part = next(rest); part.length > 0; part = next(rest)) {
-            head.writeBytes(part);
+            head.add(part);
         }
-        return CODEC.decode(head.toByteArray()).toHistory(rest);
+        return CODEC.decode(Entry.joined(head)).toHistory(rest);
     }
 
     private static byte[] next(Iterator<byte[]> parts) {

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.wire.Since;
 import dev.tideline.columns.wire.Versions;
 import java.util.List;
 import java.util.stream.Stream;
@@ -9,8 +10,16 @@ import java.util.stream.Stream;
  *
  * @param postings oldest first. Placement replays them, which is why a change moves little.
  * @param revision the {@link Versions#REVISION} of its build, when it last started
+ * @param heapBytes when it last started; 0 until it has said
  */
-public record Member(int number, String host, int port, boolean voter, List<Posting> postings, int revision) {
+public record Member(
+        int number,
+        String host,
+        int port,
+        boolean voter,
+        List<Posting> postings,
+        int revision,
+        @Since(2) long heapBytes) {
     public static final String NO_RACK = "";
 
     public enum Duty {
@@ -31,7 +40,7 @@ public record Member(int number, String host, int port, boolean voter, List<Post
     }
 
     public Member(int number, String host, int port, boolean voter, List<Posting> postings) {
-        this(number, host, port, voter, postings, Versions.REVISION);
+        this(number, host, port, voter, postings, Versions.REVISION, 0);
     }
 
     /** The latest revision that all of them can read. A drained node may have gone for good, and does not count. */
@@ -60,11 +69,15 @@ public record Member(int number, String host, int port, boolean voter, List<Post
     }
 
     Member withVote(boolean votes) {
-        return new Member(number, host, port, votes, postings, revision);
+        return new Member(number, host, port, votes, postings, revision, heapBytes);
     }
 
     Member withRevision(int changed) {
-        return new Member(number, host, port, voter, postings, changed);
+        return new Member(number, host, port, voter, postings, changed, heapBytes);
+    }
+
+    Member withHeap(long bytes) {
+        return new Member(number, host, port, voter, postings, revision, bytes);
     }
 
     Member posted(long version, String rack, Duty duty) {
@@ -72,6 +85,6 @@ public record Member(int number, String host, int port, boolean voter, List<Post
             return this;
         }
         Stream<Posting> all = Stream.concat(postings.stream(), Stream.of(new Posting(version, rack, duty)));
-        return new Member(number, host, port, voter, all.toList(), revision);
+        return new Member(number, host, port, voter, all.toList(), revision, heapBytes);
     }
 }

@@ -18,6 +18,7 @@ record MemberRules(List<Member> members, long version) {
         Member changed = switch (command) {
             case Command.NameRack(int _, String rack) -> old.posted(version, rack, old.duty());
             case Command.SetRevision(int _, int revision) -> old.withRevision(revision);
+            case Command.SetHeap(int _, long bytes) -> old.withHeap(bytes);
             case Command.Drain _ -> old.isActive() ? drain(old) : old;
             case Command.Resume _ -> old.posted(version, old.rack(), Duty.ACTIVE);
             case Command.FinishDrain(int _, long began) ->

@@ -16,7 +16,7 @@ public sealed interface Outcome {
     /** The catalog judged it, and changed nothing. */
     record Refused(SqlState state, String message) implements Outcome {}
 
-    /** It never reached the log, and never will. */
+    /** It never reached the log whole, and never will. */
     record NotSaved(String message) implements Outcome {}
 
     /** It may have been committed, or may yet be. */

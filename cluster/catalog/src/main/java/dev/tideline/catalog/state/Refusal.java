@@ -15,7 +15,7 @@ public final class Refusal extends SqlException {
         super(state, message.length() > LONGEST_MESSAGE ? start(message) + "..." : message);
     }
 
-    Outcome outcome() {
+    public Outcome outcome() {
         return new Outcome.Refused(state(), getMessage());
     }
 

@@ -8,9 +8,13 @@ import java.util.Optional;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
-/** Every table. Immutable. */
-record Tables(PSortedMap<Long, StoredTable> byId, PSortedMap<String, Long> ids) {
-    static final Tables EMPTY = new Tables(TreePMap.empty(), TreePMap.empty());
+/**
+ * Every table. Immutable.
+ *
+ * @param definitionBytes the {@link Footprint} of them all, without their segments
+ */
+record Tables(PSortedMap<Long, StoredTable> byId, PSortedMap<String, Long> ids, long definitionBytes) {
+    static final Tables EMPTY = new Tables(TreePMap.empty(), TreePMap.empty(), 0);
 
     Tables create(Table table) {
         return with(StoredTable.of(new TableSnapshot(table, List.of())));
@@ -18,11 +22,13 @@ record Tables(PSortedMap<Long, StoredTable> byId, PSortedMap<String, Long> ids) 
 
     Tables with(StoredTable stored) {
         Table table = stored.table();
-        return new Tables(byId.plus(table.id(), stored), ids.plus(table.name(), table.id()));
+        long added = byId.containsKey(table.id()) ? 0 : Footprint.of(table);
+        return new Tables(byId.plus(table.id(), stored), ids.plus(table.name(), table.id()), definitionBytes + added);
     }
 
     Tables drop(long table) {
-        return new Tables(byId.minus(table), ids.minus(byId.get(table).table().name()));
+        Table dropped = byId.get(table).table();
+        return new Tables(byId.minus(table), ids.minus(dropped.name()), definitionBytes - Footprint.of(dropped));
     }
 
     Optional<StoredTable> owner(long segment) {

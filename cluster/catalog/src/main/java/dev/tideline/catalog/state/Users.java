@@ -8,8 +8,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** All users, by name, the limits on their queries, and the rules for changing them. */
@@ -80,8 +82,8 @@ public record Users(Map<String, User> byName, List<Limit> limits) {
                 }
             }
         }
-        nextLimits.removeIf(limit ->
-                limit.user() != Limit.EVERYONE && next.values().stream().noneMatch(user -> user.id() == limit.user()));
+        Set<Long> ids = next.values().stream().map(User::id).collect(Collectors.toSet());
+        nextLimits.removeIf(limit -> limit.user() != Limit.EVERYONE && !ids.contains(limit.user()));
         return new Users(Collections.unmodifiableMap(next), List.copyOf(nextLimits));
     }
 

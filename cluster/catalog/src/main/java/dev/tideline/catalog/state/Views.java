@@ -3,9 +3,13 @@ package dev.tideline.catalog.state;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -60,9 +64,10 @@ record Views(Map<String, StoredView> byName, long lastLoss) {
 
     /** Takes away tables or views of these names. */
     Views dropRelations(List<String> names, boolean cascade, long version) {
+        Set<String> dropped = new HashSet<>(names);
         return new Views(sorted().minusAll(names), lastLoss)
                 .withoutUsers(
-                        view -> view.relations().stream().anyMatch(names::contains),
+                        view -> view.relations().stream().anyMatch(dropped::contains),
                         cascade ? null : String.join(", ", names),
                         version);
     }
@@ -82,16 +87,25 @@ record Views(Map<String, StoredView> byName, long lastLoss) {
                     "cannot drop %s because view %s depends on it. Drop the view first."
                             .formatted(refusedFor, users.peek().name()));
         }
+        Map<String, List<StoredView>> usersByName = users.isEmpty() ? Map.of() : usersByName();
         while (!users.isEmpty()) {
             String name = users.pop().name();
             if (left.containsKey(name)) {
                 left = left.minus(name);
-                left.values().stream()
-                        .filter(view -> view.relations().contains(name))
-                        .forEach(users::add);
+                users.addAll(usersByName.getOrDefault(name, List.of()));
             }
         }
         return new Views(left, version);
+    }
+
+    private Map<String, List<StoredView>> usersByName() {
+        Map<String, List<StoredView>> users = new HashMap<>();
+        for (StoredView view : byName.values()) {
+            view.relations()
+                    .forEach(name ->
+                            users.computeIfAbsent(name, _ -> new ArrayList<>()).add(view));
+        }
+        return users;
     }
 
     private PSortedMap<String, StoredView> sorted() {

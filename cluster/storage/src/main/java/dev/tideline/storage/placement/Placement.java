@@ -37,6 +37,7 @@ public final class Placement {
     private record Slot(int partition, int shard) {}
 
     private static final int REMEMBERED_SHAPES = 64;
+    private static final int REMEMBERED_PARTITIONS = 1 << 17;
     private static final Map<Shape, Placement> REMEMBERED = new ConcurrentHashMap<>();
     private static final Map<Integer, List<Member>> PLAIN_CLUSTERS = new ConcurrentHashMap<>();
 
@@ -46,11 +47,16 @@ public final class Placement {
     private final Map<Slot, int[]> preferences = new ConcurrentHashMap<>();
 
     public static Placement of(int partitions, List<Member> members) {
-        if (REMEMBERED.size() > REMEMBERED_SHAPES) {
+        Shape shape = new Shape(partitions, members);
+        if (!REMEMBERED.containsKey(shape) && remembersTooMuch()) {
             REMEMBERED.clear();
         }
-        return REMEMBERED.computeIfAbsent(
-                new Shape(partitions, members), _ -> new Placement(new PlacementReplay(partitions, members)));
+        return REMEMBERED.computeIfAbsent(shape, _ -> new Placement(new PlacementReplay(partitions, members)));
+    }
+
+    private static boolean remembersTooMuch() {
+        return REMEMBERED.size() > REMEMBERED_SHAPES
+                || REMEMBERED.keySet().stream().mapToLong(Shape::partitions).sum() > REMEMBERED_PARTITIONS;
     }
 
     /** For a cluster that has named no racks and drained no node. */

@@ -47,12 +47,14 @@ public final class Survey {
             ReplicationFile.Targets targets) {}
 
     private final Table table;
-    private final Placement placement;
+    private final List<Member> members;
     private final PeerHealth peers;
     private final long mergeBytes;
     private final List<Merge> merges = new ArrayList<>();
     private final List<Move> moves = new ArrayList<>();
     private final long tableRows;
+    /** Null until it is wanted, since it takes long to make for a table of many partitions. */
+    private Placement placement;
 
     /** Looks at the partitions that have a page of interest. */
     public Survey(
@@ -63,11 +65,11 @@ public final class Survey {
             long mergeBytes,
             Predicate<SegmentPage> ofInterest) {
         this.table = content.table();
-        this.placement = Placement.of(table.partitions(), members);
+        this.members = members;
         this.peers = peers;
         this.mergeBytes = mergeBytes;
         this.tableRows = content.rows();
-        for (int partition = 0; partition < table.partitions(); partition++) {
+        for (int partition = 0; content.pageCount() > 0 && partition < table.partitions(); partition++) {
             if (content.pages(partition).stream().anyMatch(ofInterest)) {
                 survey(partition, content.segments(partition), policy);
             }
@@ -82,8 +84,15 @@ public final class Survey {
         return moves;
     }
 
+    private Placement placement() {
+        if (placement == null) {
+            placement = Placement.of(table.partitions(), members);
+        }
+        return placement;
+    }
+
     private void survey(int partition, List<Segment> segments, CompactionPolicy policy) {
-        int shards = Shards.count(rows(segments), tableRows, placement.nodes());
+        int shards = Shards.count(rows(segments), tableRows, placement().nodes());
         List<CompactionPolicy.Run> runs = new ArrayList<>(policy.runs(segments, mergeBytes, peers::isUp));
         Map<Place, Standing> standings = new HashMap<>();
         Set<Long> merging = new HashSet<>();
@@ -129,7 +138,7 @@ public final class Survey {
     }
 
     private ReplicationFile.Targets targets(int partition, int shard) {
-        return (count, holders, usable) -> placement.choose(partition, shard, count, holders, usable);
+        return (count, holders, usable) -> placement().choose(partition, shard, count, holders, usable);
     }
 
     private static int pick(List<Integer> candidates, int lot) {

@@ -40,7 +40,7 @@ public record TilingPolicy(int fewestStretches, long memoryBytes) {
     /** The parts of each merge that is due, in the partitions that have a page of interest. */
     public Stream<List<Segment>> merges(
             TableSnapshot table, CatalogState state, IntPredicate isUp, Predicate<SegmentPage> ofInterest) {
-        if (!Revisions.allHave(state, TileIndex.REVISION)) {
+        if (table.pageCount() == 0 || !Revisions.allHave(state, TileIndex.REVISION)) {
             return Stream.empty();
         }
         return IntStream.range(0, table.table().partitions())

@@ -18,7 +18,7 @@ public final class TableSnapshot implements TableStatistics {
     /** Unpacked, a segment takes ten times the memory, so only a small table keeps its list for the next query. */
     private static final int MOST_KEPT_UNPACKED = 16_384;
 
-    private record Totals(int segments, long rows, long bytes) {}
+    private record Totals(int segments, long rows, long bytes, int pages, long pageBytes) {}
 
     private final Table table;
     private final List<List<SegmentPage>> partitions;
@@ -113,6 +113,15 @@ public final class TableSnapshot implements TableStatistics {
         return totals().segments();
     }
 
+    public int pageCount() {
+        return totals().pages();
+    }
+
+    /** What the list of segments takes, packed. */
+    public long pageBytes() {
+        return totals().pageBytes();
+    }
+
     /** How many segments have ever been appended. */
     public long arrivals() {
         return arrivals;
@@ -163,6 +172,9 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     private static List<List<SegmentPage>> appended(List<List<SegmentPage>> before, long place, List<Segment> added) {
+        if (added.isEmpty()) {
+            return before;
+        }
         Map<Integer, List<Placed>> byPartition = new HashMap<>();
         for (Segment segment : added) {
             byPartition
@@ -187,14 +199,18 @@ public final class TableSnapshot implements TableStatistics {
             int segments = 0;
             long rows = 0;
             long bytes = 0;
+            int pages = 0;
+            long pageBytes = 0;
             for (List<SegmentPage> partition : partitions) {
                 for (SegmentPage page : partition) {
                     segments += page.size();
                     rows += page.rows();
                     bytes += page.bytes();
+                    pages++;
+                    pageBytes += page.encoded().length;
                 }
             }
-            totals = new Totals(segments, rows, bytes);
+            totals = new Totals(segments, rows, bytes, pages, pageBytes);
         }
         return totals;
     }

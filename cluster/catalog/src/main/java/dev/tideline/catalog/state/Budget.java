@@ -1,0 +1,82 @@
+package dev.tideline.catalog.state;
+
+import dev.tideline.columns.SqlState;
+import java.util.List;
+
+/**
+ * How large users may make the catalog. Every node holds all of it, and must be able to snapshot and replay it, so the
+ * limits are shares of the smallest heap. Only growth is refused: a catalog that is over its budget can always shrink.
+ * As with the {@link Footprint}, the shares that the log's rules use never change.
+ */
+public record Budget(long heapBytes) {
+    /** Each may take time that grows with the catalog, on every node, while no other write can commit. */
+    private static final int MOST_DEFINITIONS_AT_ONCE = 10_000;
+
+    private static final long MEGABYTE = 1 << 20;
+
+    /** The same on every node. It has no limits until a node has recorded its heap, as in the logs of earlier builds. */
+    static Budget of(List<Member> members) {
+        return new Budget(members.stream()
+                .filter(member -> member.heapBytes() > 0 && member.duty() != Member.Duty.DRAINED)
+                .mapToLong(Member::heapBytes)
+                .min()
+                .orElse(Long.MAX_VALUE));
+    }
+
+    /** For checks before anything is logged, which may count this node's heap whether it is recorded or not. */
+    public static Budget seenFromHere(CatalogState state) {
+        return new Budget(
+                Math.min(of(state.members()).heapBytes, Runtime.getRuntime().maxMemory()));
+    }
+
+    /** @param bytes the {@link Footprint} of so many statements that create, drop or alter something */
+    public void checkTransaction(int definitions, long bytes) {
+        if (definitions > MOST_DEFINITIONS_AT_ONCE) {
+            throw exceeded("A transaction can create, drop or alter something at most %,d times. Commit more often."
+                    .formatted(MOST_DEFINITIONS_AT_ONCE));
+        }
+        if (bytes > heapBytes / 8) {
+            throw exceeded("What one transaction defines may take %d MB of the catalog. Define less at once."
+                    .formatted(heapBytes / 8 / MEGABYTE));
+        }
+    }
+
+    /** Every node gathers a command's parts, and then unpacks all its segments at once. */
+    void checkSize(Command command, List<Entry> parts) {
+        if (parts.size() > mostUnfinishedParts() / 2 || Footprint.unpackedSegments(command) > heapBytes / 3) {
+            throw exceeded("This commit is too large for the smallest node's memory. "
+                    + "Write less at once, or to a table with fewer partitions.");
+        }
+    }
+
+    /** Of all the commands whose last parts have not come. */
+    long mostUnfinishedParts() {
+        return heapBytes / 8 / Entry.PART_BYTES;
+    }
+
+    void checkGrowth(CatalogState before, CatalogState after) {
+        boolean defines = after.tables.definitionBytes() > before.tables.definitionBytes()
+                || after.views != before.views
+                || after.aggregates() != before.aggregates()
+                || after.users() != before.users();
+        long mostDefinitions = heapBytes / 4;
+        long definitions = defines ? Footprint.definitions(after) : 0;
+        if (definitions > mostDefinitions && definitions > Footprint.definitions(before)) {
+            throw full("Tables, views, aggregates and users", mostDefinitions, "Drop some");
+        }
+        long mostLists = heapBytes / 5 * 2;
+        long lists = after.tables == before.tables ? 0 : Footprint.segmentLists(after);
+        if (lists > mostLists && lists > Footprint.segmentLists(before)) {
+            throw full("The tables' lists of segments", mostLists, "Drop a table, wait for compaction");
+        }
+    }
+
+    private static Refusal full(String what, long mostBytes, String remedy) {
+        return exceeded("The catalog is full. %s may take %d MB of it. %s, or give the smallest node more memory."
+                .formatted(what, mostBytes / MEGABYTE, remedy));
+    }
+
+    private static Refusal exceeded(String message) {
+        return new Refusal(SqlState.RESOURCE_LIMIT, message);
+    }
+}

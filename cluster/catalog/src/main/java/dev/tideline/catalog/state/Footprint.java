@@ -1,0 +1,132 @@
+package dev.tideline.catalog.state;
+
+import dev.tideline.catalog.state.TransactionStep.Append;
+import dev.tideline.catalog.state.TransactionStep.Define;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What things count for against the {@link Budget}: roughly the bytes that a node needs to hold them, and to write or
+ * read a snapshot of them. The weights decide outcomes in the log, so they are part of its format, and never change.
+ */
+public final class Footprint {
+    /** A table, view, aggregate or user, or a step of a transaction. A user's name and password are within it. */
+    private static final long OBJECT = 2048;
+
+    private static final long COLUMN = 128;
+    private static final long PARTITION = 8;
+    private static final long PAGE = 192;
+    /** Of one column in one segment, before it is packed into a page. */
+    private static final long STATISTIC = 96;
+    /** Text is copied several times on its way to and from a snapshot. */
+    private static final long CHARACTER = 8;
+
+    private Footprint() {}
+
+    /** What a transaction holds for a step, and will put in the log. Segments are counted apart. */
+    public static long of(TransactionStep step) {
+        return step instanceof Define define ? of(define) : 0;
+    }
+
+    /** What the command defines or names. */
+    static long of(Command command) {
+        return switch (command) {
+            case Command.CommitTransaction commit ->
+                commit.steps().stream().mapToLong(Footprint::of).sum();
+            case Command.CreateTable create -> table(create.name(), create.columns(), create.partitions());
+            case Command.CreateView create -> of(create.view());
+            case Command.CreateAggregate(String name, byte[] definition) -> aggregate(name, definition);
+            case Command.DropTable drop -> OBJECT + texts(drop.names());
+            case Command.DropView drop -> OBJECT + texts(drop.names());
+            case Command.DropAggregate drop -> OBJECT + text(drop.name());
+            case Command.ChangeUsers(Users.Drop drop) -> OBJECT + texts(drop.names());
+            case Command.ChangeUsers(Users.Grant grant) ->
+                OBJECT + texts(grant.names()) + CHARACTER * grant.roles().size();
+            case Command.ChangeUsers(Users.Create create) ->
+                OBJECT + CHARACTER * create.roles().size();
+            default -> OBJECT;
+        };
+    }
+
+    static long unpackedSegments(Command command) {
+        return command instanceof Command.CommitTransaction commit
+                ? commit.steps().stream()
+                        .flatMap(step -> step instanceof Append append ? append.segments().stream() : Stream.empty())
+                        .mapToLong(segment ->
+                                PAGE + STATISTIC * segment.statistics().size())
+                        .sum()
+                : 0;
+    }
+
+    static long of(Table table) {
+        return table(table.name(), table.columns(), table.partitions());
+    }
+
+    static long definitions(CatalogState state) {
+        return state.tables.definitionBytes()
+                + state.views().values().stream().mapToLong(Footprint::of).sum()
+                + state.aggregates().entrySet().stream()
+                        .mapToLong(saved -> aggregate(saved.getKey(), saved.getValue()))
+                        .sum()
+                + OBJECT * state.users().byName().size();
+    }
+
+    static long segmentLists(CatalogState state) {
+        long bytes = 0;
+        for (StoredTable stored : state.tables.byId().values()) {
+            TableSnapshot content = stored.snapshot();
+            bytes += PAGE * content.pageCount() + content.pageBytes();
+        }
+        return bytes;
+    }
+
+    /** A new view's premises repeat the views that it names, as often as it is made. What is dropped is repeated once. */
+    private static long of(Define step) {
+        return of(step.command())
+                + (step.command() instanceof Command.CreateView
+                        ? step.premises().stream().mapToLong(Footprint::of).sum()
+                        : 0);
+    }
+
+    private static long of(Premise premise) {
+        return switch (premise) {
+            case Premise.SameView same -> same.view().map(Footprint::of).orElse(0L);
+            case Premise.SameAggregate(String name, byte[] definition) -> aggregate(name, definition);
+            case Premise.SameTable _, Premise.NoNewRows _, Premise.SameUser _ -> 0;
+        };
+    }
+
+    private static long of(StoredView view) {
+        return OBJECT
+                + text(view.name())
+                + text(view.query())
+                + columns(view.columns())
+                + texts(view.relations())
+                + texts(view.aggregates());
+    }
+
+    private static long table(String name, List<Column> columns, int partitions) {
+        return OBJECT + text(name) + columns(columns) + PARTITION * partitions;
+    }
+
+    private static long aggregate(String name, byte[] definition) {
+        return OBJECT + text(name) + CHARACTER * definition.length;
+    }
+
+    private static long columns(List<Column> columns) {
+        return columns.stream()
+                .mapToLong(column -> COLUMN + text(column.name()))
+                .sum();
+    }
+
+    private static long texts(List<String> names) {
+        return names.stream().mapToLong(name -> COLUMN + text(name)).sum();
+    }
+
+    private static long text(String text) {
+        return CHARACTER * text.length();
+    }
+}

@@ -1,0 +1,179 @@
+package dev.tideline.catalog.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Segment;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class BudgetTest {
+    private static final long MEGABYTE = 1 << 20;
+
+    private History history = History.EMPTY;
+
+    @BeforeEach
+    void found() {
+        run(new Command.Found(
+                1,
+                IntStream.range(0, 5)
+                        .mapToObj(node -> new Member(node, "host", node, true))
+                        .toList()));
+    }
+
+    @Test
+    void everyKindOfDefinitionIsBoundedByTheSmallestHeapAlikeAfterASnapshot() {
+        run(new Command.SetHeap(0, 4096 * MEGABYTE));
+        run(new Command.SetHeap(1, 8 * MEGABYTE));
+        History empty = history;
+        for (IntFunction<Command> kind : List.<IntFunction<Command>>of(
+                n -> table("t" + n, 1, 65536),
+                n -> table("t" + n, 1000, 1),
+                n -> table("t".repeat(10_000) + n, 1, 1),
+                n -> view("v" + n, 10_000),
+                n -> new Command.CreateAggregate("a" + n, new byte[10_000]),
+                n -> new Command.ChangeUsers(new Users.Create("u" + n, Optional.empty(), List.of())))) {
+            history = empty;
+            int made = 0;
+            while (made < 2000 && ask(kind.apply(made)) instanceof Outcome.Saved) {
+                made++;
+            }
+            assertThat(made).isBetween(1, 1999);
+            long footprint = Footprint.definitions(history.state());
+            history = History.decode(history.encode());
+            assertThat(Footprint.definitions(history.state())).isEqualTo(footprint);
+            assertIsTooMuch(ask(kind.apply(made)));
+        }
+    }
+
+    @Test
+    void aCatalogThatIsOverItsBudgetReplaysAndTakesAllButGrowth() {
+        run(new Command.SetHeap(0, 8 * MEGABYTE));
+        // Bare commands, as earlier builds logged them.
+        IntStream.range(0, 10).forEach(n -> run(view("v" + n, 100_000)).orThrow());
+        run(new Command.ChangeUsers(new Users.Create("ada", Optional.empty(), List.of())));
+        long table = run(table("t", 1, 1)).orThrow().id();
+
+        assertIsTooMuch(ask(table("u", 1, 1)));
+        ask(new Command.ChangeUsers(new Users.SetPassword("ada", Optional.of("new"))))
+                .orThrow();
+        ask(commit(table, 1, 1)).orThrow();
+        ask(new Command.DropView(List.of("v0"), false, false)).orThrow();
+        ask(new Command.DropTable("t")).orThrow();
+    }
+
+    @Test
+    void listsOfSegmentsAreBoundedToo() {
+        run(new Command.SetHeap(0, MEGABYTE));
+        long table = ask(table("t", 10, 1000)).orThrow().id();
+        int commits = 0;
+        while (commits < 100 && ask(commit(table, 1000, 10)) instanceof Outcome.Saved) {
+            commits++;
+        }
+
+        assertThat(commits).isBetween(1, 99);
+        assertIsTooMuch(ask(commit(table, 1000, 10)));
+        ask(new Command.DropTable("t")).orThrow();
+    }
+
+    /** A node of 4 GB has a heap of 3,776 MB. */
+    @Test
+    void thereIsRoomForThousandsOfWideTablesOf800Partitions() {
+        run(new Command.SetHeap(0, 3776 * MEGABYTE));
+        var create = table("t", 100, 800);
+        for (int n = 0; n < 5000; n++) {
+            ask(new Command.CreateTable("t" + n, create.columns(), List.of(0), 800))
+                    .orThrow();
+        }
+    }
+
+    @Test
+    void aTransactionThatIsTooLargeNeverReachesTheLog() {
+        run(new Command.SetHeap(0, 8 * MEGABYTE));
+        long table = run(table("t", 100, 1000)).orThrow().id();
+        for (Command command : List.of(view("v", 200_000), commit(table, 1000, 100))) {
+            assertThatThrownBy(() -> Screening.entries(new Command.OnBehalf(Rights.OPERATOR, command), history.state()))
+                    .isInstanceOfSatisfying(Refusal.class, refusal -> assertIsTooMuch(refusal.outcome()));
+        }
+    }
+
+    @Test
+    void abandonedPartsMakeWayForLaterOnes() {
+        run(new Command.SetHeap(0, 8 * MEGABYTE));
+        Command large = new Command.CreateAggregate("a", new byte[Entry.PART_BYTES]);
+        for (int abandoned = 0; abandoned < 50; abandoned++) {
+            history = history.apply(Entry.of(large, history.version()).getFirst());
+        }
+
+        assertThat(history.unfinished).hasSizeLessThan(10);
+        run(large).orThrow();
+    }
+
+    @Test
+    void whileAnUpgradeIsUnfinishedTheGatewayChecksAloneAndLogsNothingNew() {
+        run(new Command.SetHeap(0, 8 * MEGABYTE));
+        run(new Command.SetRevision(4, 1));
+        IntStream.range(0, 2).forEach(n -> run(view("v" + n, 100_000)));
+
+        var small = table("t", 1, 1);
+        List<Entry> entries = Screening.entries(new Command.OnBehalf(Rights.OPERATOR, small), history.state());
+        assertThat(Entry.COMMANDS.decode(entries.getFirst().bytes())).isEqualTo(small);
+        for (Command refused : List.of(
+                new Command.OnBehalf(Rights.OPERATOR, view("v2", 100_000)),
+                new Command.OnBehalf(new Rights("dropped", 7, Optional.empty()), small))) {
+            assertThatThrownBy(() -> Screening.entries(refused, history.state()))
+                    .isInstanceOf(Refusal.class);
+        }
+    }
+
+    private static void assertIsTooMuch(Outcome outcome) {
+        assertThat(outcome)
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class,
+                        refused -> assertThat(refused.state()).isEqualTo(SqlState.RESOURCE_LIMIT));
+    }
+
+    private Outcome ask(Command command) {
+        return run(new Command.OnBehalf(Rights.OPERATOR, command));
+    }
+
+    private Outcome run(Command command) {
+        List<Entry> entries = Entry.of(command, history.version());
+        entries.forEach(entry -> history = history.apply(entry));
+        return history.outcome(entries.getFirst().id()).orElseThrow();
+    }
+
+    /** One segment for each of so many partitions. */
+    private Command commit(long table, int partitions, int columns) {
+        long upload = run(new Command.BeginUpload(0)).orThrow().id();
+        var statistics = Collections.nCopies(columns, new ColumnStatistics(1L, 2L, 1, 0, 1));
+        List<Segment> segments = IntStream.range(0, partitions)
+                .mapToObj(n -> new Segment(Upload.segmentId(upload, n), n, n, 1, 1, statistics, List.of(0, 1, 2)))
+                .toList();
+        return new Command.CommitTransaction(upload, List.of(new TransactionStep.Append(table, segments)), null);
+    }
+
+    private static Command.CreateTable table(String name, int columns, int partitions) {
+        return new Command.CreateTable(
+                name,
+                IntStream.range(0, columns)
+                        .mapToObj(n -> new Column("column_number_" + n, Type.BIGINT, true))
+                        .toList(),
+                List.of(0),
+                partitions);
+    }
+
+    private static Command view(String name, int characters) {
+        var view = new StoredView(name, "x".repeat(characters), List.of(), List.of(), List.of());
+        return new Command.CreateView(view, false, Long.MAX_VALUE);
+    }
+}
