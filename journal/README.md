@@ -143,6 +143,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 One entry for each: how it showed, its cause, the fix, its test and its cost. Those still open are also in [the known issues](../README.md#known-issues).
 
 ### The catalog's log and its voters
+- [The leader froze as it stepped down](leader-freezes-as-it-steps-down.md): Ratis was called on the network thread, under a lock of ours.
 
 ### The catalog's rules, and rights
 - [A dropped user made an admin](dropped-user-comes-back-as-admin.md): a write could wait between its check and its commit.
@@ -157,6 +158,14 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Load ids and the commands
 
 ### Connections and the protocol
+- [Unread rows failed other users' queries](unread-results-fail-other-users.md): long values are not copied, and stalled clients are bounded.
+- [A small COPY into a wide table halted the gateway](copy-into-wide-table-halts-a-node.md): columns that are not given count too.
+- [Large COPY messages halted the gateway](large-copy-messages-halt-a-node.md): their data is now streamed.
+- [A prepared statement gave values under each other's names](prepared-statement-swaps-columns.md): names and digits are compared too.
+- [Execute on a declared cursor lost rows](executing-a-cursor-loses-rows.md): a FETCH no longer takes more than it sends.
+- [A cursor skipped rows after a timeout](cursor-skips-rows-after-a-timeout.md): an error while sending now fails it for good.
+- [Idle sockets on the node port stopped writes](idle-sockets-on-node-port-stop-writes.md): they are now bounded, as on the other ports.
+- [A flipped bit between nodes was answered and saved](flipped-bit-on-a-link-is-saved.md): every message now has a checksum.
 
 ### Rows lost or added by execution
 
@@ -167,6 +176,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Limits on statements
 
 ### Statements that never ended
+- [A node's first query could freeze it](first-query-freezes-gateway.md): two threads initialised a circle of classes from both ends.
 - [DDL ignored its timeout](ddl-ignores-its-timeout.md): waiting for the voters could not be cancelled.
 
 ### Queries refused for their size
+- [COPYs side by side failed each other](parallel-copies-get-53200.md): they now take turns. This is also `many-copies-fail-each-other`.

@@ -5,6 +5,7 @@ import com.sun.net.httpserver.HttpExchange;
 import dev.tideline.catalog.state.User.Role;
 import dev.tideline.columns.SqlException;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.access.FairShares;
 import dev.tideline.server.http.HttpPort;
 import dev.tideline.server.session.Database;
 import java.io.IOException;
@@ -34,7 +35,8 @@ public final class Console {
 
     public static void serve(HttpPort port, Database database, Overview overview) {
         port.serve("/console", Role.READER, (exchange, _) -> sendFile(exchange));
-        port.serve("/console/sql", Role.READER, (exchange, account) -> run(exchange, account, database));
+        var syntaxTrees = new FairShares(Runtime.getRuntime().maxMemory() / 2, 0.5);
+        port.serve("/console/sql", Role.READER, (exchange, account) -> run(exchange, account, database, syntaxTrees));
         serveJson(port, "self", account -> Map.of("node", overview.self(), "user", account.name()));
         serveJson(port, "nodes", _ -> overview.nodes());
         serveJson(port, "tables", _ -> overview.tables());
@@ -54,7 +56,8 @@ public final class Console {
         }
     }
 
-    private static void run(HttpExchange exchange, Account account, Database database) throws IOException {
+    private static void run(HttpExchange exchange, Account account, Database database, FairShares syntaxTrees)
+            throws IOException {
         byte[] sql = exchange.getRequestBody().readNBytes(MOST_SQL_BYTES + 1);
         if (!exchange.getRequestMethod().equals("POST")) {
             HttpPort.reply(exchange, HttpURLConnection.HTTP_BAD_METHOD, "POST the SQL.");
@@ -68,7 +71,7 @@ public final class Console {
                 case "analyze" -> Script.Mode.ANALYZE;
                 case null, default -> Script.Mode.RUN;
             };
-            new Script(new Browser(exchange.getResponseBody()), mode)
+            new Script(new Browser(exchange.getResponseBody()), mode, syntaxTrees)
                     .run(new String(sql, StandardCharsets.UTF_8), database, account);
         }
     }

@@ -10,11 +10,13 @@ import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.plan.explain.Explain;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.access.FairShares;
 import dev.tideline.server.session.BoundsReport;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Session;
+import dev.tideline.server.wire.ConnectionMemory;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import java.io.IOException;
@@ -41,24 +43,33 @@ final class Script {
 
     private final Browser browser;
     private final Mode mode;
+    private final FairShares syntaxTrees;
     /** Where the statement at hand begins in the editor's text. */
     private int offset;
 
     private int rowsLeft;
     private int charactersLeft;
 
-    Script(Browser browser, Mode mode) {
+    Script(Browser browser, Mode mode, FairShares syntaxTrees) {
+        this.syntaxTrees = syntaxTrees;
         this.browser = browser;
         this.mode = mode;
     }
 
     void run(String sql, Database database, Account account) throws IOException {
+        long bytes = ConnectionMemory.beyondFree(ConnectionMemory.parsedBytes(sql));
+        if (bytes > 0 && !syntaxTrees.tryTake(account.id(), bytes)) {
+            fail(ConnectionMemory.exhausted());
+            return;
+        }
         try (Session session = new Session(database, account, browser, Map.of("tideline.bounds", "on"))) {
             session.interruption().run(() -> runAll(sql, session));
         } catch (StackOverflowError tooDeep) {
             fail(new SqlException(SqlState.RESOURCE_LIMIT, "The statement is nested too deeply."));
         } catch (RuntimeException | AssertionError | OutOfMemoryError failure) {
             fail(Errors.forClient("A statement from the console", failure));
+        } finally {
+            syntaxTrees.giveBack(account.id(), bytes);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tideline.server.copy;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Dictionary;
+import dev.tideline.columns.Headroom;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.TextVector;
@@ -32,19 +33,27 @@ public final class BatchFrames {
     }
 
     /** Checks each batch's shape and text. Ranges and NOT NULL are checked for every write, by storage. */
-    public static void read(InputStream in, List<Column> columns, Consumer<Batch> out) throws IOException {
+    public static void read(InputStream in, List<Column> columns, CopyMemory.Grant grant, Consumer<Batch> out)
+            throws IOException {
         for (byte[] header; (header = in.readNBytes(Integer.BYTES)).length > 0; ) {
             int length =
                     header.length == Integer.BYTES ? ByteBuffer.wrap(header).getInt() : -1;
             if (length < 0 || length > MAX_FRAME_BYTES) {
                 throw malformed("its length is not between 0 and 64 MB");
             }
-            byte[] body = in.readNBytes(length);
-            if (body.length < length) {
-                throw malformed("it is cut short");
+            try (grant) {
+                grant.await(Math.max(length, CopyMemory.BATCH_BYTES));
+                out.accept(read(in, length, columns));
             }
-            out.accept(decode(body, columns));
         }
+    }
+
+    private static Batch read(InputStream in, int length, List<Column> columns) throws IOException {
+        byte[] body = Headroom.call(length, () -> new byte[length]);
+        if (in.readNBytes(body, 0, length) < length) {
+            throw malformed("it is cut short");
+        }
+        return Headroom.call(length, () -> decode(body, columns));
     }
 
     private static Batch decode(byte[] body, List<Column> columns) {

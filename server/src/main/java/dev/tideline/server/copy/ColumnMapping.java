@@ -7,8 +7,9 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Vector;
 import dev.tideline.sql.ColumnLists;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Which of a table's columns some input gives, and in what order. The others are NULL. */
 public record ColumnMapping(List<Column> table, List<Column> given) {
@@ -28,11 +29,16 @@ public record ColumnMapping(List<Column> table, List<Column> given) {
 
     /** A batch of the whole table, from one vector for each given column. */
     public Batch complete(int rows, List<Vector> vectors) {
-        List<Vector> columns = new ArrayList<>();
-        for (Column column : table) {
-            int index = given.indexOf(column);
-            columns.add(index < 0 ? Batches.nulls(column.type(), rows) : vectors.get(index));
+        if (given.equals(table)) {
+            return new Batch(rows, vectors);
         }
+        Map<Column, Vector> byColumn = new HashMap<>();
+        for (int i = 0; i < given.size(); i++) {
+            byColumn.put(given.get(i), vectors.get(i));
+        }
+        List<Vector> columns = table.stream()
+                .map(column -> byColumn.computeIfAbsent(column, _ -> Batches.nulls(column.type(), rows)))
+                .toList();
         return new Batch(rows, columns);
     }
 

@@ -20,6 +20,8 @@ public final class RecordBatches {
     private final String source;
     private final Column[] columns;
     private final VectorBuilder[] builders;
+    private int rows;
+    private int bytes;
 
     public RecordBatches(RecordReader records, ColumnMapping mapping, String source) {
         this.records = records;
@@ -30,18 +32,37 @@ public final class RecordBatches {
     }
 
     public void readAll(boolean skipHeader, Consumer<Batch> out) throws IOException {
+        readAll(skipHeader, out, () -> {});
+    }
+
+    /** @param betweenBatches runs while no rows are held here, so it may wait */
+    void readAll(boolean skipHeader, Consumer<Batch> out, Runnable betweenBatches) throws IOException {
         boolean more = !skipHeader || advance();
-        while (more) {
-            Arrays.setAll(builders, i -> new VectorBuilder(columns[i].type()));
-            int rows = 0;
-            for (int bytes = 0; rows < BATCH_ROWS && bytes < BATCH_BYTES && (more = advance()); rows++) {
-                addRecord();
-                bytes += records.end(columns.length - 1) + columns.length * Long.BYTES;
+        while (more && advance()) {
+            if (rows == 0) {
+                Arrays.setAll(builders, i -> new VectorBuilder(columns[i].type()));
             }
-            if (rows > 0) {
-                out.accept(mapping.complete(
-                        rows, Arrays.stream(builders).map(VectorBuilder::build).toList()));
+            addRecord();
+            // Columns that are not given take room too, as NULLs.
+            bytes += records.end(columns.length - 1) + mapping.table().size() * Long.BYTES;
+            records.forgetRecord();
+            if (++rows == BATCH_ROWS || bytes >= BATCH_BYTES) {
+                endBatch(out);
+                betweenBatches.run();
             }
+        }
+        endBatch(out);
+    }
+
+    /** Hands over the whole records so far, if there are any. */
+    void endBatch(Consumer<Batch> out) {
+        if (rows > 0) {
+            Batch batch = mapping.complete(
+                    rows, Arrays.stream(builders).map(VectorBuilder::build).toList());
+            Arrays.fill(builders, null);
+            rows = 0;
+            bytes = 0;
+            out.accept(batch);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.server.copy;
 
+import dev.tideline.columns.Headroom;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.Statement.CopyFormat;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 public final class RecordReader {
     private static final int END = -1;
     private static final int MAX_RECORD_BYTES = 16 << 20;
+    private static final int USUAL_RECORD_BYTES = 128 << 10;
     private static final int MAX_FIELDS = 1 << 14;
     private static final byte[] END_MARKER = {'\\', '.'};
 
@@ -61,6 +63,17 @@ public final class RecordReader {
         }
         nextLine++;
         return fields > 1 || !isEndMarker();
+    }
+
+    boolean isInLongRecord() {
+        return bytes.length > USUAL_RECORD_BYTES;
+    }
+
+    /** Gives back the memory that a long one took. */
+    void forgetRecord() {
+        if (isInLongRecord()) {
+            bytes = new byte[USUAL_RECORD_BYTES];
+        }
     }
 
     /** The line on which this record starts, from 1. */
@@ -193,7 +206,7 @@ public final class RecordReader {
             if (size + more > MAX_RECORD_BYTES) {
                 throw new SqlException(SqlState.RESOURCE_LIMIT, "a record is longer than 16 MB");
             }
-            bytes = Arrays.copyOf(bytes, Math.clamp(2L * bytes.length, size + more, MAX_RECORD_BYTES));
+            bytes = Headroom.copyOf(bytes, Math.clamp(2L * bytes.length, size + more, MAX_RECORD_BYTES));
         }
     }
 

@@ -1,12 +1,22 @@
 package dev.tideline.server.copy;
 
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Headroom;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
 
 /** Joins fields into one line of text or CSV, which {@link RecordReader} would split again. */
 public final class RecordWriter {
     private static final byte[] END_MARKER = {'\\', '.'};
+    private static final int USUAL_BYTES = 1 << 16;
+    private static final int MOST_BYTES = 65 << 20;
 
     private final CopyFormat format;
     private final byte[] nullText;
@@ -20,23 +30,36 @@ public final class RecordWriter {
 
     /** Takes UTF-8, or null for NULL. */
     public byte[] line(byte[][] fields) {
+        return line(fields.length, field -> fields[field]);
+    }
+
+    public byte[] line(List<Column> columns, Batch batch, int row) {
+        return line(columns.size(), field -> ValueText.utf8(columns.get(field).type(), batch.column(field), row));
+    }
+
+    private byte[] line(int fields, IntFunction<byte[]> texts) {
         size = 0;
-        for (int i = 0; i < fields.length; i++) {
+        for (int i = 0; i < fields; i++) {
             if (i > 0) {
                 append(format.delimiter());
             }
-            if (fields[i] == null) {
+            byte[] field = texts.apply(i);
+            if (field == null) {
                 appendAll(nullText);
             } else if (!format.csv()) {
-                appendEscaped(fields[i]);
-            } else if (needsQuotes(fields[i])) {
-                appendQuoted(fields[i]);
+                appendEscaped(field);
+            } else if (needsQuotes(field)) {
+                appendQuoted(field);
             } else {
-                appendAll(fields[i]);
+                appendAll(field);
             }
         }
         append('\n');
-        return Arrays.copyOf(line, size);
+        byte[] whole = Headroom.copyOf(line, size);
+        if (line.length > USUAL_BYTES) {
+            line = new byte[USUAL_BYTES];
+        }
+        return whole;
     }
 
     private boolean needsQuotes(byte[] field) {
@@ -81,7 +104,11 @@ public final class RecordWriter {
 
     private void append(int character) {
         if (size == line.length) {
-            line = Arrays.copyOf(line, size * 2);
+            if (size >= MOST_BYTES) {
+                throw new SqlException(
+                        SqlState.RESOURCE_LIMIT, "A row may take at most %d MB.".formatted(MOST_BYTES >> 20));
+            }
+            line = Headroom.copyOf(line, Math.min(size * 2, MOST_BYTES));
         }
         line[size++] = (byte) character;
     }

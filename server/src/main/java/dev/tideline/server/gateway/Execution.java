@@ -85,7 +85,11 @@ final class Execution {
 
     void follow(List<Column> columns, Certificate certificate, RunningQuery query) {
         running = query;
-        rows = new Rows(columns, this::next, () -> end("cancelled", null), new Rows.Running(certificate, query));
+        rows = new Rows(
+                columns,
+                this::next,
+                () -> end("cancelled", null),
+                new Rows.Running(certificate, query, () -> cancelled));
     }
 
     long id() {

@@ -19,8 +19,8 @@ import dev.tideline.server.access.Account;
 import dev.tideline.server.access.UserChanges;
 import dev.tideline.server.copy.BatchFrames;
 import dev.tideline.server.copy.ColumnMapping;
-import dev.tideline.server.copy.RecordBatches;
-import dev.tideline.server.copy.RecordReader;
+import dev.tideline.server.copy.CopyMemory;
+import dev.tideline.server.copy.PacedRecords;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
@@ -51,6 +51,7 @@ final class Writes {
     private final Planner planner;
     private final Queries queries;
     private final QueryLog log;
+    private final CopyMemory copyMemory = new CopyMemory(Runtime.getRuntime().maxMemory() / 4);
 
     Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log) {
         this.catalog = catalog;
@@ -239,7 +240,7 @@ final class Writes {
         return addResult(target, request, planner.plan(insert, write.view().context(request)), write);
     }
 
-    private static long copyText(Statement.CopyFrom copy, WriteStatement write) throws IOException {
+    private long copyText(Statement.CopyFrom copy, WriteStatement write) throws IOException {
         write.view().takeUnhurried();
         if (write.isRepeat()) {
             return skipData(copy.table(), false, write);
@@ -249,13 +250,14 @@ final class Writes {
         ColumnMapping mapping = ColumnMapping.of(table.name(), table.columns(), copy.columns());
         return write.addRows(target, out -> {
             InputStream data = data(mapping.given().size(), false, write);
-            new RecordBatches(new RecordReader(data, copy.format()), mapping, "COPY " + table.name())
-                    .readAll(copy.format().header(), out);
+            try (CopyMemory.Grant grant = grantFor(write.caller())) {
+                new PacedRecords(data, copy.format(), mapping, "COPY " + table.name(), grant, out).readAll();
+            }
             return List.of();
         });
     }
 
-    private static long copyBatches(String name, WriteStatement write) throws IOException {
+    private long copyBatches(String name, WriteStatement write) throws IOException {
         write.view().takeUnhurried();
         if (write.isRepeat()) {
             return skipData(name, true, write);
@@ -263,9 +265,13 @@ final class Writes {
         TableSnapshot target = target(name, write.view().state());
         List<Column> columns = target.table().columns();
         return write.addRows(target, out -> {
-            BatchFrames.read(data(columns.size(), true, write), columns, out);
+            BatchFrames.read(data(columns.size(), true, write), columns, grantFor(write.caller()), out);
             return List.of();
         });
+    }
+
+    private CopyMemory.Grant grantFor(Caller caller) {
+        return copyMemory.grantFor(caller.account().id(), caller.interruption()::check);
     }
 
     /** The table may be gone, if the transaction that is being repeated went on to drop it. */

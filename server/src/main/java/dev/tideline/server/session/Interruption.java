@@ -31,7 +31,7 @@ public final class Interruption {
     private final Client client;
     private volatile boolean cancelled;
     private Thread sleeper;
-    private boolean timing;
+    private volatile boolean timing;
     private Instant start;
     private long startNanos;
     private long timeoutNanos;
@@ -85,12 +85,12 @@ public final class Interruption {
     /** Does nothing if the statement's clock is already running. Zero means no timeout. */
     public void startClock(Duration timeout) {
         if (!timing) {
-            timing = true;
             start = Instant.now();
             startNanos = System.nanoTime();
             probedNanos = startNanos;
             checks = 0;
             timeoutNanos = timeout.toNanos();
+            timing = true;
         }
     }
 
@@ -103,11 +103,20 @@ public final class Interruption {
         timing = false;
     }
 
+    /** From any thread: whether the statement has been cancelled, or is out of time. */
+    public boolean isDue() {
+        return cancelled || isOutOfTime();
+    }
+
+    private boolean isOutOfTime() {
+        return timing && timeoutNanos > 0 && System.nanoTime() - startNanos >= timeoutNanos;
+    }
+
     public void check() {
         if (cancelled) {
             throw new SqlException(SqlState.CANCELLED, "canceling statement due to user request");
         }
-        if (timing && timeoutNanos > 0 && System.nanoTime() - startNanos >= timeoutNanos) {
+        if (isOutOfTime()) {
             throw new SqlException(SqlState.CANCELLED, "canceling statement due to statement timeout");
         }
     }

@@ -11,42 +11,49 @@ import dev.tideline.plan.certificate.Certificate;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /** A result that is being read. It ends in null only if it is final; any other end is an exception, every time. */
 public final class Rows implements AutoCloseable {
     /** What is behind the rows of a query, for those who watch it. */
-    public record Running(Certificate certificate, RunningQuery query) {}
+    public record Running(Certificate certificate, RunningQuery query, BooleanSupplier isCancelled) {}
 
     private final List<Column> columns;
     private final Running running;
-    private final Supplier<Batch> source;
+    private final LongFunction<Batch> source;
     private final Runnable onClose;
+    /** The result on which this is a window, or itself. */
+    private final Rows whole;
+
     private final long planBytes;
-    private Batch current;
+    private volatile Batch current;
     private int position;
     private boolean isFinal;
     private boolean closed;
 
     /** The source blocks for its next batch, and gives null once the result is final. */
-    public Rows(List<Column> columns, Supplier<Batch> source, Runnable onClose) {
-        this(columns, source, onClose, null);
+    public Rows(List<Column> columns, Supplier<Batch> source, Runnable onClose, Running running) {
+        this(columns, _ -> source.get(), onClose, running, null);
     }
 
-    public Rows(List<Column> columns, Supplier<Batch> source, Runnable onClose, Running running) {
+    private Rows(List<Column> columns, LongFunction<Batch> source, Runnable onClose, Running running, Rows whole) {
         this.running = running;
         this.planBytes =
                 running == null ? 0 : 2 * PlanSize.check(running.certificate().plan());
         this.columns = columns;
         this.source = source;
         this.onClose = onClose;
+        this.whole = whole == null ? this : whole;
     }
 
     public static Rows of(List<Column> columns, List<? extends List<?>> rows) {
         Iterator<Batch> only = List.of(
                         Batch.ofRows(columns.stream().map(Column::type).toList(), rows))
                 .iterator();
-        return new Rows(columns, () -> only.hasNext() ? only.next() : null, () -> {});
+        return new Rows(columns, () -> only.hasNext() ? only.next() : null, () -> {}, null);
     }
 
     public List<Column> columns() {
@@ -65,10 +72,10 @@ public final class Rows implements AutoCloseable {
     /** Waits for at least one row, and returns no more than the limit. Null means final. */
     public Batch next(long limit) {
         if (closed && !isFinal) {
-            throw new SqlException(SqlState.UNKNOWN_CURSOR, "this result was closed before it was complete");
+            throw new SqlException(SqlState.WRONG_STATE, "this result failed, or was closed, before it was complete");
         }
         while (!isFinal && (current == null || position == current.size())) {
-            pull();
+            pull(limit);
         }
         if (isFinal) {
             return null;
@@ -78,15 +85,41 @@ public final class Rows implements AutoCloseable {
         return Batches.slice(current, position - count, count);
     }
 
-    /** A window on the next rows. Closing it leaves these open. */
-    Rows take(long count) {
-        long[] left = {count};
-        Supplier<Batch> window = () -> {
-            Batch batch = left[0] > 0 ? next(left[0]) : null;
-            left[0] -= batch == null ? 0 : batch.size();
-            return batch;
-        };
-        return new Rows(columns, window, () -> {});
+    /**
+     * Hands over rows up to the limit, and returns how many. Fewer than that means that the result is final. Nobody knows
+     * how many had arrived if anything throws, so the result then fails for good, and so does the cursor behind it.
+     */
+    public long deliver(long limit, Consumer<Batch> out) {
+        try {
+            long sent = 0;
+            for (Batch batch; sent < limit && (batch = next(limit - sent)) != null; sent += batch.size()) {
+                out.accept(batch);
+            }
+            return sent;
+        } catch (RuntimeException | Error failure) {
+            close();
+            whole.close();
+            throw failure;
+        }
+    }
+
+    public Rows whole() {
+        return whole;
+    }
+
+    /** From any thread: the memory that the batch in hand keeps alive. */
+    public long bytesInHand() {
+        return current instanceof Batch batch ? Batches.bytes(batch) : 0;
+    }
+
+    /** From any thread: whether CANCEL QUERY has named its query. */
+    public boolean isCancelled() {
+        return running != null && running.isCancelled().getAsBoolean();
+    }
+
+    /** Some of these rows. The source must give no more than it is asked for. Closing the window leaves these open. */
+    Rows window(LongFunction<Batch> source) {
+        return new Rows(columns, source, () -> {}, null, this);
     }
 
     /** Cancels whatever is still running. */
@@ -94,14 +127,15 @@ public final class Rows implements AutoCloseable {
     public void close() {
         if (!closed) {
             closed = true;
+            current = null;
             onClose.run();
         }
     }
 
-    private void pull() {
+    private void pull(long limit) {
         current = null;
         try {
-            current = source.get();
+            current = source.apply(limit);
             position = 0;
             isFinal = current == null;
         } finally {

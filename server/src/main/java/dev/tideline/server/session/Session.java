@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** One client's settings, cursors and transactions. Every statement runs in a {@link TransactionBlock}. */
 public final class Session implements AutoCloseable {
@@ -24,8 +25,6 @@ public final class Session implements AutoCloseable {
         IN_BLOCK,
         FAILED
     }
-
-    private record Cursor(Rows rows, BlockScope scope) {}
 
     private static final int MAX_CURSORS = 100;
 
@@ -74,6 +73,16 @@ public final class Session implements AutoCloseable {
         return cursors.containsKey(name);
     }
 
+    /** A cursor as the protocol sees it: a portal, with the rows that it has left. */
+    public Rows restOf(String cursor) {
+        beginStatement(new Statement.Fetch(cursor, Long.MAX_VALUE));
+        return cursor(cursor).rest();
+    }
+
+    public Stream<Rows> cursorsRows() {
+        return cursors.values().stream().map(Cursor::rows);
+    }
+
     public Signature describe(Request request) {
         beginStatement(request.statement());
         return switch (request.statement()) {
@@ -92,7 +101,7 @@ public final class Session implements AutoCloseable {
         return switch (request.statement()) {
             case Statement.Query _, Statement.Explain _ -> Optional.of(block.read(request));
             case Statement.Fetch(String cursor, long count) ->
-                Optional.of(cursor(cursor).take(count));
+                Optional.of(cursor(cursor).fetch(count));
             case Statement.ShowSetting(String name) -> Optional.of(show(name));
             default -> Optional.empty();
         };
@@ -289,16 +298,16 @@ public final class Session implements AutoCloseable {
     }
 
     private void closeCursor(String name) {
-        cursor(name).close();
+        cursor(name).rows().close();
         cursors.remove(name);
     }
 
-    private Rows cursor(String name) {
+    private Cursor cursor(String name) {
         Cursor cursor = cursors.get(name);
         if (cursor == null) {
             throw new SqlException(SqlState.UNKNOWN_CURSOR, "cursor \"" + name + "\" does not exist");
         }
-        return cursor.rows();
+        return cursor;
     }
 
     private Rows show(String name) {

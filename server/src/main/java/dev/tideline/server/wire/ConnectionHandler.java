@@ -20,11 +20,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One client after its handshake: the simple and the extended query protocol. */
-final class ConnectionHandler implements AutoCloseable {
+final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
     private static final String UNNAMED = "";
     private static final int MAX_NAMED = 10_000;
@@ -56,6 +57,9 @@ final class ConnectionHandler implements AutoCloseable {
     /** The statement that an error's position would refer to. */
     private Excerpt current = Excerpt.NONE;
 
+    /** For {@link StalledClients}, whose thread may not look at the portals. */
+    private volatile List<Rows> openResults = List.of();
+
     private boolean idle;
     private boolean skippingToSync;
 
@@ -75,6 +79,29 @@ final class ConnectionHandler implements AutoCloseable {
 
     Session session() {
         return session;
+    }
+
+    @Override
+    public long bytesInHand() {
+        return replies.bufferBytes()
+                + Stream.concat(replies.sending().stream(), openResults.stream())
+                        .map(Rows::whole)
+                        .distinct()
+                        .mapToLong(Rows::bytesInHand)
+                        .sum();
+    }
+
+    @Override
+    public long batchesSent() {
+        return replies.batchesSent();
+    }
+
+    @Override
+    public boolean isToStopSending() {
+        return replies.sending()
+                .filter(rows ->
+                        rows.whole().isCancelled() || session.interruption().isDue())
+                .isPresent();
     }
 
     void run(BusyClients turnstile) throws IOException {
@@ -116,6 +143,12 @@ final class ConnectionHandler implements AutoCloseable {
         Held message = new Held(Kind.MESSAGE, UNNAMED);
         memory.release(message);
         memory.release(new Held(Kind.SYNTAX_TREE, UNNAMED));
+        openResults = portals.isEmpty() && session.status() == Session.Status.IDLE
+                ? List.of()
+                : Stream.concat(
+                                portals.values().stream().flatMap(portal -> portal.rows().stream()),
+                                session.cursorsRows())
+                        .toList();
         if (idle && session.status() != Session.Status.IDLE) {
             awaitMessageInBlock();
         }
@@ -407,10 +440,7 @@ final class ConnectionHandler implements AutoCloseable {
     private Portal portal(String name) {
         Portal portal = portals.get(name);
         if (portal == null && session.hasCursor(name)) {
-            // In PostgreSQL a cursor is a portal, and some drivers describe it as one.
-            String fetch = "FETCH ALL FROM \"" + name.replace("\"", "\"\"") + "\"";
-            return new Portal(
-                    new Prepared(Excerpt.ours(fetch), List.of()), List.of(), FormatCodes.TEXT, session.scope());
+            return Portal.ofCursor(name, session);
         }
         if (portal == null) {
             throw new SqlException(SqlState.UNKNOWN_CURSOR, "portal \"" + name + "\" does not exist");

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
  * statements, portals and cursors. A little is free, so that ordinary statements get in whatever other connections
  * hold. The rest comes out of its user's share.
  */
-final class ConnectionMemory {
+public final class ConnectionMemory {
     private static final long FREE_BYTES = 256 << 10;
 
     /** A syntax tree is far larger than its text. These hold for long lists of VALUES, with some room. */
@@ -30,7 +30,7 @@ final class ConnectionMemory {
         this.user = user;
     }
 
-    static SqlException exhausted() {
+    public static SqlException exhausted() {
         return new SqlException(
                 SqlState.RESOURCE_LIMIT,
                 "Your statements need more memory than this node can give one user. "
@@ -63,7 +63,7 @@ final class ConnectionMemory {
     }
 
     /** What parsing the text will take. It errs high: every word and every sign counts as a token, even inside a string. */
-    static long parsedBytes(String text) {
+    public static long parsedBytes(String text) {
         long tokens = 0;
         boolean inWord = false;
         for (int i = 0; i < text.length(); i++) {
@@ -74,8 +74,12 @@ final class ConnectionMemory {
         return tokens * BYTES_PER_TOKEN + (long) text.length() * BYTES_PER_CHARACTER;
     }
 
+    public static long beyondFree(long bytes) {
+        return Math.max(0, bytes - FREE_BYTES);
+    }
+
     private boolean tryHold(long bytes) {
-        long more = Math.max(bytes, FREE_BYTES) - Math.max(heldBytes, FREE_BYTES);
+        long more = beyondFree(bytes) - beyondFree(heldBytes);
         if (more < 0) {
             shares.giveBack(user, -more);
         } else if (more > 0 && !shares.tryTake(user, more)) {

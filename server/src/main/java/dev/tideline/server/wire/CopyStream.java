@@ -9,10 +9,10 @@ import java.net.ProtocolException;
 
 /** The data of a COPY FROM. Only CopyDone ends it: a lost client is an error, so half a load is never saved. */
 final class CopyStream extends InputStream {
+    private static final int MOMENT_MILLIS = 5;
+
     private final MessageReader in;
     private final Interruption interruption;
-    private byte[] data = {};
-    private int position;
     private boolean done;
 
     CopyStream(MessageReader in, Interruption interruption) {
@@ -22,7 +22,8 @@ final class CopyStream extends InputStream {
 
     @Override
     public int read() throws IOException {
-        return fill() ? data[position++] & 0xFF : -1;
+        byte[] one = new byte[1];
+        return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
     }
 
     @Override
@@ -30,31 +31,37 @@ final class CopyStream extends InputStream {
         if (length == 0) {
             return 0;
         }
-        if (!fill()) {
-            return -1;
-        }
-        int count = Math.min(length, data.length - position);
-        System.arraycopy(data, position, target, offset, count);
-        position += count;
-        return count;
+        do {
+            interruption.check();
+        } while (!awaitData(Interruption.CHECK_MILLIS));
+        return done ? -1 : in.readData(target, offset, length);
     }
 
-    private boolean fill() throws IOException {
-        while (position == data.length && !done) {
+    /** Zero if the client has fallen silent. It waits a moment, since a busy client also leaves gaps. */
+    @Override
+    public int available() throws IOException {
+        return awaitData(MOMENT_MILLIS) && !done ? 1 : 0;
+    }
+
+    /** Whether data, or its end, came in time. */
+    private boolean awaitData(int millis) throws IOException {
+        while (!done) {
+            if (!in.awaitMessage(millis)) {
+                return false;
+            }
+            if (in.hasUnreadData()) {
+                return true;
+            }
             interruption.check();
-            if (in.awaitMessage(Interruption.CHECK_MILLIS)) {
-                take(in.next());
+            if (in.nextInCopy().orElse(null) instanceof WireMessage message) {
+                take(message);
             }
         }
-        return !done;
+        return true;
     }
 
     private void take(WireMessage message) throws ProtocolException {
         switch (message.type()) {
-            case 'd' -> {
-                data = message.rest();
-                position = 0;
-            }
             case 'c' -> done = true;
             case 'f' -> throw new SqlException(SqlState.CANCELLED, "COPY from stdin failed: " + message.string());
             case 'H', 'S' -> {

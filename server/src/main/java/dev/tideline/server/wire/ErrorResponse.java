@@ -17,6 +17,10 @@ final class ErrorResponse {
         if (position > 0) {
             out.int8('P').string(String.valueOf(position));
         }
+        if (Prepared.RESULT_CHANGED.equals(error.getMessage())) {
+            // JDBC knows this error by the routine that raises it in PostgreSQL.
+            out.int8('R').string("RevalidateCachedQuery");
+        }
         return out.int8(0).end();
     }
 }

@@ -9,6 +9,7 @@ import java.net.ProtocolException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 
 /** Cuts a socket's bytes into messages. */
@@ -42,6 +43,8 @@ public final class MessageReader {
     private final Socket socket;
     private final Buffer buffer;
     private final DataInputStream in;
+    /** What is left of a CopyData's body. */
+    private int unreadData;
 
     public MessageReader(Socket socket) throws IOException {
         this.socket = socket;
@@ -55,7 +58,33 @@ public final class MessageReader {
 
     /** If there is no room for a body of that length, it is skipped, and reading from the message fails with 53200. */
     WireMessage next(IntPredicate hasRoom) throws IOException {
+        // A COPY may have failed anywhere in its data, which must never be taken for messages.
+        in.skipNBytes(unreadData);
+        unreadData = 0;
         return read((char) in.readUnsignedByte(), MAX_MESSAGE_BYTES, hasRoom);
+    }
+
+    /** Empty for a CopyData, whose body is left for {@link #readData}, since it may be large. */
+    Optional<WireMessage> nextInCopy() throws IOException {
+        char type = (char) in.readUnsignedByte();
+        if (type == 'd') {
+            unreadData = readLength(MAX_MESSAGE_BYTES);
+            return Optional.empty();
+        }
+        return Optional.of(read(type, MAX_MESSAGE_BYTES, length -> length <= LOOKAHEAD_BYTES));
+    }
+
+    boolean hasUnreadData() {
+        return unreadData > 0;
+    }
+
+    int readData(byte[] target, int offset, int length) throws IOException {
+        int count = in.read(target, offset, Math.min(length, unreadData));
+        if (count < 0) {
+            throw new EOFException();
+        }
+        unreadData -= count;
+        return count;
     }
 
     /**
@@ -119,11 +148,16 @@ public final class MessageReader {
         }
     }
 
-    private WireMessage read(char type, int limit, IntPredicate hasRoom) throws IOException {
+    private int readLength(int limit) throws IOException {
         int length = in.readInt() - Integer.BYTES;
         if (length < 0 || length > limit) {
             throw new ProtocolException("a message must have between 0 and " + limit + " bytes");
         }
+        return length;
+    }
+
+    private WireMessage read(char type, int limit, IntPredicate hasRoom) throws IOException {
+        int length = readLength(limit);
         if (!hasRoom.test(length)) {
             in.skipNBytes(length);
             return WireMessage.skipped(type);

@@ -9,12 +9,18 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
-/** Builds messages in one buffer, and sends them when told to or when it is full. A broken socket is unchecked. */
+/**
+ * Builds messages in one buffer, and sends them when told to or when it is full. Long values are not copied there, so a
+ * client that does not read holds no second copy of its row. A broken socket is unchecked.
+ */
 public final class MessageWriter {
     private static final int FULL_BYTES = 1 << 16;
     private static final int FIRST_CAPACITY = 1 << 12;
+    private static final int SHORTEST_SPLICE = 1 << 9;
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final long EIGHT_DIGITS = 100_000_000;
@@ -23,7 +29,12 @@ public final class MessageWriter {
 
     private static final long CLOCK_ZEROS = 0x3030_3A30_303A_3030L;
 
+    /** Bytes of the last message that belong before that place in the buffer. They must not change until it ends. */
+    private record Splice(int at, byte[] bytes, int from, int length) {}
+
     private final OutputStream out;
+    private final List<Splice> splices = new ArrayList<>();
+    private volatile long splicedBytes;
     private byte[] buffer = new byte[FIRST_CAPACITY];
     private int size;
     /** Where the last whole message ends. What follows is dropped if an error interrupts its writing. */
@@ -37,6 +48,7 @@ public final class MessageWriter {
 
     public MessageWriter begin(char type) {
         size = complete;
+        dropSplices();
         int8(type);
         lengthPosition = beginLength();
         return this;
@@ -49,9 +61,9 @@ public final class MessageWriter {
     }
 
     public MessageWriter end() {
-        INT.set(buffer, lengthPosition, size - lengthPosition);
+        INT.set(buffer, lengthPosition, size - lengthPosition + (int) splicedBytes);
         complete = size;
-        if (size >= FULL_BYTES) {
+        if (size >= FULL_BYTES || !splices.isEmpty()) {
             flush();
         }
         return this;
@@ -65,14 +77,21 @@ public final class MessageWriter {
 
     public void flush() {
         try {
-            if (complete > 0) {
-                out.write(buffer, 0, complete);
+            int sent = 0;
+            for (Splice splice : complete == size ? splices : List.<Splice>of()) {
+                out.write(buffer, sent, splice.at() - sent);
+                out.write(splice.bytes(), splice.from(), splice.length());
+                sent = splice.at();
+            }
+            if (complete > sent) {
+                out.write(buffer, sent, complete - sent);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         size = 0;
         complete = 0;
+        dropSplices();
         if (buffer.length > 4 * FULL_BYTES) {
             buffer = new byte[FIRST_CAPACITY];
         }
@@ -111,14 +130,30 @@ public final class MessageWriter {
         return bytes(bytes, 0, bytes.length);
     }
 
-    MessageWriter bytes(byte[] bytes, int from, int length) {
+    /** Bytes that follow their length. */
+    void value(byte[] bytes, int from, int length) {
+        int32(length).bytes(bytes, from, length);
+    }
+
+    /** From any thread: what the message in hand takes, at most. */
+    long heldBytes() {
+        return splicedBytes;
+    }
+
+    private MessageWriter bytes(byte[] bytes, int from, int length) {
+        if (length > SHORTEST_SPLICE && size + (long) length > 2 * FULL_BYTES) {
+            requireRoom(length);
+            splices.add(new Splice(size, bytes, from, length));
+            splicedBytes += length;
+            return this;
+        }
         makeRoom(length);
         System.arraycopy(bytes, from, buffer, size, length);
         size += length;
         return this;
     }
 
-    /** Leaves room for the length of what comes next, to be filled in by {@link #endLength}. */
+    /** Leaves room for the length of a number or a time, to be filled in by {@link #endLength}. */
     int beginLength() {
         return int32(0).size - Integer.BYTES;
     }
@@ -158,14 +193,25 @@ public final class MessageWriter {
         return tens << 8 | quarters - tens * 10;
     }
 
+    private void dropSplices() {
+        if (!splices.isEmpty()) {
+            splices.clear();
+            splicedBytes = 0;
+        }
+    }
+
     private void makeRoom(int more) {
         if (more > buffer.length - size) {
-            if (size + (long) more > FULL_BYTES + MessageReader.MAX_MESSAGE_BYTES) {
-                throw new SqlException(
-                        SqlState.RESOURCE_LIMIT,
-                        "A row may take at most %d MB.".formatted(MessageReader.MAX_MESSAGE_BYTES >> 20));
-            }
-            buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, Math.addExact(size, more)));
+            requireRoom(more);
+            buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, size + more));
+        }
+    }
+
+    private void requireRoom(int more) {
+        if (size + splicedBytes + more > FULL_BYTES + MessageReader.MAX_MESSAGE_BYTES) {
+            throw new SqlException(
+                    SqlState.RESOURCE_LIMIT,
+                    "A row may take at most %d MB.".formatted(MessageReader.MAX_MESSAGE_BYTES >> 20));
         }
     }
 }

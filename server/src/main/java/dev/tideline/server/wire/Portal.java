@@ -26,6 +26,15 @@ final class Portal implements AutoCloseable {
         this.formats = formats;
     }
 
+    /** In PostgreSQL a cursor is a portal, and some drivers describe or execute it as one. */
+    static Portal ofCursor(String name, Session session) {
+        String fetch = "FETCH ALL FROM \"" + name.replace("\"", "\"\"") + "\"";
+        Portal portal =
+                new Portal(new Prepared(Excerpt.ours(fetch), List.of()), List.of(), FormatCodes.TEXT, session.scope());
+        portal.rows = Optional.of(session.restOf(name));
+        return portal;
+    }
+
     Excerpt source() {
         return prepared.source();
     }
@@ -47,8 +56,19 @@ final class Portal implements AutoCloseable {
     Optional<Rows> open(Session session) {
         if (rows.isEmpty()) {
             rows = session.open(request);
-            rows.ifPresent(opened -> prepared.checkResult(opened.columns()));
+            try {
+                rows.ifPresent(opened -> prepared.checkResult(
+                        opened.columns(), request.parameters().isEmpty()));
+            } catch (SqlException changed) {
+                close();
+                throw changed;
+            }
         }
+        return rows;
+    }
+
+    /** Empty until it is opened. */
+    Optional<Rows> rows() {
         return rows;
     }
 

@@ -19,6 +19,12 @@ import java.util.Optional;
 final class Prepared {
     record Description(List<WireType> parameters, Optional<List<Column>> columns) {}
 
+    /** What a driver remembers of a column. */
+    private record Heading(String name, WireType type, int modifier) {}
+
+    /** Drivers prepare the statement again when they get this error. */
+    static final String RESULT_CHANGED = "cached plan must not change result type";
+
     private final Excerpt source;
     private final List<WireType> declaredTypes;
 
@@ -26,7 +32,7 @@ final class Prepared {
     private WeakReference<Statement> parsed;
 
     private List<WireType> inferredTypes;
-    private List<WireType> resultTypes;
+    private List<Heading> result;
 
     Prepared(Excerpt source, List<WireType> declaredTypes) {
         this.source = source;
@@ -57,7 +63,7 @@ final class Prepared {
             WireType fallback = i < inferred.size() ? WireType.of(inferred.get(i)) : WireType.TEXT;
             inferredTypes.add(declared(i) == WireType.UNKNOWN ? fallback : declared(i));
         }
-        shape.columns().ifPresent(this::checkResult);
+        shape.columns().ifPresent(columns -> checkResult(columns, inferredTypes.isEmpty()));
         return new Description(inferredTypes, shape.columns());
     }
 
@@ -72,14 +78,22 @@ final class Prepared {
         return parameter < inferredTypes.size() ? inferredTypes.get(parameter) : WireType.UNKNOWN;
     }
 
-    /** Drivers remember a result's types, and would misread the rows of a table that was created anew. */
-    void checkResult(List<Column> columns) {
-        List<WireType> types =
-                columns.stream().map(column -> WireType.of(column.type())).toList();
-        if (resultTypes != null && !resultTypes.equals(types)) {
-            throw new SqlException(SqlState.NOT_SUPPORTED, "cached plan must not change result type");
+    /**
+     * Drivers remember a result's columns, and would misread the rows of a table that was created anew.
+     *
+     * @param hasFixedDigits false if there are parameters, whose values may decide a decimal's precision and scale
+     */
+    void checkResult(List<Column> columns, boolean hasFixedDigits) {
+        List<Heading> now = columns.stream()
+                .map(column -> new Heading(
+                        column.name(),
+                        WireType.of(column.type()),
+                        hasFixedDigits ? WireType.modifier(column.type()) : -1))
+                .toList();
+        if (result != null && !result.equals(now)) {
+            throw new SqlException(SqlState.NOT_SUPPORTED, RESULT_CHANGED);
         }
-        resultTypes = types;
+        result = now;
     }
 
     private WireType declared(int parameter) {

@@ -4,7 +4,6 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.text.ValueText;
 import dev.tideline.server.copy.RecordWriter;
 import dev.tideline.server.session.BoundsReport;
 import dev.tideline.server.session.Client;
@@ -14,12 +13,17 @@ import dev.tideline.sql.Statement.CopyFormat;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** Sends results. Rows gather in the buffer only while the next ones are already there. */
 final class Replies implements Client {
     private final MessageReader in;
     private final MessageWriter out;
     private boolean rowsAreWaiting;
+    private volatile Rows sending;
+    private final AtomicLong batchesSent = new AtomicLong();
 
     Replies(MessageReader in, MessageWriter out) {
         this.in = in;
@@ -36,13 +40,34 @@ final class Replies implements Client {
 
     /** Returns how many were sent. Fewer than the limit means that the result is final. */
     long sendRows(Rows rows, FormatCodes formats, long limit) {
-        RowEncoder encoder = new RowEncoder(out, rows.columns(), formats);
-        long sent = 0;
-        for (Batch batch; sent < limit && (batch = rows.next(limit - sent)) != null; sent += batch.size()) {
-            encoder.write(batch);
-            rowsAreWaiting = true;
+        return send(rows, limit, new RowEncoder(out, rows.columns(), formats)::write);
+    }
+
+    /** From any thread: the result that is being sent. */
+    Optional<Rows> sending() {
+        return Optional.ofNullable(sending);
+    }
+
+    /** From any thread: what the row that is on its way takes, beside its batch. */
+    long bufferBytes() {
+        return out.heldBytes();
+    }
+
+    long batchesSent() {
+        return batchesSent.get();
+    }
+
+    private long send(Rows rows, long limit, Consumer<Batch> encoder) {
+        sending = rows;
+        try {
+            return rows.deliver(limit, batch -> {
+                encoder.accept(batch);
+                rowsAreWaiting = true;
+                batchesSent.incrementAndGet();
+            });
+        } finally {
+            sending = null;
         }
-        return sent;
     }
 
     /** The label "final" for a query, and "saved" for a write. */
@@ -113,18 +138,12 @@ final class Replies implements Client {
                     .toArray(byte[][]::new);
             out.begin('d').bytes(records.line(names)).end();
         }
-        byte[][] fields = new byte[columns.size()][];
-        long sent = 0;
-        for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; sent += batch.size()) {
+        long sent = send(rows, Long.MAX_VALUE, batch -> {
             for (int row = 0; row < batch.size(); row++) {
                 Cancellation.check();
-                for (int i = 0; i < fields.length; i++) {
-                    fields[i] = ValueText.utf8(columns.get(i).type(), batch.column(i), row);
-                }
-                out.begin('d').bytes(records.line(fields)).end();
+                out.begin('d').bytes(records.line(columns, batch, row)).end();
             }
-            rowsAreWaiting = true;
-        }
+        });
         out.begin('c').end();
         return sent;
     }

@@ -68,12 +68,14 @@ final class RowEncoder {
                 out.int32(-1);
                 continue;
             }
-            int length = out.beginLength();
             if (vector instanceof TextVector text) {
                 Dictionary dictionary = text.dictionary();
                 int code = text.codes()[row];
-                out.bytes(dictionary.bytes(), dictionary.offsets()[code], dictionary.length(code));
-            } else if (binary[column]) {
+                out.value(dictionary.bytes(), dictionary.offsets()[code], dictionary.length(code));
+                continue;
+            }
+            int length = out.beginLength();
+            if (binary[column]) {
                 writeBinary(types[column], vector, row);
             } else if (!(vector instanceof LongVector longs && wroteUsual(types[column], longs.values()[row])
                     || vector instanceof DoubleVector doubles

@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.access.Account;
@@ -46,6 +47,7 @@ public final class SqlListener implements AutoCloseable {
     private final Optional<ClientTls> tls;
     private final Authentication authentication;
     private final FairShares clientMemory;
+    private final StalledClients stalled;
     private final FairShares sessions = new FairShares(MAX_SESSIONS, 0.9);
     private final AnonymousConnections anonymous = new AnonymousConnections(MAX_SESSIONS);
     private final ScheduledThreadPoolExecutor evictions = new ScheduledThreadPoolExecutor(
@@ -63,7 +65,9 @@ public final class SqlListener implements AutoCloseable {
         this.clientMemory = new FairShares(heapBytes / 2, 0.5);
         this.tls = identity.map(ClientTls::new);
         this.authentication = new Authentication(logins, tls.flatMap(ClientTls::certificateHash));
+        this.stalled = new StalledClients(heapBytes / 3);
         evictions.setRemoveOnCancelPolicy(true);
+        evictions.scheduleWithFixedDelay(this::lookForStalledClients, 1, 1, TimeUnit.SECONDS);
         listener.setReuseAddress(true);
         listener.bind(address, MAX_SESSIONS);
         Thread.ofPlatform().name("sql-listener").start(this::acceptAll);
@@ -134,7 +138,7 @@ public final class SqlListener implements AutoCloseable {
                                 startup.remove("user"), socket.getInetAddress(), startUp.in(), startUp.out());
                         eviction.cancel(false);
                         anonymous.remove(socket);
-                        converse(database, account, startup, startUp.in(), startUp.out());
+                        converse(database, account, startup, startUp, () -> evict(socket));
                     }
                 }
             } catch (SqlException e) {
@@ -160,11 +164,20 @@ public final class SqlListener implements AutoCloseable {
         socket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, 6);
     }
 
+    private void lookForStalledClients() {
+        try {
+            stalled.look();
+        } catch (OutOfMemoryError failure) {
+            // A timer that throws is never run again, and a full heap is when this one is needed.
+            Heap.survive(failure);
+        }
+    }
+
     private static void evict(Socket socket) {
         try {
             socket.close();
         } catch (IOException e) {
-            LOG.debug("Could not close a stranger's socket: {}", e.toString());
+            LOG.debug("Could not close a socket: {}", e.toString());
         }
     }
 
@@ -183,7 +196,7 @@ public final class SqlListener implements AutoCloseable {
     }
 
     private void converse(
-            Database database, Account account, Map<String, String> startup, MessageReader in, MessageWriter out)
+            Database database, Account account, Map<String, String> startup, StartUp streams, Runnable hangUp)
             throws IOException {
         if (!sessions.tryTake(account.id(), 1)) {
             throw new SqlException(SqlState.RESOURCE_LIMIT, "You have too many connections to this node. Try another.");
@@ -191,9 +204,15 @@ public final class SqlListener implements AutoCloseable {
         startup.remove("database");
         long key = random.nextLong() >>> 1;
         try (ConnectionHandler connectionHandler = new ConnectionHandler(
-                in, out, database, account, startup, new ConnectionMemory(clientMemory, account.id()))) {
+                        streams.in(),
+                        streams.out(),
+                        database,
+                        account,
+                        startup,
+                        new ConnectionMemory(clientMemory, account.id()));
+                var _ = stalled.watch(connectionHandler, account.id(), hangUp)) {
             sessionsByKey.put(key, connectionHandler.session());
-            out.begin('K').int64(key).end();
+            streams.out().begin('K').int64(key).end();
             connectionHandler.run(turnstile);
         } finally {
             sessionsByKey.remove(key);

@@ -45,7 +45,8 @@ class BatchFramesTest {
 
     private static List<Batch> read(byte[] bytes) throws IOException {
         List<Batch> batches = new ArrayList<>();
-        BatchFrames.read(new ByteArrayInputStream(bytes), COLUMNS, batches::add);
+        BatchFrames.read(
+                new ByteArrayInputStream(bytes), COLUMNS, new CopyMemory(1 << 30).grantFor(0, () -> {}), batches::add);
         return batches;
     }
 }

@@ -139,6 +139,8 @@ class JdbcTest extends SharedCluster {
         CLUSTER.execute(0, "CREATE TABLE reborn (x BIGINT)");
         try (Connection connection = Connections.open(CLUSTER.url(1) + "?prepareThreshold=-1");
                 PreparedStatement select = connection.prepareStatement("SELECT x FROM reborn")) {
+            // Outside a block the driver hides the error, and prepares the statement again.
+            connection.setAutoCommit(false);
             select.executeQuery();
             CLUSTER.execute(0, "DROP TABLE reborn", "CREATE TABLE reborn AS SELECT CAST(1.5 AS DOUBLE PRECISION) AS x");
             assertFails("0A000", select::executeQuery);

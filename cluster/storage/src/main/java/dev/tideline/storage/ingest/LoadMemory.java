@@ -14,8 +14,11 @@ public final class LoadMemory {
         void close();
     }
 
-    /** A write may always keep this fraction of the buffer, so that idle ones cannot starve it. */
+    /** A write may keep this fraction of a full buffer, so that idle ones cannot starve it. */
     private static final int SMALLEST_SHARE = 64;
+
+    /** Hundreds of writes with such a share would fill the heap, so at twice the buffer each keeps only this. */
+    private static final int SMALLEST_BYTES = 32 << 10;
 
     private final long bufferBytes;
     private final long segmentBytes;
@@ -31,6 +34,10 @@ public final class LoadMemory {
         this.segmentBytes = segmentBytes;
         // Room for two of the largest, and for small writes to slip past them.
         this.segmentKilobytes = new Semaphore(kilobytes(segmentBytes * 5 / 2));
+    }
+
+    long bufferBytes() {
+        return bufferBytes;
     }
 
     public long segmentBytes() {
@@ -66,7 +73,10 @@ public final class LoadMemory {
 
     /** Whether a write that holds this much should let go of it now. */
     boolean isTight(long ownBytes) {
-        return ownBytes > bufferBytes / 2 || (usedBytes.get() > bufferBytes && ownBytes > bufferBytes / SMALLEST_SHARE);
+        long used = usedBytes.get();
+        return ownBytes > bufferBytes / 2
+                || used > bufferBytes && ownBytes > bufferBytes / SMALLEST_SHARE
+                || used > 2 * bufferBytes && ownBytes > SMALLEST_BYTES;
     }
 
     private static int kilobytes(long bytes) {

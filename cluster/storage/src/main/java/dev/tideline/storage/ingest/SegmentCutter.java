@@ -127,6 +127,10 @@ public final class SegmentCutter implements AutoCloseable {
         long held = Batches.bytes(run);
         pending.bufferedBytes += held;
         bufferedBytes += held;
+        // Short runs of many columns are mostly objects, so a window can grow many times over as it is split.
+        if (bufferedBytes > memory.bufferBytes() && !trySpill(pending)) {
+            cut(pending);
+        }
     }
 
     /** False if the local disk is full or failing, which costs small segments but not the write. */

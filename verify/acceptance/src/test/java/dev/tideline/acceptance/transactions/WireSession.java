@@ -16,7 +16,7 @@ import java.util.StringJoiner;
 import java.util.stream.Stream;
 
 /** A client that hides nothing: it writes down tags, rows, the codes of errors and warnings, and each ReadyForQuery. */
-final class WireSession implements AutoCloseable {
+public final class WireSession implements AutoCloseable {
     private static final int PROTOCOL_3 = 3 << 16;
 
     private final Socket socket;
@@ -24,7 +24,7 @@ final class WireSession implements AutoCloseable {
     private final ByteArrayOutputStream unsent = new ByteArrayOutputStream();
 
     /** @param settings names and values, to send at the start */
-    WireSession(String url, String... settings) throws IOException {
+    public WireSession(String url, String... settings) throws IOException {
         URI address = URI.create(url);
         socket = new Socket(address.getHost(), address.getPort());
         socket.setTcpNoDelay(true);
@@ -41,7 +41,7 @@ final class WireSession implements AutoCloseable {
     }
 
     /** One simple Query message. */
-    String query(String sql) throws IOException {
+    public String query(String sql) throws IOException {
         send('Q', sql + "\0");
         return readUntil('Z');
     }
@@ -70,22 +70,40 @@ final class WireSession implements AutoCloseable {
     }
 
     /** Opens a named portal, and takes its first row. */
-    String openPortal(String name, String sql) throws IOException {
+    public String openPortal(String name, String sql) throws IOException {
         send('P', "\0" + sql + "\0\0\0");
         send('B', name + "\0\0\0\0\0\0\0\0");
         return fetchOne(name);
     }
 
-    String fetchOne(String portal) throws IOException {
+    public String fetchOne(String portal) throws IOException {
         send('E', portal + "\0\0\0\0\1");
         send('S', "");
         return readUntil('Z');
     }
 
-    String copy(String table, String data) throws IOException {
+    public String copy(String table, String data) throws IOException {
         send('Q', "COPY " + table + " FROM STDIN\0");
         send('d', data);
         send('c', "");
+        return readUntil('Z');
+    }
+
+    /** Sends a message, and reads nothing. */
+    public void post(char type, String body) throws IOException {
+        send(type, body);
+        unsent.writeTo(socket.getOutputStream());
+        unsent.reset();
+    }
+
+    /** Returns once the first byte of a reply has come. */
+    public void awaitReply() throws IOException {
+        in.mark(1);
+        in.readByte();
+        in.reset();
+    }
+
+    public String awaitReady() throws IOException {
         return readUntil('Z');
     }
 

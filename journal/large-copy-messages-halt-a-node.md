@@ -1,0 +1,14 @@
+# Large COPY messages halted the gateway
+
+2027-01-05
+
+**How it showed.** Sixteen COPYs, each one CopyData of 58 MB, ended a 1 GB node with an OutOfMemoryError.
+
+**Cause.** `CopyStream` read each message whole, and charged it to nobody. So did `BatchFrames` with each of `load`'s frames.
+
+**Fix.** A CopyData's body is read piece by piece, and what a failed COPY leaves of it is skipped, so that data is never taken for messages. A frame is read under a grant of
+[`CopyMemory`](parallel-copies-get-53200.md).
+
+**Tests.** `ClientBuffersTest.copiesInLargeMessagesAreAllSaved` and `theRestOfAFailedCopysMessageIsNotReadAsMessages`.
+
+**Cost.** A frame of over an eighth of the heap gets 53200. That is 30 MB on the smallest node.

@@ -1,0 +1,94 @@
+package dev.tideline.server.copy;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.server.access.FairShares;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The memory in which a node's COPYs turn bytes into batches. A COPY waits for its turn, with its data left on the
+ * socket. A user gets only a share, so one whose clients stall in the middle of a row holds up nobody else.
+ */
+public final class CopyMemory {
+    /** A batch, and the builders that grew to make it. */
+    static final long BATCH_BYTES = 12 << 20;
+
+    private static final double SHARE = 0.5;
+    private static final long LOOK_MILLIS = 50;
+
+    private final long mostBytes;
+    private final FairShares shares;
+    private final List<Grant> waiting = new ArrayList<>();
+
+    public CopyMemory(long capacityBytes) {
+        this.mostBytes = (long) (capacityBytes * SHARE);
+        this.shares = new FairShares(capacityBytes, SHARE);
+    }
+
+    /** @param check throws to end a wait */
+    public Grant grantFor(long user, Runnable check) {
+        return new Grant(user, check);
+    }
+
+    /** What one COPY holds. It never waits while it holds any, so COPYs cannot deadlock. */
+    public final class Grant implements AutoCloseable {
+        private final long user;
+        private final Runnable check;
+        private long heldBytes;
+
+        private Grant(long user, Runnable check) {
+            this.user = user;
+            this.check = check;
+        }
+
+        /** Does nothing if it holds some already. */
+        void await(long bytes) {
+            if (bytes > mostBytes) {
+                throw new SqlException(
+                        SqlState.RESOURCE_LIMIT,
+                        "A batch of a COPY may take at most %d MB on this node.".formatted(mostBytes >> 20));
+            }
+            if (heldBytes == 0) {
+                take(this, bytes);
+                heldBytes = bytes;
+            }
+        }
+
+        /** It may wait for more afterwards. */
+        @Override
+        public void close() {
+            giveBack(user, heldBytes);
+            heldBytes = 0;
+        }
+    }
+
+    private synchronized void take(Grant grant, long bytes) {
+        waiting.add(grant);
+        try {
+            while (!isFirstOfItsUser(grant) || !shares.tryTake(grant.user, bytes)) {
+                grant.check.run();
+                wait(LOOK_MILLIS);
+            }
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            throw new SqlException(SqlState.CANCELLED, "The COPY was cancelled. Nothing was saved.");
+        } finally {
+            waiting.remove(grant);
+            notifyAll();
+        }
+    }
+
+    private boolean isFirstOfItsUser(Grant grant) {
+        return waiting.stream()
+                        .filter(other -> other.user == grant.user)
+                        .findFirst()
+                        .orElseThrow()
+                == grant;
+    }
+
+    private synchronized void giveBack(long user, long bytes) {
+        shares.giveBack(user, bytes);
+        notifyAll();
+    }
+}

@@ -1,0 +1,60 @@
+package dev.tideline.server.copy;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.sql.Statement.CopyFormat;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.function.Consumer;
+
+/**
+ * Parses a COPY's text under a grant of {@link CopyMemory}. It lets others in after each batch, and whenever its client
+ * falls silent, since that client may be busy with another COPY.
+ */
+public final class PacedRecords {
+    private final CopyFormat format;
+    private final CopyMemory.Grant grant;
+    private final Consumer<Batch> out;
+    private final RecordReader records;
+    private final RecordBatches batches;
+
+    public PacedRecords(
+            InputStream data,
+            CopyFormat format,
+            ColumnMapping mapping,
+            String source,
+            CopyMemory.Grant grant,
+            Consumer<Batch> out) {
+        this.format = format;
+        this.grant = grant;
+        this.out = out;
+        this.records = new RecordReader(new Paced(data), format);
+        this.batches = new RecordBatches(records, mapping, source);
+    }
+
+    public void readAll() throws IOException {
+        batches.readAll(format.header(), out, () -> {
+            grant.close();
+            grant.await(CopyMemory.BATCH_BYTES);
+        });
+    }
+
+    private final class Paced extends FilterInputStream {
+        Paced(InputStream data) {
+            super(data);
+        }
+
+        @Override
+        public int read(byte[] target, int offset, int length) throws IOException {
+            if (in.available() == 0 && !records.isInLongRecord()) {
+                batches.endBatch(out);
+                grant.close();
+            }
+            int count = in.read(target, offset, length);
+            if (count > 0) {
+                grant.await(CopyMemory.BATCH_BYTES);
+            }
+            return count;
+        }
+    }
+}
