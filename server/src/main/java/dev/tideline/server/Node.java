@@ -65,7 +65,7 @@ public final class Node {
             Heap.guard();
             PrivateFolder.createOnlyPrivateFiles();
             var catalog = start(NodeOptions.fromArguments(arguments), Runtime.getRuntime()::addShutdownHook);
-            Watchdog.ofNetworkThread(catalog.transport()::execute).start();
+            FreezeDetector.ofNetworkThread(catalog.transport()::execute).start();
         } catch (Exception | Error e) {
             LOG.error("The node could not start", e);
             System.exit(1);

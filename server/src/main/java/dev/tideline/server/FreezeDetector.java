@@ -15,17 +15,17 @@ import org.slf4j.LoggerFactory;
  *
  * @param patience in ticks, not by the clock, so that a pause of the whole process does not use it up
  */
-record Watchdog(Executor watched, Duration tick, int patience, Runnable halt) {
-    private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
+record FreezeDetector(Executor watched, Duration tick, int patience, Runnable halt) {
+    private static final Logger LOG = LoggerFactory.getLogger(FreezeDetector.class);
     private static final Duration DUMP_PATIENCE = Duration.ofSeconds(10);
 
-    static Watchdog ofNetworkThread(Executor thread) {
-        return new Watchdog(
+    static FreezeDetector ofNetworkThread(Executor thread) {
+        return new FreezeDetector(
                 thread, Duration.ofSeconds(1), 120, () -> Runtime.getRuntime().halt(1));
     }
 
     Thread start() {
-        return Thread.ofPlatform().name("watchdog").daemon().start(this::watch);
+        return Thread.ofPlatform().name("freeze-detector").daemon().start(this::watch);
     }
 
     private void watch() {
@@ -34,7 +34,7 @@ record Watchdog(Executor watched, Duration tick, int patience, Runnable halt) {
                 Thread.sleep(tick);
             }
             // The log may be the very thing that it waits for.
-            Thread.ofPlatform().daemon().start(Watchdog::dumpThreads).join(DUMP_PATIENCE);
+            Thread.ofPlatform().daemon().start(FreezeDetector::dumpThreads).join(DUMP_PATIENCE);
             halt.run();
         } catch (InterruptedException stopped) {
             Thread.currentThread().interrupt();

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
-class WatchdogTest {
+class FreezeDetectorTest {
     @Test
     void itHaltsOnlyOnceTheThreadStopsAnswering() throws InterruptedException {
         var asked = new AtomicInteger();
@@ -19,7 +19,7 @@ class WatchdogTest {
                 task.run();
             }
         };
-        new Watchdog(freezing, Duration.ofMillis(1), 3, () -> askedAtHalt.set(asked.get()))
+        new FreezeDetector(freezing, Duration.ofMillis(1), 3, () -> askedAtHalt.set(asked.get()))
                 .start()
                 .join();
         assertThat(askedAtHalt).hasValue(21);
