@@ -307,9 +307,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
 
     /** A voter commits an entry of its own before it answers readers. A new cluster's first such entry founds it. */
     private void earnTheRightToVouch() throws InterruptedException {
-        while (!reads.vouches()
-                && copy.fork() == null
-                && (copy.version() == 0 ? FOUNDERS : copy.state().voters()).contains(self())) {
+        while (!reads.vouches() && copy.fork() == null && isOrWillBeListed()) {
             Command command = copy.version() == 0 ? founding() : new Command.Nothing();
             Fate fate = Fate.APPLIED;
             for (Entry entry : Entry.of(command, Entry.REPEATABLE)) {
@@ -319,6 +317,13 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 reads.vouch();
             }
         }
+    }
+
+    /** A successor is ready before it is listed, since reads may need it from that moment. */
+    private boolean isOrWillBeListed() {
+        return copy.version() == 0
+                ? FOUNDERS.contains(self())
+                : copy.state().voters().contains(self()) || voter.hasCaughtUp();
     }
 
     private Command founding() {

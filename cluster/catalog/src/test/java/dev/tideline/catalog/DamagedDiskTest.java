@@ -78,6 +78,19 @@ class DamagedDiskTest {
         }
     }
 
+    /** With two voters down, a third that started again would wait behind the fence for both. */
+    @Test
+    void aFileThatTheScrubberCannotReadDoesNotTakeItsVoterAway() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+            cluster.stop(3, 4);
+            cluster.create(0, "before");
+            Path unreadable = LogFiles.of(cluster.disk(2)).getLast().resolveSibling("log_900-999");
+            Files.createDirectory(unreadable);
+            await(() -> filesOfKind(cluster, 2, "snapshot-\\d+").findAny().isPresent() || !Files.exists(unreadable));
+            cluster.create(0, "after");
+        }
+    }
+
     private static boolean isNew(Path file, Map<Path, byte[]> earlier) {
         try {
             return !Arrays.equals(Files.readAllBytes(file), earlier.get(file));

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Again and again: voters are replaced, two miss a write, everything stops, two disks go bad, and the nodes start one by
+ * Again and again: voters are replaced, two miss a write, a power cut tears every log, two disks go bad, and the nodes start one by
  * one. Whatever is read on the way must hold every acknowledged write, and the cluster must come back by itself.
  */
 @Tag("long")
@@ -57,6 +57,9 @@ class RandomRestartsTest {
                 saved.add("t" + round);
                 cluster.stopAll();
                 cluster.backUp(voters.get(0));
+                for (int voter : voters) {
+                    LogFiles.tear(cluster.disk(voter));
+                }
                 for (int holder : voters.subList(2, 4)) {
                     if (random.nextInt(3) == 0) {
                         cluster.wipe(holder);

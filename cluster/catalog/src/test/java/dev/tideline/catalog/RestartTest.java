@@ -11,6 +11,7 @@ import dev.tideline.columns.SqlException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -200,6 +201,33 @@ class RestartTest {
             await(() -> cluster.node(1).read().voters().equals(List.of(0, 1, 4, 5, 6)));
             cluster.stop(5, 6);
             cluster.create(0, "third");
+        }
+    }
+
+    @Test
+    void anyTwoNodesMayBeDownWhileAVoterIsReplaced() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6)) {
+            cluster.replaceVoterAfter = Duration.ofSeconds(3);
+            cluster.startAll();
+            int leader = cluster.leader(5);
+            int[] others = votersBut(leader);
+            var halfWay = new CompletableFuture<Void>();
+            ReplicatedCatalog leading = cluster.node(leader);
+            leading.onChange(() -> {
+                if (leading.local().voters().size() != 5 && !halfWay.isDone()) {
+                    cluster.isolate(leader, others[1]);
+                    cluster.join(others[0], others[2], others[3], 5);
+                    halfWay.complete(null);
+                }
+            });
+            cluster.isolate(others[0]);
+            halfWay.get();
+            cluster.stop(leader, others[1]);
+
+            // The change that is half made is committed by the next leader at the latest.
+            await(() -> !cluster.node(5).local().voters().equals(List.of(0, 1, 2, 3, 4)));
+            cluster.node(5).read(Duration.ofSeconds(60));
+            cluster.create(5, "with two down");
         }
     }
 

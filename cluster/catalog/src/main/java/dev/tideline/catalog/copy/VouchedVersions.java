@@ -43,7 +43,7 @@ final class VouchedVersions {
         return count >= majority(state);
     }
 
-    /** Three of five. While one is being replaced, it is three of four or four of six. */
+    /** Three of five. While one is being replaced, it is four of six. */
     private static int majority(CatalogState state) {
         return state.voters().size() / 2 + 1;
     }

@@ -35,6 +35,7 @@ import org.apache.ratis.util.Timestamp;
 final class Appender extends LogAppenderBase {
     private static final long HEARTBEAT_MILLIS = 300;
     private static final long RETRY_MILLIS = 100;
+    private static final Duration STALL = Duration.ofSeconds(2);
 
     private final RaftRun run;
     private final int node;
@@ -43,6 +44,11 @@ final class Appender extends LogAppenderBase {
     private long countedIn = -1;
     private boolean reachable = true;
     private int timesOutrun;
+
+    /** An entry that the follower has synced, and when this node's own disk counts as stalled if it has not done the same. */
+    private long racedIndex = -1;
+
+    private long stalledAtNanos;
     private volatile long usefulNanos = System.nanoTime();
 
     Appender(RaftServer.Division division, LeaderState leader, FollowerInfo follower, RaftRun run) {
@@ -64,7 +70,9 @@ final class Appender extends LogAppenderBase {
         long dueNanos = System.nanoTime();
         while (isRunning()) {
             boolean behind = next < getRaftLog().getNextIndex() || countedIn != run.acknowledgements.generation();
-            if (behind || dueNanos - System.nanoTime() <= 0) {
+            if (ownDiskHasStalled()) {
+                Thread.sleep(RETRY_MILLIS);
+            } else if (behind || dueNanos - System.nanoTime() <= 0) {
                 dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(HEARTBEAT_MILLIS);
                 if (!trySending()) {
                     Thread.sleep(RETRY_MILLIS);
@@ -179,14 +187,30 @@ final class Appender extends LogAppenderBase {
 
     /** Ratis commits nothing until the leader has written it too, so a slow disk here is as bad as a slow node. */
     private void raceOwnDisk(long followerNanos) throws InterruptedException {
+        if (hasFlushed(racedIndex)) {
+            racedIndex = next - 1;
+            stalledAtNanos = System.nanoTime() + Math.max(STALL.toNanos(), SlowLeaders.tooSlow(followerNanos));
+        }
         long deadline = System.nanoTime() + SlowLeaders.tooSlow(followerNanos);
-        while (getRaftLog().getFlushIndex() < next - 1 && deadline - System.nanoTime() > 0) {
+        while (!hasFlushed(next - 1) && deadline - System.nanoTime() > 0) {
             Thread.sleep(1);
         }
-        timesOutrun = getRaftLog().getFlushIndex() < next - 1 ? timesOutrun + 1 : 0;
+        timesOutrun = hasFlushed(next - 1) ? 0 : timesOutrun + 1;
         if (timesOutrun >= SlowLeaders.SAMPLES) {
             run.complaints.put(node, System.nanoTime());
         }
+    }
+
+    /**
+     * Such a leader falls silent, and the others elect a new one as if it had died. Handing over would need a leader that
+     * has committed its first entry, and threads that may themselves be waiting for the disk.
+     */
+    private boolean ownDiskHasStalled() {
+        return !hasFlushed(racedIndex) && System.nanoTime() - stalledAtNanos > 0;
+    }
+
+    private boolean hasFlushed(long index) {
+        return Math.max(getRaftLog().getFlushIndex(), getRaftLog().getSnapshotIndex()) >= index;
     }
 
     private List<LogEntryProto> nextEntries() throws IOException {

@@ -102,8 +102,14 @@ final class CatalogMachine extends BaseStateMachine {
         getLifeCycle().startAndTransition(() -> snapshots.init(storage), IOException.class);
     }
 
+    /** Ratis calls this when it has received a whole snapshot, just before that takes the place of this voter's files. */
     @Override
     public synchronized void pause() {
+        try {
+            snapshots.syncIncoming();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         getLifeCycle().transition(LifeCycle.State.PAUSING);
         getLifeCycle().transition(LifeCycle.State.PAUSED);
     }
@@ -155,19 +161,24 @@ final class CatalogMachine extends BaseStateMachine {
     }
 
     @Override
-    public synchronized long takeSnapshot() throws IOException {
+    public long takeSnapshot() throws IOException {
+        try {
+            return saveSnapshot();
+        } catch (IOException e) {
+            onFailure.accept(e);
+            throw e;
+        }
+    }
+
+    /** Gives the last entry that it replaces. If it fails, the files are as they were. */
+    synchronized long saveSnapshot() throws IOException {
         TermIndex last = getLastAppliedTermIndex();
         if (last.getIndex() < 0 || !getLifeCycleState().isRunning()) {
             return RaftLog.INVALID_LOG_INDEX;
         }
         long startedAt = System.nanoTime();
         List<byte[]> image = target.history().encode();
-        try {
-            snapshots.save(new SnapshotFiles.Content(last.getTerm(), last.getIndex(), version, configuration, image));
-        } catch (IOException e) {
-            onFailure.accept(e);
-            throw e;
-        }
+        snapshots.save(new SnapshotFiles.Content(last.getTerm(), last.getIndex(), version, configuration, image));
         LOG.info(
                 "Saved a snapshot of the catalog: {} KB in {} ms",
                 image.stream().mapToLong(part -> part.length).sum() >> 10,

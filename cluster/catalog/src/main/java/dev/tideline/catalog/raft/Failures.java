@@ -18,6 +18,10 @@ final class Failures {
                 .findFirst();
     }
 
+    static boolean isOutOfFiles(Throwable failure) {
+        return String.valueOf(failure.getMessage()).contains("Too many open files");
+    }
+
     /** False if the files may well be good: another build wrote them, another process has them, or this one is short of something. */
     static boolean mayBeDamage(Throwable failure) {
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
@@ -29,7 +33,7 @@ final class Failures {
                     || message.contains("Failed to lock")
                     || message.contains("Permission denied")
                     || message.contains("No space left")
-                    || message.contains("Too many open files")) {
+                    || isOutOfFiles(cause)) {
                 return false;
             }
         }

@@ -76,7 +76,7 @@ final class Inbox implements AutoCloseable {
             require(run.fence.allowsLeader(request.getLeaderTerm()));
             var reply = run.server().installSnapshot(request);
             if (request.getSnapshotChunk().getDone()) {
-                run.machine.getStateMachineStorage().syncReceived();
+                run.machine.getStateMachineStorage().syncNames();
             }
             return reply.toByteArray();
         });

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 
@@ -26,9 +27,13 @@ final class LogFile {
     private static final int MAX_LENGTH_BYTES = 4;
     private static final int TERM_TAG = 0x08;
     private static final int INDEX_TAG = 0x10;
+    private static final int SECTOR_BYTES = 512;
+
+    /** More zeros in a row than an entry is likely to have at the end of a sector. */
+    private static final int TELLING_ZEROS = 16;
 
     /** A varint length, a protocol buffer that begins with the term and index, and a checksum of both. */
-    private record Frame(int start, int end, long term, long index) {}
+    record Frame(int start, int end, long term, long index) {}
 
     private final Path path;
     private final boolean open;
@@ -52,6 +57,8 @@ final class LogFile {
         this.first = Long.parseLong(name.group(open ? 1 : 2));
         long lastFound = frames.isEmpty() ? first - 1 : frames.getLast().index();
         this.last = open ? lastFound : Long.parseLong(name.group(3));
+        // Ratis cuts a file short and renames it, and a power cut may keep the new name alone.
+        frames.removeIf(frame -> frame.index() > last);
     }
 
     /** The log's files, oldest first. Each is read only when it is wanted, since the log may be large. */
@@ -67,6 +74,15 @@ final class LogFile {
         Matcher name = NAME.matcher(path.getFileName().toString());
         name.matches();
         return new LogFile(path, name);
+    }
+
+    List<Frame> frames() {
+        return frames;
+    }
+
+    /** The last entry that it holds or, by its name, should hold. */
+    long last() {
+        return last;
     }
 
     long lastTerm() {
@@ -85,10 +101,35 @@ final class LogFile {
         return expected >= first ? expected : -1;
     }
 
-    /** Leaves nothing in the file but its good entries after an index. */
-    void keepAfter(long index) throws IOException {
-        List<Frame> kept =
-                frames.stream().filter(frame -> frame.index() > index).toList();
+    /** Whether the hole that follows an entry looks like a sector that was never written. Ratis pads an open file with zeros. */
+    boolean isUnwrittenAfter(long index) {
+        int from = HEADER.length;
+        for (Frame frame : frames) {
+            if (frame.index() > index) {
+                return open && endsASectorInZeros(from, frame.start());
+            }
+            from = frame.end();
+        }
+        return false;
+    }
+
+    private boolean endsASectorInZeros(int from, int to) {
+        for (int end = (from / SECTOR_BYTES + 1) * SECTOR_BYTES; end <= to; end += SECTOR_BYTES) {
+            if (IntStream.range(Math.max(from, end - TELLING_ZEROS), end).allMatch(at -> bytes[at] == 0)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Leaves nothing in the file but its good entries in a range, and syncs it: after a kill they may be in the page cache
+     * alone, and Ratis takes all that it reads to be flushed.
+     */
+    void keep(long from, long through) throws IOException {
+        List<Frame> kept = frames.stream()
+                .filter(frame -> frame.index() >= from && frame.index() <= through)
+                .toList();
         if (kept.isEmpty()) {
             Files.delete(path);
             return;
@@ -96,14 +137,16 @@ final class LogFile {
         var clean = new ByteArrayOutputStream();
         clean.writeBytes(HEADER);
         kept.forEach(frame -> clean.write(bytes, frame.start(), frame.end() - frame.start()));
-        if (!Arrays.equals(bytes, Arrays.copyOf(clean.toByteArray(), bytes.length))) {
+        if (Arrays.equals(bytes, Arrays.copyOf(clean.toByteArray(), bytes.length))) {
+            RaftDisk.sync(path);
+        } else {
             RaftDisk.replace(path, clean.toByteArray());
         }
         long start = kept.getFirst().index();
-        if (start != first) {
-            String name = open ? "log_inprogress_" + start : "log_" + start + "-" + last;
-            Files.move(path, path.resolveSibling(name), StandardCopyOption.ATOMIC_MOVE);
-        }
+        long end = kept.getLast().index();
+        // A power cut may keep the name of a new file, and lose the renaming that closed the one before it.
+        String name = open && end == through ? "log_inprogress_" + start : "log_" + start + "-" + end;
+        Files.move(path, path.resolveSibling(name), StandardCopyOption.ATOMIC_MOVE);
     }
 
     /** Null if no good entry starts here. */

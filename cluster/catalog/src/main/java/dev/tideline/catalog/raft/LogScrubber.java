@@ -1,6 +1,7 @@
 package dev.tideline.catalog.raft;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -26,21 +27,33 @@ final class LogScrubber {
         this.disk = disk;
     }
 
-    void stepIfDue() throws IOException {
+    /** Never fails: a voter that runs from its memory is worth more than one that starts again behind the fence. */
+    void stepIfDue() {
         long began = System.nanoTime();
         if (began - dueNanos < 0) {
             return;
         }
         try {
-            check();
-        } catch (DamagedException e) {
-            LOG.warn("Taking a new snapshot, because {}", e.getMessage());
-            run.machine.takeSnapshot();
-        } catch (NoSuchFileException e) {
-            LOG.debug("Ratis has just moved {}", e.getFile());
+            mend();
+        } catch (IOException | UncheckedIOException e) {
+            LOG.warn("Could not scrub the catalog's files, and will try again: {}", e.toString());
         }
         long now = System.nanoTime();
         dueNanos = now + Math.clamp(REST_PER_WORK * (now - began), LEAST_REST.toNanos(), 30 * LEAST_REST.toNanos());
+    }
+
+    private void mend() throws IOException {
+        try {
+            check();
+        } catch (NoSuchFileException e) {
+            LOG.debug("Ratis has just moved {}", e.getFile());
+        } catch (IOException e) {
+            if (!Failures.mayBeDamage(e)) {
+                throw e;
+            }
+            LOG.warn("Taking a new snapshot, because {}", e.getMessage());
+            run.machine.saveSnapshot();
+        }
     }
 
     private void check() throws IOException {

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport.Standing;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -12,14 +13,17 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.apache.ratis.server.protocol.TermIndex;
+import java.util.stream.IntStream;
 import org.apache.ratis.util.FileUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A voter's folder: Ratis's files under raft/, and beside them any that were found damaged. */
 final class RaftDisk {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftDisk.class);
     private static final Pattern VOTES = Pattern.compile("(?:#[ -~]*\\R)*term=(\\d{1,18})\\RvotedFor=\\d*\\R");
     private static final int PROBE_BYTES = 4 << 20;
 
@@ -41,6 +45,11 @@ final class RaftDisk {
 
     Path snapshots() {
         return group().resolve("sm");
+    }
+
+    /** Where Ratis puts together a snapshot that it receives. */
+    Path incoming() {
+        return group().resolve("tmp");
     }
 
     private Path log() {
@@ -133,46 +142,74 @@ final class RaftDisk {
 
     /** Keeps damaged files for an operator, and starts again with none. Gives where they went. */
     Path setAside() throws IOException {
-        Files.createDirectories(damaged());
-        Path target;
-        try (Stream<Path> earlier = Files.list(damaged())) {
-            target = damaged().resolve(Long.toString(earlier.count()));
-        }
+        Path target = nextIn(damaged());
         Files.move(storage(), target);
         sync(directory);
         return target;
     }
 
-    /**
-     * Before a start, drops what Ratis would choke on and can do without: a half-written last entry, and
-     * bad entries that the snapshot replaces. If the last entry was whole and has rotted, or the term is
-     * unreadable, this makes the disk an old one, which is what the fence is for.
-     */
-    void repair(TermIndex snapshot) throws IOException {
-        FileUtils.deleteFully(group().resolve("tmp"));
-        long lastMissing = checkLog(snapshot.getIndex(), -1);
-        long term = snapshot.getTerm();
-        for (Path path : LogFile.in(log())) {
-            LogFile file = LogFile.read(path);
-            term = Math.max(term, file.lastTerm());
-            file.keepAfter(lastMissing);
-        }
-        Path votes = log().resolve("raft-meta");
-        if (Files.exists(votes) && recordedTerm(votes) < term) {
-            replace(votes, ("term=" + term + "\nvotedFor=\n").getBytes(StandardCharsets.US_ASCII));
-        }
+    private static Path nextIn(Path folder) throws IOException {
+        Files.createDirectories(folder);
+        return IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> folder.resolve(Integer.toString(number)))
+                .filter(path -> !Files.exists(path))
+                .findFirst()
+                .orElseThrow();
     }
 
-    /** Gives the last entry missing from the log, or -1. Throws if it is one that is still needed. */
-    long checkLog(long snapshotIndex, long writtenIndex) throws IOException {
-        long lastMissing = -1;
+    /**
+     * Before a start, drops what Ratis would choke on: bad entries that the snapshot replaces, and all from the first bad
+     * entry after it. If some of those had been synced, or the term is unreadable, this makes the disk an old one, which is
+     * what the fence is for.
+     *
+     * @param seen how far this node's bookmark has the log committed
+     */
+    void repair(Position snapshot, Position seen) throws IOException {
+        if (!Files.exists(log())) {
+            return;
+        }
+        FileUtils.deleteFully(incoming());
+        var usable = new UsableLog(snapshot, LogFile.in(log()));
+        Path votes = log().resolve("raft-meta");
+        if (Files.exists(votes) && recordedTerm(votes) < usable.latestTerm()) {
+            replace(votes, ("term=" + usable.latestTerm() + "\nvotedFor=\n").getBytes(StandardCharsets.US_ASCII));
+        }
+        if (!usable.brokenFiles().isEmpty()) {
+            boolean pastBookmark = !seen.equals(Position.EMPTY) && usable.end().reaches(seen);
+            keepBrokenFiles(usable, pastBookmark || usable.isTorn());
+        }
+        usable.dropTheRest();
+        sync(log());
+    }
+
+    /** A disk that has lost what was synced is known to be bad. One that a power cut has torn is as good as any. */
+    private void keepBrokenFiles(UsableLog usable, boolean torn) throws IOException {
+        Path kept = Files.createDirectory(nextIn(torn ? directory.resolve("raft-torn") : damaged()));
+        for (Path file : usable.brokenFiles()) {
+            Files.createLink(kept.resolve(file.getFileName()), file);
+        }
+        for (Path made : List.of(kept, kept.getParent(), directory)) {
+            sync(made);
+        }
+        if (!torn) {
+            Files.deleteIfExists(wholeMarker());
+            sync(log());
+        }
+        LOG.warn(
+                "The catalog's log is {} after entry {}, and now ends there. The files that are cut are also in {}",
+                torn ? "torn, as by a power cut," : "damaged",
+                usable.end().index(),
+                kept);
+    }
+
+    /** Throws if an entry that is still needed is missing from the log. */
+    void checkLog(long snapshotIndex, long writtenIndex) throws IOException {
         for (Path path : LogFile.in(log())) {
-            lastMissing = Math.max(lastMissing, LogFile.read(path).lastMissing(writtenIndex));
+            long lastMissing = LogFile.read(path).lastMissing(writtenIndex);
+            if (lastMissing > snapshotIndex) {
+                throw new DamagedException("entry " + lastMissing + " in " + log() + " is unreadable");
+            }
         }
-        if (lastMissing > snapshotIndex) {
-            throw new DamagedException("entry " + lastMissing + " in " + log() + " is unreadable");
-        }
-        return lastMissing;
     }
 
     /** Gives -1 unless the file is just as Ratis writes it. */

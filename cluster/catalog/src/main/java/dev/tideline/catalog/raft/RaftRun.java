@@ -26,6 +26,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -70,13 +71,13 @@ final class RaftRun implements AutoCloseable {
         this.copy = copy;
         this.rpc = new TransportRpc(transport, calls, this);
         Runnable announce = () -> liveness.leads(self, division.getInfo().getCurrentTerm());
-        this.machine = new CatalogMachine(copy, new SnapshotFiles(disk.snapshots()), announce, this::fail);
+        this.machine = new CatalogMachine(copy, new SnapshotFiles(disk.snapshots(), disk.incoming()), announce, this::fail);
     }
 
     void start(VoterSettings settings) throws IOException {
         founding = RaftPeers.founding(settings.founders());
         disk.restoreVoters(machine.loadSnapshot());
-        disk.repair(machine.getLastAppliedTermIndex());
+        disk.repair(RaftPeers.position(machine.getLastAppliedTermIndex()), copy.bookmark().tip().position());
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeers.id(self))
                 .setGroup(self < founding.getPeers().size() ? founding : RaftGroup.valueOf(RaftPeers.GROUP))
@@ -87,10 +88,6 @@ final class RaftRun implements AutoCloseable {
                 .build();
         server.start();
         division = server.getDivision(RaftPeers.GROUP);
-        long firstNeeded = machine.getLatestSnapshot() instanceof SnapshotInfo snapshot ? snapshot.getIndex() + 1 : 0;
-        if (division.getRaftLog().getStartIndex() > firstNeeded) {
-            throw new DamagedException("the log starts after entry " + firstNeeded);
-        }
         VoterReport.Standing ofDisk = disk.standing(last().equals(Position.EMPTY));
         standingAtStart = ofDisk == VoterReport.Standing.NEW && settings.hasServed()
                 ? VoterReport.Standing.SERVED_WITHOUT_LOG
@@ -183,6 +180,10 @@ final class RaftRun implements AutoCloseable {
         } catch (ClosedByInterruptException stopping) {
             throw stopping;
         } catch (IOException e) {
+            if (Failures.isOutOfFiles(e)) {
+                // No sync has failed, so the next may be believed. Till then nothing is promised.
+                throw new ServerNotReadyException(e.toString());
+            }
             fail(e);
             throw e;
         }

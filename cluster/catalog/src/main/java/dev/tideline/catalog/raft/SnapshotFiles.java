@@ -41,10 +41,12 @@ final class SnapshotFiles implements StateMachineStorage {
     private static final String PREFIX = "snapshot-";
 
     private final Path directory;
+    private final Path incoming;
     private volatile SingleFileSnapshotInfo latest;
 
-    SnapshotFiles(Path directory) {
+    SnapshotFiles(Path directory, Path incoming) {
         this.directory = directory;
+        this.incoming = incoming;
     }
 
     Optional<Content> load() throws IOException {
@@ -72,12 +74,17 @@ final class SnapshotFiles implements StateMachineStorage {
         latest = new SingleFileSnapshotInfo(new FileInfo(file, null), content.term(), content.index());
     }
 
-    /** Ratis does not sync a snapshot that it receives. */
-    void syncReceived() throws IOException {
-        for (Path file : files()) {
-            RaftDisk.sync(file);
+    /** Ratis does not sync a snapshot that it receives, though it is about to delete the old one and the log. */
+    void syncIncoming() throws IOException {
+        try (Stream<Path> received = Files.walk(incoming)) {
+            for (Path path : received.toList()) {
+                RaftDisk.sync(path);
+            }
         }
-        RaftDisk.sync(directory);
+    }
+
+    /** Nor does it sync the renaming that puts that snapshot in place. */
+    void syncNames() throws IOException {
         RaftDisk.sync(directory.getParent());
     }
 

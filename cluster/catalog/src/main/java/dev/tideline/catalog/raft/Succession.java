@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The leader replaces a voter that has long been useless, or that {@link VoterChoice} finds misplaced: first in Raft, then in
- * the catalog's list, which reads go by. That list changes by one voter at a time. A voter that is up leaves it only
- * after its successor has joined, so that two crashes meanwhile still leave a majority.
+ * the catalog's list, which reads go by. That list changes by one voter at a time. A voter leaves it only
+ * after its successor has joined: any two of six may be down, but not of four.
  */
 public final class Succession {
     private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
@@ -60,8 +60,7 @@ public final class Succession {
         Set<Integer> actual = groups.getFirst().keySet();
         if (actual.equals(Set.copyOf(listed))) {
             replaceUnfit(run, groups.getFirst());
-        } else if (listed.size() < actual.size()
-                || (listed.size() == actual.size() && liveness.isUp(firstOutside(listed, actual)))) {
+        } else if (listed.size() <= actual.size()) {
             submit.accept(new Command.ChangeVoter(listed, firstOutside(actual, listed), true));
         } else {
             submit.accept(new Command.ChangeVoter(listed, firstOutside(listed, actual), false));

@@ -74,7 +74,11 @@ public final class Voter implements AutoCloseable {
 
     /** Whether this node takes its full part in Raft, or cannot because its disk takes no writes. */
     public boolean hasSettled() {
-        return diskFailing || (run instanceof RaftRun running && running.fence.hasCaughtUp());
+        return diskFailing || hasCaughtUp();
+    }
+
+    public boolean hasCaughtUp() {
+        return run instanceof RaftRun running && running.fence.hasCaughtUp();
     }
 
     /** Throws if this voter has stopped for good. */
