@@ -98,6 +98,7 @@ public final class Node {
                         options.seedTransportAddresses(),
                         provenance.holdsSegments(),
                         provenance.hasServed(),
+                        provenance.catalog(),
                         options.trustDisk()),
                 keys.credentials());
         listener.explainWait(catalog::whyNotReady);

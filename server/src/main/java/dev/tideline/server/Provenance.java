@@ -21,6 +21,15 @@ record Provenance(Path folder, boolean holdsSegments) {
         return !marks().isEmpty();
     }
 
+    /** The identity of the catalog that the segments here belong to, or 0. */
+    long catalog() {
+        return marks().stream()
+                .filter(mark -> holdsSegments && mark.matches(PREFIX + "[0-9a-f]{1,16}"))
+                .mapToLong(mark -> Long.parseUnsignedLong(mark.substring(PREFIX.length()), 16))
+                .findFirst()
+                .orElse(0);
+    }
+
     /** Refuses a catalog that the segments here are known not to belong to, and otherwise marks the folder as its. */
     void check(CatalogState catalog) {
         String own = PREFIX + Long.toHexString(catalog.identity());

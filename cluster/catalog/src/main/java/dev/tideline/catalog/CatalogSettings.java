@@ -13,6 +13,7 @@ import java.util.List;
  * @param seeds the same list on every node; the first five are the first voters
  * @param holdsData whether this node has files that some catalog lists, so that founding a new one would orphan them
  * @param hasServed whether this node has ever served from this disk
+ * @param catalog the identity of the catalog that lists this node's files, or 0 if it has none or does not know
  * @param trustDisk the operator's override: vote without hearing from enough other voters first (docs/restarts.md)
  * @param replaceVoterAfter how long a voter may be useless before another node takes its place
  * @param snapshotEvery log entries between snapshots
@@ -23,6 +24,7 @@ public record CatalogSettings(
         List<Address> seeds,
         boolean holdsData,
         boolean hasServed,
+        long catalog,
         boolean trustDisk,
         Duration replaceVoterAfter,
         int snapshotEvery) {
@@ -40,12 +42,13 @@ public record CatalogSettings(
             List<Address> seeds,
             boolean holdsData,
             boolean hasServed,
+            long catalog,
             boolean trustDisk) {
-        this(directory, address, seeds, holdsData, hasServed, trustDisk, Duration.ofSeconds(30), 8192);
+        this(directory, address, seeds, holdsData, hasServed, catalog, trustDisk, Duration.ofSeconds(30), 8192);
     }
 
     public CatalogSettings(Path directory, Address address, List<Address> seeds) {
-        this(directory, address, seeds, false, false, false);
+        this(directory, address, seeds, false, false, 0, false);
     }
 
     List<Address> founders() {

@@ -82,6 +82,11 @@ final class Joining {
         return settings.directory().resolve("node-" + number + "-" + Integer.toHexString((place + number).hashCode()));
     }
 
+    /** False if the node remembers no such number, as a seed does not. */
+    static boolean forget(CatalogSettings settings, int number) {
+        return marker(settings, number).toFile().delete();
+    }
+
     private static int remembered(CatalogSettings settings) {
         String[] names = settings.directory().toFile().list((_, name) -> name.matches("node-\\d{1,9}-\\w+"));
         for (String name : names == null ? new String[0] : names) {

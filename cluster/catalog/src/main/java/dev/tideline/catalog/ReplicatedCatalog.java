@@ -107,6 +107,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 seeds,
                 settings.holdsData(),
                 settings.hasServed(),
+                settings.catalog(),
                 settings.trustDisk(),
                 settings.replaceVoterAfter(),
                 settings.snapshotEvery());
@@ -142,10 +143,15 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         }
         if (self() >= state.members().size()
                 || !address(state.members().get(self())).equals(settings.address())) {
+            if (Joining.forget(settings, self())) {
+                throw new IllegalStateException("the catalog has no node " + self() + " at " + settings.address()
+                        + ", as after an override that gave up its joining. Start it again, and it will join afresh");
+            }
             throw new IllegalStateException("the cluster was not founded with " + settings.address() + " as seed "
                     + self() + "; start this node with the cluster's first list of seeds, and it will join");
         }
         check.accept(state);
+        voter.accept(state.identity());
         while (copy.state().voters().contains(self()) && !(reads.vouches() && voter.hasSettled())) {
             Thread.sleep(10);
             checkOpen();

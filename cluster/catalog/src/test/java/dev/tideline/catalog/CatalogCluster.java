@@ -61,6 +61,7 @@ final class CatalogCluster implements AutoCloseable {
                     addresses.subList(0, seeds),
                     holdingData.contains(node),
                     haveServed.contains(node),
+                    0,
                     trustDisk,
                     replaceVoterAfter,
                     snapshotEvery));

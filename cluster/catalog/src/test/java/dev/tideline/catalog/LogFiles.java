@@ -26,8 +26,7 @@ final class LogFiles {
     static List<Path> of(Path disk) {
         return CatalogCluster.files(disk.resolve("raft"))
                 .filter(file -> file.getFileName().toString().startsWith("log_"))
-                .sorted(Comparator.comparingLong(
-                        file -> Long.parseLong(file.getFileName().toString().replaceAll("^\\D+|-.*", ""))))
+                .sorted(Comparator.comparingLong(LogFiles::firstIndex))
                 .toList();
     }
 
@@ -54,6 +53,19 @@ final class LogFiles {
         }
         Arrays.fill(log.array(), end, (end / PAGE + 1) * PAGE, (byte) 0);
         Files.write(files.getLast(), log.array());
+    }
+
+    /** As after so many elections. */
+    static void raiseTerm(Path disk, long term) throws IOException {
+        Files.writeString(of(disk).getFirst().resolveSibling("raft-meta"), "term=" + term + "\nvotedFor=\n");
+    }
+
+    static boolean startAfter(Path disk, long index) {
+        return of(disk).stream().allMatch(file -> firstIndex(file) > index);
+    }
+
+    private static long firstIndex(Path file) {
+        return Long.parseLong(file.getFileName().toString().replaceAll("^\\D+|-.*", ""));
     }
 
     static boolean hold(Path disk, String text) {

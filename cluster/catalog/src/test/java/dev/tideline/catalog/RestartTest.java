@@ -93,6 +93,33 @@ class RestartTest {
         }
     }
 
+    @Test
+    void aNodeWhoseJoiningAnOverrideGaveUpJoinsAfresh() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+            cluster.create(0, "t");
+            cluster.stopAll();
+            for (int voter = 0; voter < 5; voter++) {
+                cluster.backUp(voter);
+            }
+            cluster.startAll();
+            cluster.start(5);
+            cluster.awaitReady(5);
+            cluster.stopAll();
+            for (int voter = 0; voter < 5; voter++) {
+                cluster.restore(voter);
+                cluster.start(voter, true);
+            }
+            cluster.awaitReady(0, 1, 2, 3, 4);
+
+            cluster.start(5);
+            assertThatThrownBy(() -> cluster.awaitReady(5)).hasMessageContaining("Start it again");
+            cluster.stop(5);
+            cluster.start(5);
+            cluster.awaitReady(5);
+            assertThat(cluster.tables(5)).containsExactly("t");
+        }
+    }
+
     /** All are stopped, and node 2 has a backup from before the write. */
     private CatalogCluster onlyTheFirstThreeHoldAWrite() throws Exception {
         var cluster = new CatalogCluster(directory, 5).startAll();

@@ -5,6 +5,7 @@ import static dev.tideline.storage.StorageCluster.ids;
 import static dev.tideline.storage.StorageCluster.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
@@ -84,6 +85,17 @@ class WriteTest {
         assertThat(cluster.content("t").segments())
                 .allSatisfy(segment -> assertThat(segment.replicas()).hasSize(3).doesNotContain(1));
         assertThat(cluster.read("t")).isEqualTo(ids(0, 1000));
+    }
+
+    @Test
+    void aWriteThatCouldNotBeginIsNotSaidToBeInDoubt() {
+        cluster = new StorageCluster(directory, 5);
+        Table table = cluster.create("t", 4);
+        cluster.catalog.interceptor = (_, command) ->
+                command instanceof Command.BeginUpload ? new Outcome.Unknown("it may or may not be saved") : null;
+        assertThatThrownBy(() -> load(0, table, "monday"))
+                .hasMessageNotContaining("may or may not")
+                .hasMessageContaining("Nothing was saved");
     }
 
     @Test

@@ -2,7 +2,9 @@ package dev.tideline.catalog.fence;
 
 import dev.tideline.catalog.fence.VoterReport.Standing;
 import dev.tideline.transport.Address;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +26,49 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
         EVERY_VOTER,
         /** Three have caught up since they started, so their disks are good, and one of them is a holder. */
         THREE_CURRENT
+    }
+
+    /** A disk of another catalog holds nothing of this one, however far its terms and its log have got. */
+    public Reports {
+        long catalog = catalog(own, others.values());
+        others = new HashMap<>(others);
+        others.replaceAll((_, report) -> VoterReport.areOthers(report.catalog(), catalog)
+                ? new VoterReport(
+                        Standing.LOST,
+                        0,
+                        Position.EMPTY,
+                        own.groups(),
+                        report.start(),
+                        Committed.NOTHING,
+                        report.catalog())
+                : report);
+    }
+
+    /** The identity of this voter's catalog. If its disk names none, it is the one that most whole disks name, or 0. */
+    public long catalog() {
+        return catalog(own, others.values());
+    }
+
+    private static long catalog(VoterReport own, Collection<VoterReport> others) {
+        if (own.catalog() != 0) {
+            return own.catalog();
+        }
+        return others.stream()
+                .map(VoterReport::catalog)
+                .filter(catalog -> catalog != 0)
+                .max(Comparator.comparingLong((Long catalog) -> others.stream()
+                                .filter(report -> report.catalog() == catalog
+                                        && report.standing().looksWhole())
+                                .count())
+                        .thenComparing(Comparator.naturalOrder()))
+                .orElse(0L);
+    }
+
+    public List<Integer> ofOtherCatalogs() {
+        return others.keySet().stream()
+                .filter(node -> VoterReport.areOthers(others.get(node).catalog(), catalog()))
+                .sorted()
+                .toList();
     }
 
     /** During a change of voters, each of the two groups must give evidence. */

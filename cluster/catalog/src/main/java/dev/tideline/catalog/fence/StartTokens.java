@@ -35,6 +35,11 @@ public final class StartTokens {
         known.put(voter, token);
     }
 
+    /** The last heard from a voter, or 0. */
+    public synchronized long of(int voter) {
+        return known.getOrDefault(voter, 0L);
+    }
+
     /** The tokens known just before the first request for votes in a term. */
     public synchronized Map<Integer, Long> knownBefore(long term) {
         if (term > electionTerm) {

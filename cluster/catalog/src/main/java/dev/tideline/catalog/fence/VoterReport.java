@@ -9,6 +9,7 @@ import java.util.Map;
  *
  * @param groups the voters according to its log: one group, or two during a change
  * @param start differs each time that the reporter's Raft server starts
+ * @param catalog the identity of the catalog that its files belong to, or 0 if it knows of none
  */
 public record VoterReport(
         Standing standing,
@@ -16,7 +17,13 @@ public record VoterReport(
         Position last,
         List<Map<Integer, Address>> groups,
         long start,
-        Committed committed) {
+        Committed committed,
+        long catalog) {
+    /** Whether two identities are known to differ. */
+    public static boolean areOthers(long catalog, long other) {
+        return catalog != 0 && other != 0 && catalog != other;
+    }
+
     /** How far the reporter's own disk can be believed. */
     public enum Standing {
         /** Empty, as on a cluster's first day. */

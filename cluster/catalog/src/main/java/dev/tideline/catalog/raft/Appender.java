@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.raft.RaftMessage.Introduction;
 import dev.tideline.catalog.raft.RaftMessage.Reply;
 import dev.tideline.catalog.state.Entry;
 import java.io.IOException;
@@ -43,6 +44,7 @@ final class Appender extends LogAppenderBase {
     private long next;
     private long countedIn = -1;
     private boolean reachable = true;
+    private boolean mustIntroduce = true;
     private int timesOutrun;
 
     /** An entry that the follower has synced, and when this node's own disk counts as stalled if it has not done the same. */
@@ -134,7 +136,14 @@ final class Appender extends LogAppenderBase {
         var request = getLeaderState()
                 .newAppendEntriesRequestProto(getFollower(), entries, previous, CallId.getAndIncrement());
         getFollower().updateLastRpcSendTime(entries.isEmpty());
-        Reply envelope = run.rpc.call(node, new RaftMessage.Append(request.toByteArray()));
+        Introduction introduction = mustIntroduce ? introduction() : null;
+        mustIntroduce = false;
+        Reply envelope = run.rpc.call(node, new RaftMessage.Append(run.catalog(), request.toByteArray(), introduction));
+        if (envelope.body().length == 0) {
+            mustIntroduce = true;
+            countedIn = -1;
+            return true;
+        }
         var reply = AppendEntriesReplyProto.parseFrom(envelope.body());
         reachable = true;
         getFollower().updateLastRpcResponseTime();
@@ -159,6 +168,15 @@ final class Appender extends LogAppenderBase {
                 return false;
             }
         }
+    }
+
+    private Introduction introduction() throws IOException {
+        var introduction = new Introduction(
+                run.tokens.of(node), run.machine.lineage(getRaftLog()).saved());
+        if (!isRunning()) {
+            throw new IOException("a later leader may have changed the log meanwhile");
+        }
+        return introduction;
     }
 
     private void acknowledged(long generation, long token, boolean tookEntries) throws IOException {

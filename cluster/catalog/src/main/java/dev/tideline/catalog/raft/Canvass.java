@@ -1,6 +1,7 @@
 package dev.tideline.catalog.raft;
 
 import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.fence.Committed;
 import dev.tideline.catalog.fence.Floor;
 import dev.tideline.catalog.fence.Reports;
 import dev.tideline.catalog.fence.VoterReport;
@@ -90,9 +91,11 @@ final class Canvass {
         if (!passed(beganNanos, Duration.ZERO)) {
             return;
         }
-        var heard = new Reports(transport.self(), run.report(otherSeeds.latest()), Map.copyOf(round));
+        Map<Integer, VoterReport> others = Map.copyOf(round);
+        long catalog = new Reports(transport.self(), run.report(Committed.NOTHING), others).catalog();
+        var heard = new Reports(transport.self(), run.report(otherSeeds.latest(catalog)), others);
         if (decide(heard) instanceof Floor floor) {
-            run.fence.set(floor);
+            run.setFloor(floor, heard.catalog());
             beganNanos = System.nanoTime() + FLOOR_LIFE.toNanos();
             insufficientNanos = beganNanos;
             round = new ConcurrentHashMap<>();
@@ -162,6 +165,11 @@ final class Canvass {
 
     private static String shortfall(Reports heard) {
         Map<Integer, Address> silent = heard.silentVoters();
+        if (silent.isEmpty() && !heard.ofOtherCatalogs().isEmpty()) {
+            return ("is waiting for a voter's disk to be put back: voters %s have the folders of another catalog, founded"
+                            + " at the same addresses.")
+                    .formatted(heard.ofOtherCatalogs());
+        }
         if (silent.isEmpty() && heard.logsMayBeOutOfDate()) {
             return "is waiting for all the other nodes: a voter that it knows has served with no log, and may have been"
                     + " replaced. Start them. " + OVERRIDE;

@@ -3,7 +3,9 @@ package dev.tideline.catalog.raft;
 import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
+import dev.tideline.catalog.state.Lineage;
 import dev.tideline.columns.wire.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,13 +33,16 @@ import org.slf4j.LoggerFactory;
 final class CatalogMachine extends BaseStateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogMachine.class);
 
+    /** The version that the log had made of the catalog by an index. The copy may be further on. */
+    private record Applied(long index, long version) {}
+
     private final LocalCatalog shared;
     private final SnapshotFiles snapshots;
     private final Runnable onLeaderReady;
     private final Consumer<Throwable> onFailure;
     private volatile LocalCatalog target = new LocalCatalog(Bookmark.NONE);
     private volatile byte[] configuration;
-    private long version;
+    private volatile Applied applied = new Applied(RaftLog.INVALID_LOG_INDEX, 0);
 
     CatalogMachine(
             LocalCatalog shared, SnapshotFiles snapshots, Runnable onLeaderReady, Consumer<Throwable> onFailure) {
@@ -53,11 +58,34 @@ final class CatalogMachine extends BaseStateMachine {
             if (!target.adopt(History.decode(content.image()))) {
                 throw refused(target);
             }
-            version = content.version();
+            applied = new Applied(content.index(), content.version());
             configuration = content.configuration();
             setLastAppliedTermIndex(TermIndex.valueOf(content.term(), content.index()));
         }
         return configuration;
+    }
+
+    /** What has been applied from this voter's files, or later. */
+    History history() {
+        return target.history();
+    }
+
+    /** Of the whole log, applied or not. It takes no lock, since a snapshot may hold that for long. */
+    Lineage lineage(RaftLog log) throws IOException {
+        Applied from = applied;
+        Lineage lineage = history().lineage();
+        long version = from.version();
+        for (long index = from.index() + 1, end = log.getNextIndex(); index < end; index++) {
+            LogEntryProto entry = log.get(index);
+            if (entry == null) {
+                throw new IOException("entry " + index + " has just been purged");
+            }
+            if (entry.hasStateMachineLogEntry() && ++version > lineage.tip().version()) {
+                lineage = lineage.after(Entry.CODEC.decode(
+                        entry.getStateMachineLogEntry().getLogData().toByteArray()));
+            }
+        }
+        return lineage;
     }
 
     /** The log is the leader's up to this index. */
@@ -129,21 +157,23 @@ final class CatalogMachine extends BaseStateMachine {
     public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
         byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+        long version = applied.version() + 1;
         try {
-            if (!target.applyLogged(version + 1, bytes)) {
+            if (!target.applyLogged(version, bytes)) {
                 throw new UncheckedIOException(refused(target));
             }
         } catch (MalformedException unreadable) {
             onFailure.accept(unreadable);
             throw unreadable;
         }
-        version++;
+        applied = new Applied(entry.getIndex(), version);
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(Message.valueOf(Long.toString(version)));
     }
 
     @Override
     public void notifyTermIndexUpdated(long term, long index) {
+        applied = new Applied(index, applied.version());
         updateLastAppliedTermIndex(term, index);
     }
 
@@ -178,7 +208,7 @@ final class CatalogMachine extends BaseStateMachine {
         }
         long startedAt = System.nanoTime();
         List<byte[]> image = target.history().encode();
-        snapshots.save(new SnapshotFiles.Content(last.getTerm(), last.getIndex(), version, configuration, image));
+        snapshots.save(new SnapshotFiles.Content(last.getTerm(), last.getIndex(), applied.version(), configuration, image));
         LOG.info(
                 "Saved a snapshot of the catalog: {} KB in {} ms",
                 image.stream().mapToLong(part -> part.length).sum() >> 10,

@@ -3,7 +3,10 @@ package dev.tideline.catalog.raft;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.fence.Committed;
 import dev.tideline.catalog.fence.Position;
+import dev.tideline.catalog.fence.VoterReport;
+import dev.tideline.catalog.raft.RaftMessage.Introduction;
 import dev.tideline.catalog.raft.RaftMessage.Reply;
+import dev.tideline.catalog.state.Lineage;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +27,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
 
 /** Hands other voters' requests to Ratis, if the fence lets them in. */
 final class Inbox implements AutoCloseable {
+    private static final byte[] NO_BODY = {};
+
     private final RaftRun run;
 
     /** One thread, so that a retry never overtakes the append that it repeats. */
@@ -37,8 +42,9 @@ final class Inbox implements AutoCloseable {
         this.run = run;
     }
 
-    CompletableFuture<Reply> vote(byte[] bytes) {
+    CompletableFuture<Reply> vote(long catalog, byte[] bytes) {
         return on(voteThread, () -> {
+            requireOwn(catalog);
             var request = RequestVoteRequestProto.parseFrom(bytes);
             Position last = RaftPeers.position(TermIndex.valueOf(request.getCandidateLastEntry()));
             require(run.fence.allowsVote(request.getPreVote(), request.getCandidateTerm(), last));
@@ -48,8 +54,9 @@ final class Inbox implements AutoCloseable {
         });
     }
 
-    CompletableFuture<Reply> takeOver(byte[] bytes) {
+    CompletableFuture<Reply> takeOver(long catalog, byte[] bytes) {
         return on(voteThread, () -> {
+            requireOwn(catalog);
             require(run.fence.hasCaughtUp());
             return run.server()
                     .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(bytes))
@@ -64,16 +71,41 @@ final class Inbox implements AutoCloseable {
         });
     }
 
-    CompletableFuture<Reply> append(byte[] bytes) {
-        return on(
-                logThread,
-                () -> append(AppendEntriesRequestProto.parseFrom(bytes)).toByteArray());
+    CompletableFuture<Reply> ping() {
+        return on(voteThread, () -> NO_BODY).thenCompose(_ -> on(logThread, () -> NO_BODY));
     }
 
-    CompletableFuture<Reply> install(byte[] bytes) {
+    CompletableFuture<Reply> append(int leader, RaftMessage.Append message) {
         return on(logThread, () -> {
+            requireOwn(message.catalog());
+            var request = AppendEntriesRequestProto.parseFrom(message.request());
+            long term = request.getLeaderTerm();
+            if (run.fence.floor() != null && !run.fence.allowsLeader(term)) {
+                // Say why, or a leader could go on for ever without the voters that have heard of a later term.
+                return AppendEntriesReplyProto.newBuilder()
+                        .setResult(AppendResult.NOT_LEADER)
+                        .setTerm(run.fence.floor().term())
+                        .build()
+                        .toByteArray();
+            }
+            require(run.fence.allowsLeader(term));
+            if (!run.guard().admits(leader, term)) {
+                if (!(message.introduction() instanceof Introduction(long token, Lineage.Saved log))
+                        || token != run.tokens.own()) {
+                    return NO_BODY;
+                }
+                run.guard().admit(leader, term, message.catalog(), Lineage.restore(log, 0));
+            }
+            return append(request).toByteArray();
+        });
+    }
+
+    CompletableFuture<Reply> install(int leader, long catalog, byte[] bytes) {
+        return on(logThread, () -> {
+            requireOwn(catalog);
             var request = InstallSnapshotRequestProto.parseFrom(bytes);
-            require(run.fence.allowsLeader(request.getLeaderTerm()));
+            require(run.fence.allowsLeader(request.getLeaderTerm())
+                    && run.guard().admits(leader, request.getLeaderTerm()));
             var reply = run.server().installSnapshot(request);
             if (request.getSnapshotChunk().getDone()) {
                 run.machine.getStateMachineStorage().syncNames();
@@ -83,14 +115,6 @@ final class Inbox implements AutoCloseable {
     }
 
     private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws Exception {
-        if (run.fence.floor() != null && !run.fence.allowsLeader(request.getLeaderTerm())) {
-            // Say why, or a leader could go on for ever without the voters that have heard of a later term.
-            return AppendEntriesReplyProto.newBuilder()
-                    .setResult(AppendResult.NOT_LEADER)
-                    .setTerm(run.fence.floor().term())
-                    .build();
-        }
-        require(run.fence.allowsLeader(request.getLeaderTerm()));
         checkSameHistory(request);
         AppendEntriesReplyProto reply = run.server().appendEntriesAsync(request).get();
         if (reply.getResult() == AppendResult.SUCCESS) {
@@ -129,6 +153,12 @@ final class Inbox implements AutoCloseable {
                 && log.getTermIndex(leaders.getIndex()) instanceof TermIndex own
                 && own.getTerm() != leaders.getTerm()) {
             throw run.machine.diverged(new Fork(RaftPeers.position(own), new Position(leaderTerm, leaders.getIndex())));
+        }
+    }
+
+    private void requireOwn(long catalog) throws ServerNotReadyException {
+        if (VoterReport.areOthers(catalog, run.catalog())) {
+            throw new ServerNotReadyException("this is a voter of another catalog");
         }
     }
 

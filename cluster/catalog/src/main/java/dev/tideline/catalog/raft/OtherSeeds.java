@@ -1,7 +1,9 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.fence.Committed;
+import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.transport.Calls;
 import java.time.Duration;
 import java.util.List;
@@ -21,7 +23,7 @@ final class OtherSeeds {
 
     private final Calls calls;
     private final int seeds;
-    private final Map<Integer, Committed> answers = new ConcurrentHashMap<>();
+    private final Map<Integer, Bookmark> answers = new ConcurrentHashMap<>();
     private long askedNanos = System.nanoTime() - ASK_EVERY.toNanos();
 
     OtherSeeds(Calls calls, int seeds) {
@@ -29,8 +31,11 @@ final class OtherSeeds {
         this.seeds = seeds;
     }
 
-    Committed latest() {
-        return answers.values().stream().reduce(Committed.NOTHING, Committed::orLater);
+    Committed latest(long catalog) {
+        return answers.values().stream()
+                .filter(bookmark -> !VoterReport.areOthers(bookmark.catalog(), catalog))
+                .map(Bookmark::committed)
+                .reduce(Committed.NOTHING, Committed::orLater);
     }
 
     /** Gives those that have yet to answer. */
@@ -44,7 +49,7 @@ final class OtherSeeds {
             silent.forEach(seed -> calls.call(seed, QUESTION, TIMEOUT)
                     .thenApply(reply ->
                             Checksummed.decode(RaftMessage.REPLIES, reply).body())
-                    .thenAccept(body -> answers.put(seed, RaftMessage.COMMITTED.decode(body))));
+                    .thenAccept(body -> answers.put(seed, RaftMessage.BOOKMARKS.decode(body))));
         }
         return silent;
     }

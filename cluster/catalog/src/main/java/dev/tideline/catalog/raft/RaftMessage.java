@@ -1,24 +1,34 @@
 package dev.tideline.catalog.raft;
 
-import dev.tideline.catalog.fence.Committed;
+import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.fence.VoterReport;
+import dev.tideline.catalog.state.Lineage;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.transport.Address;
 
-/** What voters ask of each other. The arrays hold Ratis's own protocol buffers. */
+/** What voters ask of each other. The arrays hold Ratis's own protocol buffers, and {@code catalog} is the sender's {@link RaftRun#catalog}. */
 sealed interface RaftMessage {
     Codec<RaftMessage> CODEC = Codec.of(RaftMessage.class);
     Codec<Reply> REPLIES = Codec.of(Reply.class);
     Codec<VoterReport> REPORTS = Codec.of(VoterReport.class);
-    Codec<Committed> COMMITTED = Codec.of(Committed.class);
+    Codec<Bookmark> BOOKMARKS = Codec.of(Bookmark.class);
 
-    record Vote(byte[] request) implements RaftMessage {}
+    record Vote(long catalog, byte[] request) implements RaftMessage {}
 
-    record Append(byte[] request) implements RaftMessage {}
+    /** An empty reply asks for the introduction, which is otherwise null. */
+    record Append(long catalog, byte[] request, Introduction introduction) implements RaftMessage {}
 
-    record Install(byte[] request) implements RaftMessage {}
+    record Install(long catalog, byte[] request) implements RaftMessage {}
 
-    record TakeOver(byte[] request) implements RaftMessage {}
+    record TakeOver(long catalog, byte[] request) implements RaftMessage {}
+
+    /**
+     * What a leader shows a follower before it may change that one's files.
+     *
+     * @param token the follower's, known before the log was read, so the log is no older than the follower's start
+     * @param log who logged each version in the leader's log, committed or not
+     */
+    record Introduction(long token, Lineage.Saved log) {}
 
     /**
      * @param start differs each time that the asker's Raft server starts
@@ -34,6 +44,9 @@ sealed interface RaftMessage {
 
     /** The sender finds the leader much slower than the other voters. */
     record Complain() implements RaftMessage {}
+
+    /** Waits its turn as votes and entries do, and so tells how long those take. */
+    record Ping() implements RaftMessage {}
 
     record Reply(long token, byte[] body) {}
 }

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.fence.Committed;
 import dev.tideline.catalog.fence.Fence;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -54,6 +56,7 @@ final class RaftRun implements AutoCloseable {
     final Inbox inbox = new Inbox(this);
     final TransportRpc rpc;
     final CatalogMachine machine;
+    final ElectionTimeout electionTimeout;
 
     final LocalCatalog copy;
 
@@ -62,6 +65,9 @@ final class RaftRun implements AutoCloseable {
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
     private volatile RaftServer server;
     private volatile RaftServer.Division division;
+    private volatile long catalogOfFloor;
+    private long catalogOfSegments;
+    private HistoryGuard guard;
     private RaftGroup founding;
     private VoterReport.Standing standingAtStart;
 
@@ -70,6 +76,7 @@ final class RaftRun implements AutoCloseable {
         this.disk = disk;
         this.copy = copy;
         this.rpc = new TransportRpc(transport, calls, this);
+        this.electionTimeout = new ElectionTimeout(this, self);
         Runnable announce = () -> liveness.leads(self, division.getInfo().getCurrentTerm());
         this.machine = new CatalogMachine(copy, new SnapshotFiles(disk.snapshots(), disk.incoming()), announce, this::fail);
     }
@@ -88,10 +95,43 @@ final class RaftRun implements AutoCloseable {
                 .build();
         server.start();
         division = server.getDivision(RaftPeers.GROUP);
+        while (machine.getLastAppliedTermIndex().getIndex() < division.getRaftLog().getLastCommittedIndex()
+                && failure() == null) {
+            LockSupport.parkNanos(1_000_000);
+        }
+        catalogOfSegments = settings.catalog();
+        guard = new HistoryGuard(this, machine.history().tip(), copy.bookmark());
         VoterReport.Standing ofDisk = disk.standing(last().equals(Position.EMPTY));
         standingAtStart = ofDisk == VoterReport.Standing.NEW && settings.hasServed()
                 ? VoterReport.Standing.SERVED_WITHOUT_LOG
                 : ofDisk;
+    }
+
+    /** The identity of the catalog that this voter's log, segments or bookmark belong to, or 0. */
+    private long catalogOnDisk() {
+        long ofLog = catalogOfLog();
+        return ofLog != 0
+                ? ofLog
+                : catalogOfSegments != 0 ? catalogOfSegments : copy.bookmark().catalog();
+    }
+
+    long catalogOfLog() {
+        return machine.history().state().identity();
+    }
+
+    /** The identity of the only catalog in whose elections and log this voter takes part. It is 0 until there is one. */
+    long catalog() {
+        long own = catalogOnDisk();
+        return own != 0 ? own : catalogOfFloor;
+    }
+
+    void setFloor(Floor floor, long catalog) {
+        catalogOfFloor = catalog;
+        fence.set(floor);
+    }
+
+    HistoryGuard guard() {
+        return guard;
     }
 
     RaftServer server() {
@@ -135,7 +175,11 @@ final class RaftRun implements AutoCloseable {
 
     /** @param heardOf what other nodes have said is committed */
     VoterReport report(Committed heardOf) {
-        Committed committed = copy.bookmark().committed().orLater(heardOf);
+        long catalog = catalogOnDisk();
+        Bookmark bookmark = copy.bookmark();
+        Committed committed = VoterReport.areOthers(bookmark.catalog(), catalog)
+                ? heardOf
+                : bookmark.committed().orLater(heardOf);
         VoterReport.Standing standing = fence.hasCaughtUp() ? VoterReport.Standing.CURRENT : standingAtStart;
         Position last = last();
         long term = Math.max(division.getInfo().getCurrentTerm(), last.term());
@@ -145,7 +189,8 @@ final class RaftRun implements AutoCloseable {
                 last,
                 groups(),
                 start,
-                committed);
+                committed,
+                catalog);
     }
 
     boolean hasMetFork() {

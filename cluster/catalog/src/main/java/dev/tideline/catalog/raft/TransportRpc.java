@@ -97,7 +97,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
         run.syncNames(false);
         int voter = RaftPeers.node(request.getServerRequest().getReplyId());
         Map<Integer, Long> known = request.getPreVote() ? null : run.tokens.knownBefore(request.getCandidateTerm());
-        Reply reply = call(voter, new RaftMessage.Vote(request.toByteArray()));
+        Reply reply = call(voter, new RaftMessage.Vote(run.catalog(), request.toByteArray()));
         if (known != null && !Long.valueOf(reply.token()).equals(known.get(voter))) {
             throw new IOException("a voter may have restarted during this election");
         }
@@ -112,7 +112,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
             throws IOException {
         int node = RaftPeers.node(request.getServerRequest().getReplyId());
         return StartLeaderElectionReplyProto.parseFrom(
-                call(node, new RaftMessage.TakeOver(request.toByteArray())).body());
+                call(node, new RaftMessage.TakeOver(run.catalog(), request.toByteArray())).body());
     }
 
     @Override
@@ -124,7 +124,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
         int node = RaftPeers.node(request.getServerRequest().getReplyId());
         return InstallSnapshotReplyProto.parseFrom(
-                call(node, new RaftMessage.Install(request.toByteArray())).body());
+                call(node, new RaftMessage.Install(run.catalog(), request.toByteArray())).body());
     }
 
     @Override

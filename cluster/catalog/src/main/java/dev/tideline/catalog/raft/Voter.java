@@ -3,6 +3,7 @@ package dev.tideline.catalog.raft;
 import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.liveness.Liveness;
 import dev.tideline.catalog.raft.RaftMessage.Reply;
 import dev.tideline.transport.Address;
@@ -49,6 +50,7 @@ public final class Voter implements AutoCloseable {
     private volatile long wantedNanos;
     private volatile boolean diskFailing;
     private volatile Throwable unreadable;
+    private volatile long accepted;
     private boolean override;
     private boolean knownDamaged;
 
@@ -81,6 +83,11 @@ public final class Voter implements AutoCloseable {
         return run instanceof RaftRun running && running.fence.hasCaughtUp();
     }
 
+    /** Call once the node has accepted a catalog as its own. A log of any other is then set aside. */
+    public void accept(long catalog) {
+        accepted = catalog;
+    }
+
     /** Throws if this voter has stopped for good. */
     public void checkReadable() {
         if (unreadable != null) {
@@ -111,10 +118,11 @@ public final class Voter implements AutoCloseable {
 
     private CompletableFuture<Reply> serve(int from, RaftMessage message) {
         return switch (message) {
-            case RaftMessage.Vote(byte[] request) -> inbox().vote(request);
-            case RaftMessage.Append(byte[] request) -> inbox().append(request);
-            case RaftMessage.Install(byte[] request) -> inbox().install(request);
-            case RaftMessage.TakeOver(byte[] request) -> inbox().takeOver(request);
+            case RaftMessage.Vote(long catalog, byte[] request) -> inbox().vote(catalog, request);
+            case RaftMessage.Append append -> inbox().append(from, append);
+            case RaftMessage.Install(long catalog, byte[] request) -> inbox().install(from, catalog, request);
+            case RaftMessage.TakeOver(long catalog, byte[] request) -> inbox().takeOver(catalog, request);
+            case RaftMessage.Ping _ -> running().inbox.ping();
             case RaftMessage.AskReport(long start, Address address) -> {
                 transport.addPeer(from, address);
                 if (canvass instanceof Canvass own) {
@@ -127,7 +135,7 @@ public final class Voter implements AutoCloseable {
                         .oneIsKnownBelow(transport.self())
                         .thenCompose(below -> aside(new byte[below || knowsACluster() ? 1 : 0]));
             case RaftMessage.AskCommitted _ ->
-                aside(RaftMessage.COMMITTED.encode(copy.bookmark().committed()));
+                aside(RaftMessage.BOOKMARKS.encode(copy.bookmark()));
             case RaftMessage.Complain _ -> {
                 if (run instanceof RaftRun running) {
                     running.complaints.put(from, System.nanoTime());
@@ -151,8 +159,12 @@ public final class Voter implements AutoCloseable {
     /** Being addressed as a voter is what starts Ratis on a node that is to become one. */
     private Inbox inbox() {
         wantedNanos = System.nanoTime();
+        return running().inbox;
+    }
+
+    private RaftRun running() {
         if (run instanceof RaftRun running) {
-            return running.inbox;
+            return running;
         }
         throw new IllegalStateException("Raft is not running here yet");
     }
@@ -199,7 +211,12 @@ public final class Voter implements AutoCloseable {
             canvass = new Canvass(started, transport, calls, copy, settings, override);
             var scrubber = new LogScrubber(started, disk);
             while (started.failure() == null && isWanted()) {
+                if (VoterReport.areOthers(started.catalogOfLog(), accepted)) {
+                    started.fail(new DamagedException("this voter's log is that of another catalog"));
+                    break;
+                }
                 scrubber.stepIfDue();
+                started.electionTimeout.step();
                 if (!started.fence.hasCaughtUp()) {
                     canvass.step();
                     started.checkCaughtUp();
@@ -224,7 +241,7 @@ public final class Voter implements AutoCloseable {
         for (int attempt = 0; ; attempt++) {
             if (knownDamaged) {
                 LOG.error(
-                        "The catalog's files on node {} are damaged; they are now in {}",
+                        "The catalog's files on node {} cannot be used; they are now in {}",
                         transport.self(),
                         disk.setAside());
                 knownDamaged = false;

@@ -1,5 +1,7 @@
 package dev.tideline.catalog.raft;
 
+import static dev.tideline.catalog.raft.ElectionTimeout.millis;
+
 import dev.tideline.catalog.copy.Tree;
 import dev.tideline.transport.Address;
 import java.nio.file.Path;
@@ -23,6 +25,7 @@ public record VoterSettings(
         int seeds,
         boolean holdsData,
         boolean hasServed,
+        long catalog,
         boolean trustDisk,
         Duration replaceVoterAfter,
         int snapshotEvery) {
@@ -36,9 +39,9 @@ public record VoterSettings(
         // wait for an election.
         int slack = new Tree(List.of(0, 1, 2, 3, 4), seeds).hasFarNodes() ? 3 : 1;
         Rpc.setTimeoutMin(properties, millis(slack * 1000));
-        Rpc.setTimeoutMax(properties, millis(slack * 1600));
+        Rpc.setTimeoutMax(properties, millis(ElectionTimeout.maxFor(slack * 1000)));
         Rpc.setFirstElectionTimeoutMin(properties, millis(100));
-        Rpc.setFirstElectionTimeoutMax(properties, millis(900));
+        Rpc.setFirstElectionTimeoutMax(properties, millis(ElectionTimeout.FIRST_MAX_MILLIS));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(2000));
         RaftServerConfigKeys.setStagingTimeout(properties, millis(15_000));
         // By default a pause of a minute closes the server.
@@ -60,9 +63,5 @@ public record VoterSettings(
         Log.setPurgePreservationLogNum(properties, snapshotEvery / 8);
         Log.setPurgeGap(properties, 1);
         return properties;
-    }
-
-    private static TimeDuration millis(long millis) {
-        return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
     }
 }

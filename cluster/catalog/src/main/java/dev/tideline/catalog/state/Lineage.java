@@ -21,17 +21,17 @@ public record Lineage(Tip tip, PSortedMap<Long, Long> leaders) {
     /** A version from before so many elections is taken on trust. */
     static final int MOST_LEADERS = 4096;
 
-    /** The form in an {@link Image}. */
-    record Saved(Tip tip, Map<Long, Long> leaders) {}
+    /** The form in an {@link Image} or a message. */
+    public record Saved(Tip tip, Map<Long, Long> leaders) {}
 
     /** An image from before versions were chained has none. */
-    static Lineage restore(Saved saved, long version) {
+    public static Lineage restore(Saved saved, long version) {
         return saved == null
                 ? new Lineage(new Tip(version, 0, 0, Position.EMPTY), TreePMap.empty())
                 : new Lineage(saved.tip(), TreePMap.from(saved.leaders()));
     }
 
-    Saved saved() {
+    public Saved saved() {
         return new Saved(tip, leaders);
     }
 
@@ -39,7 +39,7 @@ public record Lineage(Tip tip, PSortedMap<Long, Long> leaders) {
      * An entry with no stamp is from before versions were chained, and leaves the hash as it was. So the chain begins at
      * the same version on every node, wherever its snapshot of those entries was taken.
      */
-    Lineage after(Entry entry) {
+    public Lineage after(Entry entry) {
         long version = tip.version() + 1;
         if (!(entry.stamp() instanceof Entry.Stamp(long leader, Position logged))) {
             return new Lineage(new Tip(version, tip.hash(), tip.leader(), tip.position()), leaders);
@@ -64,6 +64,11 @@ public record Lineage(Tip tip, PSortedMap<Long, Long> leaders) {
             return other.hash() != tip.hash();
         }
         return !wasLoggedBy(other.version(), other.leader()) || !tip.position().reaches(other.position());
+    }
+
+    /** Whether a version is one of these. It asks nothing of the hash, which is not known until entries are applied. */
+    public boolean holds(Tip other) {
+        return other.version() <= tip.version() && wasLoggedBy(other.version(), other.leader());
     }
 
     /** For a version that this history has reached. */

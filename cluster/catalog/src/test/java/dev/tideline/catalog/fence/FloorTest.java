@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FloorTest {
+    private static final long OURS = 7;
     private static final Map<Integer, Address> FOUNDERS = group(0, 1, 2, 3, 4);
 
     private static Map<Integer, Address> group(int... nodes) {
@@ -34,7 +35,7 @@ class FloorTest {
 
     private static VoterReport report(Standing standing, long start, Committed committed) {
         Position last = standing.looksWhole() ? new Position(1, 9) : Position.EMPTY;
-        return new VoterReport(standing, 1, last, List.of(FOUNDERS), start, committed);
+        return new VoterReport(standing, 1, last, List.of(FOUNDERS), start, committed, OURS);
     }
 
     /** The first report is node 0's own. */
@@ -74,7 +75,7 @@ class FloorTest {
     @Test
     void theFreshestLogSaysWhoTheVotersAreAndAChangeNeedsBothGroups() {
         var changing = new VoterReport(
-                CURRENT, 3, new Position(2, 5), List.of(group(0, 1, 2, 4, 5), FOUNDERS), 0, Committed.NOTHING);
+                CURRENT, 3, new Position(2, 5), List.of(group(0, 1, 2, 4, 5), FOUNDERS), 0, Committed.NOTHING, OURS);
         Map<Integer, VoterReport> reports = new HashMap<>(Map.of(1, changing, 2, report(CURRENT), 3, report(CURRENT)));
         assertThat(new Reports(0, report(RESTARTED), reports).evidence()).isEqualTo(TOO_LITTLE);
 
@@ -96,6 +97,25 @@ class FloorTest {
         assertThat(reports(whole, whole, report(NEW), report(NEW, 0, reached), whole)
                         .evidence())
                 .isEqualTo(EVERY_VOTER);
+    }
+
+    @Test
+    void aDiskOfAnotherCatalogCountsAsALostOneAndGetsNoFloorItself() {
+        var far = new Position(50, 9000);
+        var foreign = new VoterReport(
+                RESTARTED, 50, far, List.of(FOUNDERS), 0, new Committed(far, FOUNDERS), OURS + 1);
+        var empty = new VoterReport(NEW, 0, Position.EMPTY, List.of(FOUNDERS), 0, Committed.NOTHING, 0);
+        VoterReport whole = report(RESTARTED);
+        for (Reports heard : List.of(
+                reports(whole, foreign, whole, foreign, whole), reports(empty, foreign, whole, whole, whole))) {
+            assertThat(heard.evidence()).isEqualTo(EVERY_VOTER);
+            assertThat(heard.floor()).isEqualTo(new Floor(1, whole.last()));
+            assertThat(heard.catalog()).isEqualTo(OURS);
+        }
+        assertThat(reports(whole, whole, foreign, foreign, empty).evidence()).isEqualTo(TOO_LITTLE);
+        VoterReport current = report(CURRENT);
+        assertThat(reports(foreign, current, current, current, current).evidence())
+                .isEqualTo(TOO_LITTLE);
     }
 
     @Test

@@ -60,9 +60,10 @@ public final class Uploads {
         tickets.add(ticket);
         try {
             Outcome outcome = catalog.submit(new Command.BeginUpload(catalog.self()));
-            if (outcome instanceof Outcome.Unknown(String message)) {
+            // What is in doubt is only the upload, which has no rows yet.
+            if (outcome instanceof Outcome.Unknown) {
                 throw new SqlException(
-                        SqlState.UNREACHABLE, "The catalog did not answer, so nothing was saved: " + message);
+                        SqlState.UNREACHABLE, "The catalog did not answer in time. Nothing was saved; repeat the write.");
             }
             ticket.upload = outcome.orThrow().id();
             return ticket;

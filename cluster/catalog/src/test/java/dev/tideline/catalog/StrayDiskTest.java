@@ -1,0 +1,117 @@
+package dev.tideline.catalog;
+
+import static dev.tideline.catalog.CatalogCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.catalog.state.Command;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Voter 4 comes back with a disk of another history, whose later log would win it the election. */
+class StrayDiskTest {
+    private static final int[] VOTERS = {0, 1, 2, 3, 4};
+    private static final int[] GOOD = {0, 1, 2, 3};
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void aDiskFromAnEarlierClusterIsOneBadDisk() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5)) {
+            cluster.snapshotEvery = 16;
+            cluster.startAll();
+            getFarAhead(cluster);
+            for (int voter : VOTERS) {
+                cluster.wipe(voter);
+            }
+            cluster.snapshotEvery = 8192;
+            cluster.startAll();
+            cluster.create(0, "ours");
+            cluster.stopAll();
+
+            cluster.restore(4);
+            cluster.wipe(3);
+            cluster.startAll();
+            assertThat(tables(cluster, 4)).containsExactly("ours");
+            assertThat(cluster.disk(4).resolve("raft-damaged")).isNotEmptyDirectory();
+            cluster.stop(0, 1);
+            cluster.create(4, "with the votes of both");
+        }
+    }
+
+    /** With no snapshot to send, the two sides mostly have the same terms, and Raft takes their entries for the same. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneSideOfAForkNeitherReplacesTheOtherNorIsJoinedToIt(boolean bySnapshot) throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5)) {
+            cluster.snapshotEvery = bySnapshot ? 16 : 8192;
+            cluster.startAll();
+            cluster.create(0, "before");
+            cluster.stopAll();
+            for (int voter : VOTERS) {
+                CatalogCluster.copyTree(cluster.disk(voter), directory.resolve("backup-" + voter));
+            }
+            cluster.startAll();
+            if (bySnapshot) {
+                getFarAhead(cluster);
+            } else {
+                for (int table = 0; table < 50; table++) {
+                    cluster.create(4, "theirs" + table);
+                }
+                cluster.stopAll();
+                cluster.backUp(4);
+            }
+            for (int voter : VOTERS) {
+                CatalogCluster.copyTree(directory.resolve("backup-" + voter), cluster.disk(voter));
+            }
+            cluster.snapshotEvery = 8192;
+            cluster.startAll();
+            cluster.create(0, "ours");
+            cluster.awaitReady(VOTERS); // Saves the bookmarks now, rather than within two seconds.
+            cluster.stopAll();
+
+            cluster.restore(4);
+            cluster.start(VOTERS);
+            await(() -> IntStream.of(GOOD)
+                    .allMatch(voter -> Files.exists(cluster.disk(voter).resolve("has-met-a-fork"))));
+            cluster.stopAll();
+
+            IntStream.of(GOOD).forEach(voter -> cluster.start(voter, true));
+            assertThat(tables(cluster, 0)).containsExactlyInAnyOrder("before", "ours");
+
+            cluster.start(4);
+            cluster.awaitReady(4);
+            assertThat(tables(cluster, 4)).containsExactlyInAnyOrder("before", "ours");
+            assertThat(cluster.disk(4).resolve("raft-damaged")).isNotEmptyDirectory();
+        }
+    }
+
+    /** Stops the cluster, and keeps the disk of voter 4, whose log no longer starts at the beginning. */
+    private static void getFarAhead(CatalogCluster cluster) throws Exception {
+        cluster.create(0, "theirs");
+        cluster.stopAll();
+        for (int voter : VOTERS) {
+            LogFiles.raiseTerm(cluster.disk(voter), 1000);
+        }
+        cluster.startAll();
+        for (int entries = 0; entries < 50 || !LogFiles.startAfter(cluster.disk(4), 50); entries++) {
+            cluster.node(0)
+                    .submit(new Command.DropTable(List.of("x".repeat(50_000)), true, false))
+                    .orThrow();
+        }
+        cluster.stopAll();
+        cluster.backUp(4);
+    }
+
+    private static Set<String> tables(CatalogCluster cluster, int node) {
+        return cluster.node(node).read(Duration.ofSeconds(60)).snapshot().tables().keySet();
+    }
+}
