@@ -144,6 +144,14 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 
 ### The catalog's log and its voters
 - [The leader froze as it stepped down](leader-freezes-as-it-steps-down.md): Ratis was called on the network thread, under a lock of ours.
+- [A power cut made every voter discard its log](power-cut-sets-every-log-aside.md): a hole in an unsynced batch passed for damage.
+- [One voter's folder from an earlier cluster destroyed the catalog](folder-of-earlier-cluster-destroys-catalog.md): nothing in Raft named the catalog.
+- [A snapshot overwrote the other side of a fork](snapshot-overwrites-the-other-side-of-a-fork.md): histories were compared after Ratis had replaced the files.
+- [Two nodes down during a change of voters stopped the cluster](two-nodes-down-after-voter-change-stop-cluster.md): a list of four needs three.
+- [A stalled disk on the leader failed every write for a minute](leader-with-stalled-disk-stops-writes.md): it went on sending heartbeats.
+- [Overload left the catalog without a leader](busy-machine-leaves-no-leader.md): timeouts and handovers did not back off.
+- [A file that could not be read for a moment restarted its voter](scrubber-restarts-its-voter.md): with two others down, that stopped the cluster.
+- [A node whose joining an override gave up was refused for good](node-whose-joining-was-lost-is-refused.md): it remembered its number.
 
 ### The catalog's rules, and rights
 - [A dropped user made an admin](dropped-user-comes-back-as-admin.md): a write could wait between its check and its commit.

@@ -38,7 +38,7 @@ it meets a version that three voters do not hold yet.
   an entry of its own, and catches up to that, before its answers count. No disk is involved, old or new.
 - **Voters change.** Three of the old five and three of the new five need not meet. So the list drops the dead
   voter first and adds the new one second, and each step is held by three before the next. Growing to six
-  first would have needed four answers, with two of the six perhaps dead. (A voter that is up is now [replaced the other way round](draining-and-racks.md).)
+  first would have needed four answers, with two of the six perhaps dead. (That was wrong: every voter is now [replaced the other way round](two-nodes-down-after-voter-change-stop-cluster.md).)
 - **"Not saved" must be certain.** A write reads first. A node that is cut off fails there, having sent nothing.
 
 Writes do need the leader, so followers time it, and it yields to two complaints. A leader stopped 95 ms in

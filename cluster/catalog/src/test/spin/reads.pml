@@ -72,7 +72,12 @@ end: do
 
 active proctype clients() {
 end: do
+#ifdef ANY_TWO_DOWN
+    /* A second claim: whichever two nodes are down, enough of the voters are left for a read. */
+    STEP(MAY_COMMIT, committed++; assert(2 * (SIZE(VOTERS(committed)) - 2) > SIZE(VOTERS(committed))))
+#else
     STEP(MAY_COMMIT, committed++)
+#endif
     AT(0) AT(1) AT(2) AT(3)
     od
 }

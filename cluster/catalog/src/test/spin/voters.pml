@@ -9,6 +9,7 @@
  * A node that is down, cut off or late just takes no steps and is not heard. A restart with a good disk is left out,
  * since it only weakens a node's report. Reports are read at one moment, but with ROUNDS (and no changes) node 0 also
  * gathers all five one by one, while others restart and catch up.
+ * A disk of another catalog is counted as an empty one. A log that is cut at a hole is an older log.
  * Not modelled: a change that is logged and then abandoned, which is why the code asks the old group too.
  */
 #ifndef CHANGES

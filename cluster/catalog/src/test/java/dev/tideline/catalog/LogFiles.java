@@ -91,8 +91,8 @@ final class LogFiles {
         byte[] body = LogEntryProto.newBuilder()
                 .setTerm(term)
                 .setIndex(index)
-                .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
-                        .setLogData(ByteString.copyFromUtf8("x".repeat(1000))))
+                .setStateMachineLogEntry(
+                        StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFromUtf8("x".repeat(1000))))
                 .build()
                 .toByteArray();
         int length = CodedOutputStream.computeByteArraySizeNoTag(body);

@@ -43,7 +43,8 @@ class PowerCutTest {
     @Test
     void norDoesTheLossOfTheRenamingThatClosedAFile() throws Exception {
         try (var cluster = new CatalogCluster(directory, 5).startAll()) {
-            while (IntStream.of(VOTERS).anyMatch(voter -> LogFiles.of(cluster.disk(voter)).size() < 2)) {
+            while (IntStream.of(VOTERS)
+                    .anyMatch(voter -> LogFiles.of(cluster.disk(voter)).size() < 2)) {
                 cluster.node(0)
                         .submit(new Command.DropTable(List.of("x".repeat(100_000)), true, false))
                         .orThrow();
@@ -51,7 +52,8 @@ class PowerCutTest {
             cluster.create(0, "t");
             cluster.stopAll();
             for (int voter : VOTERS) {
-                Files.move(LogFiles.of(cluster.disk(voter)).getFirst(),
+                Files.move(
+                        LogFiles.of(cluster.disk(voter)).getFirst(),
                         LogFiles.of(cluster.disk(voter)).getFirst().resolveSibling("log_inprogress_0"));
             }
             cluster.start(VOTERS);

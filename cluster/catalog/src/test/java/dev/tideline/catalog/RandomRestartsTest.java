@@ -3,6 +3,7 @@ package dev.tideline.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.SqlException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Again and again: voters are replaced, two miss a write, a power cut tears every log, two disks go bad, and the nodes start one by
@@ -33,13 +34,16 @@ class RandomRestartsTest {
     private final Set<String> saved = new HashSet<>();
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
+    @CsvSource({"1, false", "2, false", "3, false", "4, false", "5, true", "6, true"})
     @Timeout(900)
-    void noOrderOfStartingLosesAWrite(long seed) throws Exception {
+    void noOrderOfStartingLosesAWrite(long seed, boolean foreignDisks) throws Exception {
         var random = new Random(seed);
         try (var cluster = new CatalogCluster(directory, NODES)) {
             cluster.replaceVoterAfter = Duration.ofSeconds(3);
             cluster.snapshotEvery = 32;
+            if (foreignDisks) {
+                runAnEarlierCluster(cluster);
+            }
             cluster.startAll();
             cluster.stopAll();
             for (int node = 0; node < NODES; node++) {
@@ -63,12 +67,28 @@ class RandomRestartsTest {
                 for (int holder : voters.subList(2, 4)) {
                     if (random.nextInt(3) == 0) {
                         cluster.wipe(holder);
+                    } else if (foreignDisks) {
+                        CatalogCluster.copyTree(directory.resolve("earlier-" + holder), cluster.disk(holder));
                     } else {
                         cluster.restore(holder);
                     }
                 }
                 startOneByOne(cluster, random, voters.get(4));
             }
+        }
+    }
+
+    /** At the same addresses, and with later terms. */
+    private void runAnEarlierCluster(CatalogCluster cluster) throws Exception {
+        cluster.startAll();
+        cluster.stopAll();
+        for (int voter = 0; voter < 5; voter++) {
+            LogFiles.raiseTerm(cluster.disk(voter), 1000);
+        }
+        cluster.startAll();
+        cluster.stopAll();
+        for (int node = 0; node < NODES; node++) {
+            Files.move(cluster.disk(node), directory.resolve("earlier-" + node));
         }
     }
 

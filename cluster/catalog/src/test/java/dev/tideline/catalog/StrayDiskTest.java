@@ -112,6 +112,10 @@ class StrayDiskTest {
     }
 
     private static Set<String> tables(CatalogCluster cluster, int node) {
-        return cluster.node(node).read(Duration.ofSeconds(60)).snapshot().tables().keySet();
+        return cluster.node(node)
+                .read(Duration.ofSeconds(60))
+                .snapshot()
+                .tables()
+                .keySet();
     }
 }

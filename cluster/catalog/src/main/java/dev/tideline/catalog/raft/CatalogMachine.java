@@ -208,7 +208,8 @@ final class CatalogMachine extends BaseStateMachine {
         }
         long startedAt = System.nanoTime();
         List<byte[]> image = target.history().encode();
-        snapshots.save(new SnapshotFiles.Content(last.getTerm(), last.getIndex(), applied.version(), configuration, image));
+        snapshots.save(
+                new SnapshotFiles.Content(last.getTerm(), last.getIndex(), applied.version(), configuration, image));
         LOG.info(
                 "Saved a snapshot of the catalog: {} KB in {} ms",
                 image.stream().mapToLong(part -> part.length).sum() >> 10,

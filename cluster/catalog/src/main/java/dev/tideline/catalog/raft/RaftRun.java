@@ -78,13 +78,16 @@ final class RaftRun implements AutoCloseable {
         this.rpc = new TransportRpc(transport, calls, this);
         this.electionTimeout = new ElectionTimeout(this, self);
         Runnable announce = () -> liveness.leads(self, division.getInfo().getCurrentTerm());
-        this.machine = new CatalogMachine(copy, new SnapshotFiles(disk.snapshots(), disk.incoming()), announce, this::fail);
+        this.machine =
+                new CatalogMachine(copy, new SnapshotFiles(disk.snapshots(), disk.incoming()), announce, this::fail);
     }
 
     void start(VoterSettings settings) throws IOException {
         founding = RaftPeers.founding(settings.founders());
         disk.restoreVoters(machine.loadSnapshot());
-        disk.repair(RaftPeers.position(machine.getLastAppliedTermIndex()), copy.bookmark().tip().position());
+        disk.repair(
+                RaftPeers.position(machine.getLastAppliedTermIndex()),
+                copy.bookmark().tip().position());
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeers.id(self))
                 .setGroup(self < founding.getPeers().size() ? founding : RaftGroup.valueOf(RaftPeers.GROUP))
@@ -95,7 +98,8 @@ final class RaftRun implements AutoCloseable {
                 .build();
         server.start();
         division = server.getDivision(RaftPeers.GROUP);
-        while (machine.getLastAppliedTermIndex().getIndex() < division.getRaftLog().getLastCommittedIndex()
+        while (machine.getLastAppliedTermIndex().getIndex()
+                        < division.getRaftLog().getLastCommittedIndex()
                 && failure() == null) {
             LockSupport.parkNanos(1_000_000);
         }

@@ -112,7 +112,8 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
             throws IOException {
         int node = RaftPeers.node(request.getServerRequest().getReplyId());
         return StartLeaderElectionReplyProto.parseFrom(
-                call(node, new RaftMessage.TakeOver(run.catalog(), request.toByteArray())).body());
+                call(node, new RaftMessage.TakeOver(run.catalog(), request.toByteArray()))
+                        .body());
     }
 
     @Override
@@ -124,7 +125,8 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
         int node = RaftPeers.node(request.getServerRequest().getReplyId());
         return InstallSnapshotReplyProto.parseFrom(
-                call(node, new RaftMessage.Install(run.catalog(), request.toByteArray())).body());
+                call(node, new RaftMessage.Install(run.catalog(), request.toByteArray()))
+                        .body());
     }
 
     @Override

@@ -134,8 +134,7 @@ public final class Voter implements AutoCloseable {
                 oldClusters
                         .oneIsKnownBelow(transport.self())
                         .thenCompose(below -> aside(new byte[below || knowsACluster() ? 1 : 0]));
-            case RaftMessage.AskCommitted _ ->
-                aside(RaftMessage.BOOKMARKS.encode(copy.bookmark()));
+            case RaftMessage.AskCommitted _ -> aside(RaftMessage.BOOKMARKS.encode(copy.bookmark()));
             case RaftMessage.Complain _ -> {
                 if (run instanceof RaftRun running) {
                     running.complaints.put(from, System.nanoTime());

@@ -79,6 +79,12 @@ class FenceModelTest {
         assertHolds("reads", order);
     }
 
+    @Test
+    void anyTwoNodesMayBeDownOnlyIfTheSuccessorIsAddedFirst() throws Exception {
+        assertHolds("reads", "ADD_FIRST ANY_TWO_DOWN");
+        assertFails("reads", "REMOVE_FIRST ANY_TWO_DOWN");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"NO_VOUCHING", "NO_WRITE_BACK", "BOTH_AT_ONCE", "NO_WAIT_BETWEEN_CHANGES"})
     void withoutAnyOneOfTheirRulesReadsAreStale(String variant) throws Exception {

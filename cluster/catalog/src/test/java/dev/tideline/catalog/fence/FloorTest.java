@@ -102,12 +102,11 @@ class FloorTest {
     @Test
     void aDiskOfAnotherCatalogCountsAsALostOneAndGetsNoFloorItself() {
         var far = new Position(50, 9000);
-        var foreign = new VoterReport(
-                RESTARTED, 50, far, List.of(FOUNDERS), 0, new Committed(far, FOUNDERS), OURS + 1);
+        var foreign = new VoterReport(RESTARTED, 50, far, List.of(FOUNDERS), 0, new Committed(far, FOUNDERS), OURS + 1);
         var empty = new VoterReport(NEW, 0, Position.EMPTY, List.of(FOUNDERS), 0, Committed.NOTHING, 0);
         VoterReport whole = report(RESTARTED);
-        for (Reports heard : List.of(
-                reports(whole, foreign, whole, foreign, whole), reports(empty, foreign, whole, whole, whole))) {
+        for (Reports heard :
+                List.of(reports(whole, foreign, whole, foreign, whole), reports(empty, foreign, whole, whole, whole))) {
             assertThat(heard.evidence()).isEqualTo(EVERY_VOTER);
             assertThat(heard.floor()).isEqualTo(new Floor(1, whole.last()));
             assertThat(heard.catalog()).isEqualTo(OURS);

@@ -63,7 +63,8 @@ public final class Uploads {
             // What is in doubt is only the upload, which has no rows yet.
             if (outcome instanceof Outcome.Unknown) {
                 throw new SqlException(
-                        SqlState.UNREACHABLE, "The catalog did not answer in time. Nothing was saved; repeat the write.");
+                        SqlState.UNREACHABLE,
+                        "The catalog did not answer in time. Nothing was saved; repeat the write.");
             }
             ticket.upload = outcome.orThrow().id();
             return ticket;

@@ -1,0 +1,18 @@
+# Overload left the catalog without a leader
+
+2027-01-05.
+
+**How it showed.** With about 200 runnable threads on 32 cores and no fault, writes waited up to 39 s and failed, and the term passed 10 in a minute.
+
+**Cause.** The timeouts were fixed. A leader stepped down when answers took 1.6 s, and no election could then succeed. Before that, each leader was the busiest
+voter, was found slow, and handed over after five seconds.
+
+**Fix.** Each voter times how long a majority takes to answer, through the threads that handle votes and entries. Its timeouts are five times the second worst
+round of the last 30 s, between the usual ones and 5 to 8 s (`ElectionTimeout`). One or two slow or dead voters change nothing. Ratis has no way to change a timeout,
+so two of its fields are set by reflection. While a majority is slow, a leader is found slow only if it is far slower still. And the shortest reign doubles,
+up to 160 s, with each change in the last five minutes that took the lead from a live node.
+
+**Test.** `BusyVotersTest`, in which every voter answers 1.7 s late.
+
+**Cost.** About eight pings a second from each voter. For 30 s after overload, a leader that dies is replaced more slowly. The first moments of a sudden overload
+may still cost one election.

@@ -1,0 +1,13 @@
+# A node whose joining an override gave up was refused for good
+
+2027-01-05.
+
+**How it showed.** From reading, and then in a test: at every start the node failed with advice about seeds, which did not apply to it.
+
+**Cause.** It remembered its number, and so never asked to join again.
+
+**Fix.** It forgets the number, says why, and stops. At its next start it joins afresh.
+
+**Test.** `RestartTest.aNodeWhoseJoiningAnOverrideGaveUpJoinsAfresh`.
+
+**Cost.** None.
