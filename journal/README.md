@@ -154,6 +154,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A node whose joining an override gave up was refused for good](node-whose-joining-was-lost-is-refused.md): it remembered its number.
 
 ### The catalog's rules, and rights
+- [An odd password was an internal error](odd-password-is-an-internal-error.md): and any failure over HTTP was answered with 200.
 - [A dropped user made an admin](dropped-user-comes-back-as-admin.md): a write could wait between its check and its commit.
 - [A revoked reader still read, through an error](revoked-reader-still-reads.md): roles were checked only after a query had run.
 - [Empty tables of many partitions stopped the cluster for good](many-partitions-stop-cluster-for-good.md): the catalog now has a budget.

@@ -20,6 +20,7 @@ public final class Logins {
 
     private final Protection.Keys keys;
     private final LoginThrottle throttle = new LoginThrottle(System::nanoTime, Logins::sleep);
+    private final WaitingLogins waiting = new WaitingLogins();
     private volatile Catalog catalog;
 
     public Logins(Protection.Keys keys) {
@@ -39,16 +40,16 @@ public final class Logins {
     }
 
     /** From the latest catalog, so a password stops working on all nodes at once. */
-    public Challenge challenge(String name) {
+    public Challenge challenge(String name, InetAddress from) {
         Optional<Challenge> real = name.equals(Account.BUILT_IN.name())
                 ? keys.password().map(verifier -> new Challenge(verifier, Account.BUILT_IN))
-                : stored(name);
+                : waiting.await(from, () -> stored(name));
         return real.orElseGet(() -> new Challenge(Verifier.decoy(name), null));
     }
 
     /** Every password is tested through this, which slows guessing down and logs it. */
     public boolean attempt(String name, InetAddress from, String port, BooleanSupplier isRight) {
-        boolean right = throttle.attempt(name, from, isRight);
+        boolean right = waiting.await(from, () -> throttle.attempt(name, from, isRight));
         if (!right) {
             // Other names are left out, since people type passwords there.
             boolean known = name.equals(Account.BUILT_IN.name())

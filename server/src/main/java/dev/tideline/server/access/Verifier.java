@@ -7,18 +7,25 @@ import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.StringPreparation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
 
 /** What is kept in place of a password. It can check a login, but not make one. Its text form is PostgreSQL's. */
 public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] serverKey) {
     private static final int ITERATIONS = 4096;
     private static final int MOST_ITERATIONS = 1_000_000;
     private static final int SALT_BYTES = 16;
+    private static final int LONGEST_PASSWORD = 65_535;
+    /** Normalising a run of combining marks takes time that grows with its square, and cannot be cancelled. */
+    private static final int MOST_BEYOND_ASCII = 1024;
+
     private static final String PREFIX = "SCRAM-SHA-256$";
     private static final String KEY = "([A-Za-z0-9+/]{43}=)";
     private static final Pattern TEXT = Pattern.compile(
@@ -42,7 +49,7 @@ public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] ser
 
     /** For HTTP, where the password itself arrives. */
     public boolean accepts(String password) {
-        return !password.isEmpty() && MessageDigest.isEqual(of(password, salt, iterations).storedKey, storedKey);
+        return isUsable(password) && MessageDigest.isEqual(of(password, salt, iterations).storedKey, storedKey);
     }
 
     public String encode() {
@@ -52,16 +59,46 @@ public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] ser
     }
 
     private static Verifier of(String password, byte[] salt, int iterations) {
-        if (password.isEmpty()) {
-            throw new SqlException(SqlState.INVALID_PARAMETER, "A password cannot be empty.");
+        if (!isUsable(password)) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER,
+                    "A password has 1 to 65,535 characters, of which at most 1,024 may be outside ASCII.");
         }
-        byte[] salted = ScramFunctions.saltedPassword(
-                SCRAM_SHA_256, StringPreparation.POSTGRESQL_PREPARATION, password.toCharArray(), salt, iterations);
+        byte[] salted = salted(password.toCharArray(), salt, iterations);
         return new Verifier(
                 iterations,
                 salt,
                 ScramFunctions.storedKey(SCRAM_SHA_256, ScramFunctions.clientKey(SCRAM_SHA_256, salted)),
                 ScramFunctions.serverKey(SCRAM_SHA_256, salted));
+    }
+
+    private static boolean isUsable(String password) {
+        return !password.isEmpty()
+                && password.length() <= LONGEST_PASSWORD
+                && password.codePoints()
+                                .filter(character -> character > Byte.MAX_VALUE)
+                                .count()
+                        <= MOST_BEYOND_ASCII;
+    }
+
+    /** As in PostgreSQL, a password that SASLprep rejects, or of which it leaves nothing, is taken as it is. */
+    private static byte[] salted(char[] password, byte[] salt, int iterations) {
+        try {
+            return ScramFunctions.saltedPassword(
+                    SCRAM_SHA_256, StringPreparation.POSTGRESQL_PREPARATION, password, salt, iterations);
+        } catch (IllegalArgumentException | IndexOutOfBoundsException rejected) {
+            return saltedAsItIs(password, salt, iterations);
+        }
+    }
+
+    private static byte[] saltedAsItIs(char[] password, byte[] salt, int iterations) {
+        try {
+            return SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+                    .generateSecret(new PBEKeySpec(password, salt, iterations, 256))
+                    .getEncoded();
+        } catch (GeneralSecurityException impossible) {
+            throw new IllegalStateException(impossible);
+        }
     }
 
     private static Verifier parse(String text) {

@@ -76,7 +76,7 @@ final class Guard {
             return Account.BUILT_IN;
         }
         if (given.length == 2) {
-            Logins.Challenge challenge = logins.challenge(given[0]);
+            Logins.Challenge challenge = logins.challenge(given[0], from);
             if (logins.attempt(
                     given[0], from, "HTTP", () -> challenge.verifier().accepts(given[1]))) {
                 return challenge.account();

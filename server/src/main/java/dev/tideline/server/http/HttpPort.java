@@ -30,12 +30,15 @@ import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.handler.ContextHandlerCollection;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The HTTP port, under TLS on a secured node. {@code /health} says that the process runs, and {@code /ready} that it
  * answers SQL. Those two are open to all. The only way to add a page is behind the {@link Guard}.
  */
 public final class HttpPort {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpPort.class);
     private static final int MOST_ANONYMOUS = 500;
     private static final int MOST_REQUESTS = 500;
     private static final int MOST_HEADER_BYTES = 32 << 10;
@@ -48,6 +51,7 @@ public final class HttpPort {
     /** The longest path comes first among those that begin alike. */
     private final Map<String, HttpHandler> routes = new ConcurrentSkipListMap<>(Comparator.reverseOrder());
 
+    private final int port;
     private final Guard guard;
     private final HttpConnections connections = new HttpConnections(MOST_ANONYMOUS);
     private final FairShares requests = new FairShares(MOST_REQUESTS, 0.5);
@@ -60,7 +64,9 @@ public final class HttpPort {
         threads.setName("http");
         threads.setDaemon(true);
         Server jetty = new Server(threads);
-        jetty.addConnector(connector(jetty, address, identity));
+        ServerConnector connector = connector(jetty, address, identity);
+        jetty.addConnector(connector);
+        port = connector.getLocalPort();
         jetty.setHandler(new ContextHandlerCollection());
         HttpServer server = new JettyHttpServer(jetty, false);
         server.bind(address, 0);
@@ -72,6 +78,10 @@ public final class HttpPort {
                 Role.READER,
                 (exchange, account) -> reply(exchange, HttpURLConnection.HTTP_OK, account.name()));
         server.start();
+    }
+
+    int port() {
+        return port;
     }
 
     /** Serves all paths that begin so, to those who have logged in and hold the role. */
@@ -109,13 +119,22 @@ public final class HttpPort {
             exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
             exchange.getResponseHeaders().set("X-Frame-Options", "DENY");
             exchange.getResponseHeaders().set("Cache-Control", "no-store");
-            String path = String.valueOf(exchange.getRequestURI().getPath());
-            routes.get(routes.keySet().stream()
-                            .filter(path::startsWith)
-                            .findFirst()
-                            .orElse("/"))
-                    .handle(exchange);
+            try {
+                route(String.valueOf(exchange.getRequestURI().getPath())).handle(exchange);
+            } catch (IOException | RuntimeException | Error failure) {
+                if (exchange.getResponseCode() > 0) {
+                    throw failure;
+                }
+                // An exchange that is closed with no status would be sent as a success.
+                LOG.warn("An HTTP request failed: {}", failure.toString());
+                reply(exchange, HttpURLConnection.HTTP_INTERNAL_ERROR, "Internal error.");
+            }
         }
+    }
+
+    private HttpHandler route(String path) {
+        return routes.get(
+                routes.keySet().stream().filter(path::startsWith).findFirst().orElse("/"));
     }
 
     private static void answerProbe(HttpExchange exchange, BooleanSupplier ready) throws IOException {

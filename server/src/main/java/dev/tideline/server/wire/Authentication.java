@@ -32,7 +32,7 @@ final class Authentication {
         }
         Account account = Account.BUILT_IN;
         if (!logins.needsNoPassword(user, from)) {
-            Logins.Challenge challenge = logins.challenge(user);
+            Logins.Challenge challenge = logins.challenge(user, from);
             Optional<String> proof = exchangeProofs(challenge.verifier(), in, out);
             // The client learns nothing until its turn has come.
             if (!logins.attempt(user, from, "SQL", proof::isPresent)) {
