@@ -5,6 +5,7 @@ import dev.tideline.catalog.state.Budget;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Footprint;
+import dev.tideline.catalog.state.LoadScope;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Rights;
@@ -38,7 +39,7 @@ public final class WriteSet implements AutoCloseable {
     private static final int MOST_OPEN_WRITES = 64;
 
     /** A moment to roll back to. */
-    public record Mark(int steps, String loadId, boolean repeat) {}
+    public record Mark(int steps, RepeatCheck.Mark load) {}
 
     /** The first {@code steps} steps, taken on top of a committed state. */
     private record Preview(CatalogState base, int steps, CatalogState state) {}
@@ -58,9 +59,8 @@ public final class WriteSet implements AutoCloseable {
 
     private int definitions;
     private long definitionBytes;
+    private final RepeatCheck load = new RepeatCheck();
     private Preview preview;
-    private String loadId;
-    private boolean repeat;
 
     WriteSet(Catalog catalog, Staging staging, LoadMemory memory, Path scratch) {
         this.catalog = catalog;
@@ -69,19 +69,23 @@ public final class WriteSet implements AutoCloseable {
         this.scratch = scratch;
     }
 
-    /** At most one transaction ever commits under a load id. */
-    public void setLoadId(String loadId) {
-        this.loadId = loadId;
+    /** At most one of this user's transactions ever writes to a table under a load id. */
+    public void setLoadId(String loadId, long user) {
+        load.setLoadId(loadId, user);
+    }
+
+    /** Notes what a statement is about to change, as {@link LoadScope} names it. Call before {@link #isRepeat}. */
+    public void aimAt(String target) {
+        load.add(target);
     }
 
     public boolean hasLoadId() {
-        return loadId != null;
+        return load.hasLoadId();
     }
 
     /** Whether the load id is known to have committed, so that there is nothing to do. */
     public boolean isRepeat(CatalogState committed) {
-        repeat |= loadId != null && committed.hasLoad(loadId);
-        return repeat;
+        return load.isRepeat(committed);
     }
 
     /** Adds to what the catalog will ask of the transaction's user when it commits. */
@@ -89,13 +93,14 @@ public final class WriteSet implements AutoCloseable {
         rights = rights == null ? needed : rights.and(needed);
     }
 
-    /** Roughly what its CREATEs, DROPs and changes of users take. */
+    /** Roughly what its CREATEs, DROPs and changes of users take, with the names that a load id would cover. */
     public long definitionBytes() {
-        return definitionBytes;
+        return definitionBytes + load.bytes();
     }
 
+    /** Whether a commit would have nothing to save, and nothing to refuse. */
     public boolean isEmpty() {
-        return steps.isEmpty();
+        return steps.isEmpty() && !load.isRepeatInPart();
     }
 
     /**
@@ -156,6 +161,7 @@ public final class WriteSet implements AutoCloseable {
 
     /** Adds segments that have been synced under this transaction's upload. */
     public void append(Table table, List<Segment> segments) {
+        aimAt(LoadScope.table(table.name()));
         written.put(table.id(), table);
         steps.add(new Append(table.id(), segments));
     }
@@ -175,7 +181,7 @@ public final class WriteSet implements AutoCloseable {
 
     public Mark mark() {
         stage(_ -> true);
-        return new Mark(steps.size(), loadId, repeat);
+        return new Mark(steps.size(), load.mark());
     }
 
     /** The files of later steps stay until the upload ends. */
@@ -187,8 +193,7 @@ public final class WriteSet implements AutoCloseable {
         definitionBytes -= undone.stream().mapToLong(Footprint::of).sum();
         undone.clear();
         preview = null;
-        loadId = mark.loadId();
-        repeat = mark.repeat();
+        load.rollBackTo(mark.load());
     }
 
     /**
@@ -197,12 +202,13 @@ public final class WriteSet implements AutoCloseable {
      */
     public Outcome commit() {
         try {
-            if (repeat || steps.isEmpty()) {
-                return new Outcome.Saved(catalog.local().version(), 0, repeat);
+            load.refuseRepeatInPart();
+            if (load.isRepeat() || steps.isEmpty()) {
+                return new Outcome.Saved(catalog.local().version(), 0, load.isRepeat());
             }
             Set<Long> justShipped = stage(List.copyOf(open.values()));
             List<TransactionStep> safe = withLostCopiesRestored(justShipped);
-            return submit(new Command.CommitTransaction(staging.upload(), safe, loadId));
+            return submit(new Command.CommitTransaction(staging.upload(), safe, load.encoded()));
         } finally {
             close();
         }
@@ -211,7 +217,7 @@ public final class WriteSet implements AutoCloseable {
     /** Abandons whatever is not committed. Its files are swept soon after. */
     @Override
     public void close() {
-        rollBackTo(new Mark(0, null, false));
+        rollBackTo(new Mark(0, RepeatCheck.Mark.START));
         written.clear();
         staging.close();
     }

@@ -183,7 +183,7 @@ class WriteTest {
 
     private long load(int gateway, Table table, String loadId) {
         try (WriteSet changes = cluster.node(gateway).begin()) {
-            changes.setLoadId(loadId);
+            changes.setLoadId(loadId, 0);
             changes.write(cluster.content(table.name())).add(rows(0, 100));
             return changes.commit().orThrow().repeat() ? 0 : 100;
         }

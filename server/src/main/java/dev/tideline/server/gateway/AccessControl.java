@@ -59,8 +59,8 @@ final class AccessControl implements Transaction {
     }
 
     @Override
-    public void setLoadId(String loadId) {
-        transaction.setLoadId(loadId);
+    public void setLoadId(String loadId, long user) {
+        transaction.setLoadId(loadId, user);
     }
 
     @Override

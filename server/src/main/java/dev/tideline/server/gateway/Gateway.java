@@ -113,6 +113,7 @@ public final class Gateway implements Database {
         @Override
         public String write(Request request, BooleanSupplier alone, Caller caller) throws IOException {
             changes.require(AccessControl.toWrite(request.statement(), caller));
+            LoadTargets.of(request.statement()).forEach(changes::aimAt);
             return writes.run(request, snapshots, alone, caller);
         }
 
@@ -122,8 +123,8 @@ public final class Gateway implements Database {
         }
 
         @Override
-        public void setLoadId(String loadId) {
-            changes.setLoadId(loadId);
+        public void setLoadId(String loadId, long user) {
+            changes.setLoadId(loadId, user);
         }
 
         @Override

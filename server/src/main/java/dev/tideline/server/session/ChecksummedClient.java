@@ -12,6 +12,9 @@ record ChecksummedClient(Client client, LongConsumer atEnd) implements Client {
     @Override
     public InputStream copyIn(int columns, boolean binary, Interruption interruption) {
         return new CheckedInputStream(client.copyIn(columns, binary, interruption), new CRC32C()) {
+            /** A reader may meet the end more than once. */
+            private boolean ended;
+
             @Override
             public int read() throws IOException {
                 return noting(super.read());
@@ -23,7 +26,8 @@ record ChecksummedClient(Client client, LongConsumer atEnd) implements Client {
             }
 
             private int noting(int result) {
-                if (result < 0) {
+                if (result < 0 && !ended) {
+                    ended = true;
                     atEnd.accept(getChecksum().getValue());
                 }
                 return result;

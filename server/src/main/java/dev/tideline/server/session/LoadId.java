@@ -27,6 +27,12 @@ final class LoadId {
     /** Whether the owner got as far as its commit, so that a repeat has no more writes than it had. */
     private boolean ownerIsWhole;
 
+    /** Until there is an owner: the wording of a write that failed before it had its values, or else zero. */
+    private long awaitedWording;
+
+    /** Until there is an owner: whether a block failed before its first write. */
+    private boolean awaitsBlock;
+
     LoadId(String text) {
         this.text = text;
     }
@@ -35,8 +41,18 @@ final class LoadId {
         return text;
     }
 
-    boolean serves(WriteDigest writes) {
-        return !text.isEmpty() && (owner == null || owner.first() == writes.first());
+    boolean isWaiting() {
+        return owner != null || awaitedWording != 0 || awaitsBlock;
+    }
+
+    boolean serves(WriteDigest writes, boolean inBlock) {
+        if (text.isEmpty()) {
+            return false;
+        }
+        if (owner != null) {
+            return owner.first() == writes.first();
+        }
+        return awaitedWording != 0 ? awaitedWording == writes.firstWording() : inBlock || !awaitsBlock;
     }
 
     /**
@@ -68,5 +84,17 @@ final class LoadId {
         }
         ownerIsWhole |= whole;
         return true;
+    }
+
+    /**
+     * The transaction failed before any write could claim the id, so less is known of what to wait for.
+     *
+     * @param wording of the write that it was preparing, or zero
+     */
+    void failedEarly(long wording, boolean inBlock, SqlState why) {
+        if (PASSING.contains(why) && !text.isEmpty() && !isWaiting()) {
+            awaitedWording = wording;
+            awaitsBlock = inBlock;
+        }
     }
 }

@@ -2,6 +2,8 @@ package dev.tideline.server.session;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.server.session.Database.Caller;
+import java.util.function.BooleanSupplier;
 
 /** One transaction's use of its session's load id. */
 final class LoadIdClaim {
@@ -10,13 +12,29 @@ final class LoadIdClaim {
 
     private final Settings settings;
     private final Transaction transaction;
+    private final Caller caller;
+    private final BooleanSupplier inBlock;
     private WriteDigest writes = WriteDigest.NONE;
     private LoadId claimed;
+    private boolean claimedIsLocal;
     private boolean whole;
 
-    LoadIdClaim(Settings settings, Transaction transaction) {
-        this.settings = settings;
+    /** The wording of a first write that failed while it was being described, or else zero. */
+    private long unprepared;
+
+    /** @param inBlock whether a BEGIN is in force */
+    LoadIdClaim(Transaction transaction, Caller caller, BooleanSupplier inBlock) {
+        this.settings = caller.settings();
         this.transaction = transaction;
+        this.caller = caller;
+        this.inBlock = inBlock;
+    }
+
+    /** A driver has its statements described before it runs them, and to its user such a failure is the write's. */
+    void describingFailed(Request request) {
+        if (request.addsRows() && writes.statements() == 0) {
+            unprepared = WriteDigest.wording(request);
+        }
     }
 
     /** @param takesId false for a CREATE or a DROP outside a block, which leaves the id to the load that follows */
@@ -29,6 +47,13 @@ final class LoadIdClaim {
         }
         writes = writes.plus(request);
         claim(takesId);
+        if (takesId && claimed == null && !latest.isEmpty() && writes.statements() == 1) {
+            caller.client()
+                    .warn(
+                            SqlState.WRONG_STATE,
+                            "This write runs without tideline.load_id, which is kept for another that failed."
+                                    + " To repeat that one in other words, SET the id again first.");
+        }
     }
 
     void dataEnded(long checksum) {
@@ -51,7 +76,11 @@ final class LoadIdClaim {
 
     /** Call once the settings are rolled back. An id that was set inside the transaction is kept for its repeat too. */
     void failed(SqlState why) {
-        if (claimed != null && claimed.failed(writes, whole, why)) {
+        if (claimed == null) {
+            settings.loadId().failedEarly(unprepared, inBlock.getAsBoolean(), why);
+        } else if (claimed.failed(writes, whole, why)
+                // The block's repeat will SET LOCAL again, but nothing else would bring back the session's own id.
+                && !(claimedIsLocal && settings.loadId().isWaiting())) {
             settings.keep(claimed);
         }
     }
@@ -67,11 +96,12 @@ final class LoadIdClaim {
 
     private void claim(boolean takesId) {
         LoadId id = claimed != null ? claimed : settings.loadId();
-        if (id.serves(writes)) {
+        if (id.serves(writes, inBlock.getAsBoolean())) {
             id.requireRepeat(writes, whole && (takesId || claimed != null));
             if (takesId && claimed == null) {
                 claimed = id;
-                transaction.setLoadId(id.text());
+                claimedIsLocal = settings.loadIdIsLocal();
+                transaction.setLoadId(id.text(), caller.account().id());
             }
         }
     }

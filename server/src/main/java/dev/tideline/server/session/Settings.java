@@ -17,7 +17,8 @@ public final class Settings {
     private static final int LONGEST_VALUE = 4096;
 
     /** A moment to roll back to. */
-    record Saved(Map<Setting, String> values, Map<Setting, String> hidden, LoadId loadId, long bytes) {}
+    record Saved(
+            Map<Setting, String> values, Map<Setting, String> hidden, LoadId loadId, LoadId hiddenLoadId, long bytes) {}
 
     private final Map<Setting, String> initial = new EnumMap<>(Setting.class);
     private final Map<Setting, String> values = new EnumMap<>(Setting.class);
@@ -26,6 +27,9 @@ public final class Settings {
     private final Map<Setting, String> hidden = new EnumMap<>(Setting.class);
 
     private LoadId loadId = new LoadId("");
+
+    /** The session's own id while SET LOCAL hides it, with what it knows of the write that it waits for. Else null. */
+    private LoadId hiddenLoadId;
 
     Settings(Map<String, String> startup) {
         for (Setting setting : Setting.values()) {
@@ -103,6 +107,10 @@ public final class Settings {
         return loadId;
     }
 
+    boolean loadIdIsLocal() {
+        return hiddenLoadId != null;
+    }
+
     /** The settings that the protocol announces to clients. */
     public Map<String, String> reported() {
         Map<String, String> reported = new LinkedHashMap<>();
@@ -152,7 +160,11 @@ public final class Settings {
     }
 
     void commit() {
-        Map.copyOf(hidden).forEach((setting, value) -> put(setting, value, false));
+        values.putAll(hidden);
+        hidden.clear();
+        if (hiddenLoadId != null) {
+            keep(hiddenLoadId);
+        }
     }
 
     Saved save() {
@@ -160,7 +172,7 @@ public final class Settings {
         for (String value : values.values()) {
             bytes += 16 + 2L * value.length();
         }
-        return new Saved(new EnumMap<>(values), new EnumMap<>(hidden), loadId, bytes);
+        return new Saved(new EnumMap<>(values), new EnumMap<>(hidden), loadId, hiddenLoadId, bytes);
     }
 
     void restore(Saved saved) {
@@ -168,6 +180,7 @@ public final class Settings {
         hidden.clear();
         hidden.putAll(saved.hidden());
         loadId = saved.loadId();
+        hiddenLoadId = saved.hiddenLoadId();
     }
 
     void restoreModes(Saved saved) {
@@ -193,6 +206,9 @@ public final class Settings {
             hidden.remove(setting);
         }
         values.put(setting, value);
-        loadId = setting == Setting.LOAD_ID ? new LoadId(value) : loadId;
+        if (setting == Setting.LOAD_ID) {
+            hiddenLoadId = !local ? null : hiddenLoadId != null ? hiddenLoadId : loadId;
+            loadId = new LoadId(value);
+        }
     }
 }

@@ -20,8 +20,8 @@ public interface Transaction extends AutoCloseable {
      */
     String write(Request request, BooleanSupplier alone, Caller caller) throws IOException;
 
-    /** If a transaction has committed under this id, or does first, this one saves nothing. */
-    void setLoadId(String loadId);
+    /** If the user has written the same tables under this id, or does first, this transaction saves nothing. */
+    void setLoadId(String loadId, long user);
 
     boolean hasUnsavedChanges();
 

@@ -46,7 +46,7 @@ final class TransactionBlock {
         this.settings = caller.settings();
         settings.beginTransaction();
         this.settingsBefore = settings.save();
-        this.claim = new LoadIdClaim(settings, transaction);
+        this.claim = new LoadIdClaim(transaction, caller, this::isExplicit);
     }
 
     BlockScope scope() {
@@ -71,7 +71,12 @@ final class TransactionBlock {
 
     Signature describe(Request request) {
         hasQueried = true;
-        return transaction.describe(request, caller);
+        try {
+            return transaction.describe(request, caller);
+        } catch (SqlException e) {
+            claim.describingFailed(request);
+            throw e;
+        }
     }
 
     Rows read(Request request) {

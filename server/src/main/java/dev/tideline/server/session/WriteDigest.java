@@ -1,24 +1,49 @@
 package dev.tideline.server.session;
 
+import dev.tideline.columns.Cancellation;
+import dev.tideline.sql.syntax.Lexer;
+import dev.tideline.sql.syntax.Token;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 
 /**
  * A digest of the writes that a client has sent in one transaction, by which a repeat of them is known.
  *
+ * @param firstWording of the first statement, without its values
  * @param first of the first statement alone
  * @param awaitsData the last is a COPY whose data has not ended, and so is not in the digest
  */
-record WriteDigest(long first, long all, long statements, boolean awaitsData) {
-    static final WriteDigest NONE = new WriteDigest(0, 0, 0, false);
+record WriteDigest(long firstWording, long first, long all, long statements, boolean awaitsData) {
+    static final WriteDigest NONE = new WriteDigest(0, 0, 0, 0, false);
+
+    /** Tokens take many times the room of their text. */
+    private static final int LONGEST_LEXED = 1 << 18;
+
+    /** Comments, spaces and the case of keywords do not count: a driver may add a new tracing comment to a repeat. */
+    static long wording(Request request) {
+        if (request.text().length() > LONGEST_LEXED) {
+            return hash(request.text());
+        }
+        var words = new StringBuilder();
+        // A statement that has been cancelled must still be known again.
+        for (Token token : Cancellation.call(() -> {}, () -> Lexer.tokens(request.text()))) {
+            if (!token.is(";")) {
+                words.append((char) token.kind().ordinal()).append(token.text()).append('\0');
+            }
+        }
+        return hash(words.toString());
+    }
 
     WriteDigest plus(Request request) {
-        long next = hash(all + " " + request.parameters() + request.text());
-        return new WriteDigest(statements == 0 ? next : first, next, statements + 1, request.copiesIn());
+        long wording = wording(request);
+        long next = hash(all + " " + request.parameters() + wording);
+        return statements == 0
+                ? new WriteDigest(wording, next, next, 1, request.copiesIn())
+                : new WriteDigest(firstWording, first, next, statements + 1, request.copiesIn());
     }
 
     WriteDigest plusData(long checksum) {
-        return new WriteDigest(first, hash(all + " " + checksum), statements, false);
+        return new WriteDigest(firstWording, first, hash(all + " " + checksum), statements, false);
     }
 
     private static long hash(String text) {

@@ -27,6 +27,8 @@ class LoadIdTest implements Client {
             new Session(_ -> new FlakyTransaction(), Account.BUILT_IN, this, Map.of("tideline.load_id", "one"));
     private final Set<String> committedIds = new HashSet<>();
     private final List<String> saved = new ArrayList<>();
+    private final List<String> notices = new ArrayList<>();
+    private boolean readsPastTheEnd;
     private String data;
     private SqlState failure;
     private boolean cutShort;
@@ -132,6 +134,77 @@ class LoadIdTest implements Client {
         assertThatThrownBy(() -> send("COPY second", "b")).hasMessageContaining("one tideline.load_id");
     }
 
+    @Test
+    void aBlockThatFailedBeforeItsFirstWriteLeavesTheIdToTheNextBlock() throws IOException {
+        run("BEGIN");
+        session.statementFailed(SqlState.CANCELLED);
+        run("ROLLBACK");
+        send("COPY other", "note");
+        assertThat(committedIds).isEmpty();
+        run("BEGIN");
+        send("COPY first", "a");
+        run("COMMIT");
+        assertThat(saved).containsExactly("note", "a");
+        assertThat(committedIds).containsExactly("one");
+    }
+
+    @Test
+    void aQueryThatFailsByItselfLeavesTheIdToTheNextWrite() throws IOException {
+        session.scope();
+        session.statementFailed(SqlState.CANCELLED);
+        send("COPY first", "a");
+        assertThat(committedIds).containsExactly("one");
+    }
+
+    @Test
+    void aWriteThatFailedWhileItWasDescribedKeepsItsId() throws IOException {
+        String insert = "INSERT INTO t VALUES ($1)";
+        assertThatThrownBy(() -> session.describe(new Request(insert, Statements.parse(insert), List.of())))
+                .isInstanceOf(SqlException.class);
+        session.statementFailed(SqlState.UNREACHABLE);
+        send("COPY other", "note");
+        assertThat(committedIds).isEmpty();
+        send(insert, "a");
+        assertThat(committedIds).containsExactly("one");
+    }
+
+    @Test
+    void anIdGoesOnWaitingBehindAnotherBlocksLocalOne() throws IOException {
+        fails(SqlState.OUTCOME_UNKNOWN, "COPY first", "a");
+        run("BEGIN", "SET LOCAL tideline.load_id = 'two'");
+        send("COPY second", "b");
+        run("COMMIT");
+        send("COPY third", "c");
+        run("BEGIN", "SET LOCAL tideline.load_id = 'three'");
+        fails(SqlState.UNREACHABLE, "COPY fourth", "d");
+        run("ROLLBACK");
+        send("COPY first", "a");
+        assertThat(saved).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void aRepeatMayDifferInCommentsAndSpaces() throws IOException {
+        fails(SqlState.OUTCOME_UNKNOWN, "COPY first /* trace 1 */", "a");
+        send("/* trace 2 */ copy\n  first;", "a");
+        assertThat(saved).containsExactly("a");
+    }
+
+    @Test
+    void aWriteThatRunsWithoutTheIdIsToldSo() throws IOException {
+        fails(SqlState.OUTCOME_UNKNOWN, "COPY first 'x'", "a");
+        send("COPY first 'X'", "b");
+        assertThat(saved).containsExactly("a", "b");
+        assertThat(notices).singleElement().asString().contains("without tideline.load_id");
+    }
+
+    @Test
+    void dataWhoseEndIsMetTwiceCanBeRepeated() throws IOException {
+        fails(SqlState.OUTCOME_UNKNOWN, "COPY first", "a");
+        readsPastTheEnd = true;
+        send("COPY first", "a");
+        assertThat(saved).containsExactly("a");
+    }
+
     private void sendTwoAndFailToCommit(SqlState state) throws IOException {
         send("COPY first", "a");
         send("COPY second", "b");
@@ -176,7 +249,11 @@ class LoadIdTest implements Client {
             if (cutShort) {
                 throw new SqlException(failure, "before the data ended");
             }
-            written.add(new String(caller.client().copyIn(1, true, null).readAllBytes(), UTF_8));
+            InputStream in = caller.client().copyIn(1, true, null);
+            written.add(new String(in.readAllBytes(), UTF_8));
+            if (readsPastTheEnd) {
+                assertThat(in.read()).isNegative();
+            }
             if (alone.getAsBoolean()) {
                 commit(caller);
             } else if (failure != null) {
@@ -199,7 +276,7 @@ class LoadIdTest implements Client {
         }
 
         @Override
-        public void setLoadId(String loadId) {
+        public void setLoadId(String loadId, long user) {
             this.loadId = loadId;
         }
 
@@ -221,7 +298,7 @@ class LoadIdTest implements Client {
 
         @Override
         public Signature describe(Request request, Caller caller) {
-            throw new UnsupportedOperationException();
+            throw new SqlException(SqlState.UNREACHABLE, "on purpose");
         }
 
         @Override
@@ -244,7 +321,9 @@ class LoadIdTest implements Client {
     public void flushRows() {}
 
     @Override
-    public void notice(String message) {}
+    public void notice(String message) {
+        notices.add(message);
+    }
 
     @Override
     public boolean hasGone() {

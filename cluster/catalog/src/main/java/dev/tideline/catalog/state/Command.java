@@ -97,8 +97,8 @@ public sealed interface Command {
     record OnBehalf(Rights rights, Command command) implements Command {}
 
     /**
-     * Takes all the steps or none, and ends the upload, unless that is 0. The load id may be null; a known one is saved
-     * as a repeat and changes nothing.
+     * Takes all the steps or none, and ends the upload, unless that is 0. The load id is null or an encoded
+     * {@link LoadScope}; a known one is saved as a repeat and changes nothing.
      */
     record CommitTransaction(long upload, List<TransactionStep> steps, String loadId) implements Command {}
 }

@@ -277,7 +277,15 @@ final class CommandRules {
     }
 
     private boolean isKnown(String loadId) {
-        return loadId != null && loads.contains(loadId);
+        if (loadId == null) {
+            return false;
+        }
+        LoadScope scope = LoadScope.decode(loadId);
+        int saved = scope.savedIn(state()).size();
+        if (saved > 0 && saved < scope.targets().size()) {
+            throw new SqlException(SqlState.WRONG_STATE, LoadScope.partlySaved(scope.id()));
+        }
+        return saved > 0 || loads.contains(loadId);
     }
 
     private Outcome repeat(long upload) {
@@ -294,7 +302,9 @@ final class CommandRules {
 
     private void remember(String loadId) {
         if (loadId != null) {
-            loads = loads.plus(loadId, clockMillis);
+            LoadScope.decode(loadId).keys(tables).forEach(key -> {
+                loads = loads.contains(key) ? loads : loads.plus(key, clockMillis);
+            });
         }
     }
 

@@ -1,0 +1,13 @@
+# A COPY without a last line break could not be repeated
+
+2027-01-05
+
+**How it showed.** The same bytes under the same id got `55000`, "other data".
+
+**Cause.** `ChecksummedClient` reported the checksum at every read that met the end, and the reader meets it twice in such data.
+
+**Fix.** It reports once.
+
+**Test.** `LoadIdTest.dataWhoseEndIsMetTwiceCanBeRepeated`.
+
+**Cost.** None.

@@ -1,0 +1,111 @@
+package dev.tideline.acceptance.transactions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.SharedCluster;
+import dev.tideline.cli.client.StreamingClient;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A load id belongs to its user and to the tables that it wrote. */
+class LoadIdScopeTest extends SharedCluster {
+    private final String set = "SET tideline.load_id = '" + UUID.randomUUID() + "'; ";
+    private WireSession first;
+    private WireSession second;
+
+    @BeforeEach
+    void connect() throws IOException {
+        first = new WireSession(CLUSTER.url(0));
+        second = new WireSession(CLUSTER.url(1));
+        assertThat(first.query("CREATE TABLE id_a (x INTEGER); CREATE TABLE id_b (x INTEGER)"))
+                .doesNotContain("error");
+    }
+
+    @AfterEach
+    void disconnect() throws IOException, SQLException {
+        first.close();
+        second.close();
+        CLUSTER.execute(0, "DROP TABLE IF EXISTS id_a, id_b", "DROP USER IF EXISTS id_guest, id_writer");
+    }
+
+    @Test
+    void anotherUsersWriteIsNoRepeat() throws IOException, SQLException {
+        first.query("CREATE USER id_guest PASSWORD 'p'; CREATE USER id_writer PASSWORD 'p' IN ROLE writer");
+        runAs("id_guest", "BEGIN; " + set + "ALTER USER id_guest PASSWORD 'p'; COMMIT");
+        for (int repeat = 0; repeat < 2; repeat++) {
+            runAs("id_writer", set + "INSERT INTO id_a VALUES (1)");
+            first.query(set + "INSERT INTO id_a VALUES (2)");
+        }
+        assertThat(rows()).containsExactly("1", "2");
+    }
+
+    @Test
+    void aWriteToAnotherTableIsNoRepeatNorOneToANamesake() throws IOException, SQLException {
+        assertThat(first.query(set + "INSERT INTO id_a VALUES (1)")).contains("INSERT 0 1");
+        assertThat(first.query(set + "INSERT INTO id_b VALUES (2)")).contains("INSERT 0 1");
+        first.query("DROP TABLE id_a; CREATE TABLE id_a (x INTEGER)");
+        assertThat(first.query(set + "INSERT INTO id_a VALUES (3)")).contains("INSERT 0 1");
+        assertThat(rows()).containsExactly("2", "3");
+    }
+
+    @Test
+    void aRepeatAddsNothingInWhateverForm() throws IOException, SQLException {
+        first.query(set + "BEGIN; INSERT INTO id_a VALUES (1); INSERT INTO id_b VALUES (2); COMMIT");
+        assertThat(second.query(set + "BEGIN; INSERT INTO public.id_b SELECT 2"))
+                .doesNotContain("error");
+        assertThat(second.copy("id_a", "1\n")).isEqualTo("COPY 0, T");
+        assertThat(second.query("COMMIT")).isEqualTo("COMMIT, I");
+        assertThat(second.query(set + "INSERT INTO id_b VALUES (2)")).contains("INSERT 0 0");
+        assertThat(rows()).containsExactly("1", "2");
+    }
+
+    @Test
+    void aBlockThatIsARepeatOnlyInPartIsRefused() throws IOException, SQLException {
+        String both = "BEGIN; INSERT INTO id_b VALUES (2); INSERT INTO id_a VALUES (1)";
+        second.query(set + both);
+        first.query(set + "INSERT INTO id_a VALUES (1)");
+        // Here only the catalog can know.
+        assertThat(second.query("COMMIT")).isEqualTo("error 40001, I");
+        assertThat(second.query(set + both + "; COMMIT")).endsWith("error 55000, I");
+        assertThat(first.query(set + "INSERT INTO id_a VALUES (1); INSERT INTO id_b VALUES (2)"))
+                .endsWith("error 55000, I");
+        assertThat(rows()).containsExactly("1");
+    }
+
+    @Test
+    void whatWasRolledBackIsNoPartOfTheLoad() throws IOException, SQLException {
+        for (WireSession session : new WireSession[] {first, second}) {
+            assertThat(session.query(set + """
+                            BEGIN; INSERT INTO id_a VALUES (1); SAVEPOINT s; INSERT INTO id_b VALUES (9); ROLLBACK TO s; COMMIT
+                            """)).endsWith("COMMIT, I");
+        }
+        first.query(set + "INSERT INTO id_b VALUES (2)");
+        assertThat(rows()).containsExactly("1", "2");
+    }
+
+    @Test
+    void aBlockThatReplacesATableIsRepeated() throws IOException, SQLException {
+        for (int value : new int[] {1, 9}) {
+            assertThat(first.query(set + """
+                            BEGIN; CREATE TABLE id_scratch AS SELECT %d AS x; DROP TABLE id_a;
+                            CREATE TABLE id_a AS SELECT x FROM id_scratch; DROP TABLE id_scratch; COMMIT
+                            """.formatted(value))).endsWith("COMMIT, I");
+        }
+        assertThat(rows()).containsExactly("1");
+    }
+
+    private static void runAs(String user, String sql) throws SQLException {
+        try (var client = new StreamingClient(CLUSTER.url(2).replace("//tideline@", "//" + user + ":p@"))) {
+            client.run(sql);
+        }
+    }
+
+    private static List<String> rows() throws SQLException {
+        return CLUSTER.query(3, "SELECT x FROM id_a UNION ALL SELECT x FROM id_b ORDER BY x");
+    }
+}
