@@ -165,6 +165,21 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Copies on disks
 
 ### Load ids and the commands
+- [A relay took over a login](relay-takes-over-a-login.md): the commands sent a proof that was bound to no certificate.
+- [Another user's load id swallowed a load](user-without-role-swallows-a-load.md): an id now belongs to its user and its tables.
+- [`load` said "Saved 2 rows" and added none](load-says-saved-and-adds-nothing.md): it printed its own count.
+- [A load id went to an unrelated write](load-id-goes-to-unrelated-write.md): after a block failed before its first write, or behind a `SET LOCAL`.
+- [`load --load-id ""` saved its rows twice](load-with-an-empty-id-saves-twice.md): an empty id is none.
+- [The shell left its load id behind](shell-leaves-its-load-id-behind.md): it moved to another node after a line that got no reply.
+- [A COPY without a last line break could not be repeated](repeated-copy-is-refused.md): its checksum was counted twice.
+- [`load` misread a table that was made again](load-misreads-a-recreated-table.md): 12.50 was saved as 0.1250.
+- [The commands garbled text without a locale](commands-garble-text-without-a-locale.md): under cron, `München` lost its `ü`.
+- [`load` altered values, and dropped or doubled rows](load-alters-or-drops-values.md): floats, decimals, gzip members, Delta partitions and a file named twice.
+- [Carriage returns and bad bytes were changed silently](carriage-returns-are-altered.md): in scripts, and in COPY.
+- [The shell hung on a frozen node](shell-hangs-on-a-frozen-first-node.md): though it had been given others.
+- [`status` hung while a node was frozen](status-hangs-while-a-node-is-frozen.md): it logged in to each with no limit.
+- [`drain --dir` stopped another node](drain-stops-another-node.md): and said that the live node's folder could be deleted.
+- [`load` could not read Parquet with long rows](load-fails-on-wide-parquet.md): not even `export`'s own.
 
 ### Connections and the protocol
 - [Unread rows failed other users' queries](unread-results-fail-other-users.md): long values are not copied, and stalled clients are bounded.

@@ -2,6 +2,7 @@ package dev.tideline.cli;
 
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.client.StreamingClient;
+import dev.tideline.columns.SqlState;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Parameters;
         })
 final class DrainCommand implements Callable<Integer> {
     private static final Duration POLL = Duration.ofSeconds(1);
+    private static final Duration LONGEST_SILENCE = Duration.ofMinutes(2);
 
     @Parameters(paramLabel = "K", description = "The node's number in system.nodes.")
     private int node;
@@ -39,14 +41,30 @@ final class DrainCommand implements Callable<Integer> {
             return 0;
         }
         LocalCluster cluster = LocalCluster.existing(directory);
-        drainThrough(cluster.urlOfRunningNode(other -> other != node));
-        cluster.retire(node);
-        System.out.println("Node " + node + " is drained and stopped. You may delete " + cluster.dataDirectory(node));
+        int local = cluster.nodeAt(port(cluster.urlOfServingNode(_ -> true)));
+        drainThrough(cluster.urlOfServingNode(other -> other != local));
+        cluster.retire(local);
+        System.out.println("Node " + node + " is drained and stopped. You may delete " + cluster.dataDirectory(local));
         return 0;
+    }
+
+    /** Folders are numbered by their ports, and members in the order in which they joined. The two may differ. */
+    private int port(String gateway) throws SQLException {
+        try (StreamingClient client = new StreamingClient(gateway)) {
+            client.limitSilence(LONGEST_SILENCE);
+            String query = "SELECT MAX(port) FROM system.nodes WHERE node = %d AND host = '%s'";
+            String port = row(client, query.formatted(node, LocalNode.HOST))[0];
+            if (port == null) {
+                throw new SQLException(
+                        "There is no node " + node + " on this machine.", SqlState.UNDEFINED_OBJECT.code());
+            }
+            return Integer.parseInt(port);
+        }
     }
 
     private void drainThrough(String gateway) throws SQLException, InterruptedException {
         try (StreamingClient client = new StreamingClient(gateway)) {
+            client.limitSilence(LONGEST_SILENCE);
             client.run("ALTER NODE " + node + " DRAIN");
             for (String shown = ""; !isDrained(client); Thread.sleep(POLL)) {
                 String[] left = row(

@@ -36,7 +36,7 @@ final class LoadCommand implements Callable<Integer> {
             names = "--load-id",
             paramLabel = "ID",
             description = "Commits at most once under this id, so the command can be repeated.")
-    private String loadId = UUID.randomUUID().toString();
+    private String loadId;
 
     @Option(
             names = "--header",
@@ -61,18 +61,28 @@ final class LoadCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException {
-        List<Path> files = DataFolders.expand(paths);
-        long rows;
+        List<Path> files = DataFolders.expand(paths, file -> warn("A file that is named twice is read once", file));
+        String id = loadId == null ? UUID.randomUUID().toString() : loadId;
+        Loader.Receipt receipt;
         try (LiveLine live = new LiveLine(() -> status)) {
             Loader loader = new Loader(nodes.urls, retry -> live.above(() -> System.err.println(retry))).withPeers();
             List<Column> columns = loader.columns(table);
-            rows = loader.load(table, loadId, out -> send(files, columns, out));
+            receipt = loader.load(table, columns, id, out -> send(files, columns, out));
         }
         warnings.forEach((warning, about) -> System.err.printf(
                 "Warning: %s (%s%s).%n",
                 warning, about.getFirst(), about.size() > 1 ? " and " + (about.size() - 1) + " more" : ""));
-        System.out.printf("Saved %d rows in %s.%n", rows, table);
+        // An id that was drawn here can only have been saved by an earlier attempt of this very command.
+        if (receipt.added() == receipt.sent() || loadId == null) {
+            System.out.printf("Saved %d rows in %s.%n", receipt.sent(), table);
+        } else {
+            System.out.printf("Added no rows to %s: a load with the id %s is already saved there.%n", table, id);
+        }
         return 0;
+    }
+
+    private void warn(String warning, Path file) {
+        warnings.computeIfAbsent(warning, _ -> new LinkedHashSet<>()).add(file);
     }
 
     private void send(List<Path> files, List<Column> columns, Consumer<Batch> out) throws IOException {
@@ -80,8 +90,7 @@ final class LoadCommand implements Callable<Integer> {
         long startNanos = System.nanoTime();
         for (int index = 0; index < files.size(); index++) {
             Path file = files.get(index);
-            Consumer<String> warn = warning -> warnings.computeIfAbsent(warning, _ -> new LinkedHashSet<>())
-                    .add(file);
+            Consumer<String> warn = warning -> warn(warning, file);
             String place = "file %d of %d, %s".formatted(index + 1, files.size(), file.getFileName());
             DataFiles.read(file, table, columns, Optional.ofNullable(header), warn, batch -> {
                 out.accept(batch);

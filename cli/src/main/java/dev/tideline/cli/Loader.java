@@ -35,6 +35,9 @@ public final class Loader {
         void writeTo(Consumer<Batch> out) throws IOException;
     }
 
+    /** @param added by the node's count: all that were sent, or none if the load id had been saved */
+    record Receipt(long sent, long added) {}
+
     private interface Errand<T> {
         T run(String url) throws SQLException, IOException;
     }
@@ -92,17 +95,28 @@ public final class Loader {
         return load(table, UUID.randomUUID().toString(), source);
     }
 
-    /** Commits at most once under this id, so a caller that crashed can simply repeat the call. */
+    /** Commits at most once under this id, so a caller that crashed can simply repeat the call. Returns the rows sent. */
     public long load(String table, String loadId, Source source) throws SQLException, IOException {
+        return load(table, columns(table), loadId, source).sent();
+    }
+
+    /** @param columns those that the source's batches have. If the table has others by now, the load fails. */
+    Receipt load(String table, List<Column> columns, String loadId, Source source) throws SQLException, IOException {
+        if (loadId.isEmpty()) {
+            throw new IllegalArgumentException("The load id is empty, so a repeat would save the rows again.");
+        }
         List<Attempt> attempts = new CopyOnWriteArrayList<>();
         try {
             return persistently(url -> {
-                Attempt attempt = new Attempt();
+                Attempt attempt = new Attempt(columns);
                 attempts.add(attempt);
                 return attempt.run(url, table, loadId, source);
             });
-        } catch (SQLException e) {
-            throw attempts.stream().anyMatch(attempt -> attempt.maybeSaved) ? outcomeUnknown(loadId, e) : e;
+        } catch (SQLException | IOException | RuntimeException e) {
+            if (attempts.stream().anyMatch(attempt -> attempt.maybeSaved)) {
+                throw outcomeUnknown(loadId, e);
+            }
+            throw e;
         }
     }
 
@@ -114,8 +128,10 @@ public final class Loader {
                 // With nowhere else to go, a silent node is worth waiting for.
                 return urls.size() == 1 ? errand.run(url) : Vigil.over(url, () -> errand.run(url));
             } catch (SQLException e) {
-                if (attempt == ATTEMPTS
-                        || !(isInDoubt(e) || SqlState.UNREACHABLE.code().equals(e.getSQLState()))) {
+                boolean mayPass = isInDoubt(e)
+                        || isNodeAway(e)
+                        || SqlState.UNREACHABLE.code().equals(e.getSQLState());
+                if (attempt == ATTEMPTS || !mayPass) {
                     throw e;
                 }
                 current = (index + 1) % urls.size();
@@ -129,12 +145,18 @@ public final class Loader {
         }
     }
 
+    /** The node is stopping or starting, and did nothing. */
+    static boolean isNodeAway(SQLException error) {
+        return SqlState.SHUTTING_DOWN.code().equals(error.getSQLState())
+                || SqlState.STARTING_UP.code().equals(error.getSQLState());
+    }
+
     private static boolean isInDoubt(SQLException error) {
         String state = String.valueOf(error.getSQLState());
         return state.startsWith("08") || state.equals(SqlState.OUTCOME_UNKNOWN.code());
     }
 
-    private static SQLException outcomeUnknown(String loadId, SQLException cause) {
+    private static SQLException outcomeUnknown(String loadId, Exception cause) {
         return new SQLException(
                 "The load may or may not be saved. Repeat it with the load id %s. (%s)"
                         .formatted(loadId, cause.getMessage()),
@@ -143,10 +165,15 @@ public final class Loader {
     }
 
     private final class Attempt {
+        private final List<Column> columns;
         private volatile boolean maybeSaved;
         private long rows;
 
-        long run(String url, String table, String loadId, Source source) throws SQLException, IOException {
+        Attempt(List<Column> columns) {
+            this.columns = columns;
+        }
+
+        Receipt run(String url, String table, String loadId, Source source) throws SQLException, IOException {
             try (Connection connection = Connections.open(url);
                     Statement statement = connection.createStatement()) {
                 PGConnection postgres = connection.unwrap(PGConnection.class);
@@ -156,8 +183,11 @@ public final class Loader {
                 // If the source fails, closing the connection abandons the load.
                 source.writeTo(batch -> send(copy, batch));
                 maybeSaved = true;
-                copy.endCopy();
-                return rows;
+                long added = copy.endCopy();
+                if (added != rows && added != 0) {
+                    throw new IllegalStateException("The node counted %d rows of %d.".formatted(added, rows));
+                }
+                return new Receipt(rows, added);
             } catch (SQLException e) {
                 maybeSaved &= isInDoubt(e);
                 throw e;
@@ -170,7 +200,7 @@ public final class Loader {
         }
 
         private void send(CopyIn copy, Batch batch) {
-            byte[] frame = BatchFrames.encode(batch);
+            byte[] frame = BatchFrames.encode(columns, batch);
             try {
                 copy.writeToCopy(frame, 0, frame.length);
                 rows += batch.size();

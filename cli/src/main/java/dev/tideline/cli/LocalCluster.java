@@ -1,7 +1,6 @@
 package dev.tideline.cli;
 
 import dev.tideline.cli.client.StreamingClient;
-import dev.tideline.columns.SqlState;
 import dev.tideline.server.NodeOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -174,15 +174,27 @@ public final class LocalCluster {
         return this;
     }
 
-    /** Present if the cluster is secured. */
-    String urlOfRunningNode(IntPredicate allowed) {
+    /** Passes over nodes that are frozen, or still starting. */
+    String urlOfServingNode(IntPredicate allowed) {
         return nodes().stream()
-                .filter(node -> allowed.test(node) && process(node).isPresent())
+                .filter(node -> allowed.test(node)
+                        && process(node).isPresent()
+                        && obstacle(node).isEmpty())
                 .map(this::url)
                 .findFirst()
-                .orElseThrow(() -> new IllegalStateException("The cluster is not running."));
+                .orElseThrow(() -> new IllegalStateException("The cluster is not running, or does not answer."));
     }
 
+    /** The node that serves SQL on that port. The catalog may know it by another number. */
+    int nodeAt(int sqlPort) {
+        return nodes().stream()
+                .filter(node -> sqlPort(node) == sqlPort)
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "The node on port %d was not started from %s. Use --url.".formatted(sqlPort, directory)));
+    }
+
+    /** Present if the cluster is secured. */
     public Optional<Path> passwordFile() {
         return secrets.exist() ? Optional.of(secrets.passwordFile()) : Optional.empty();
     }
@@ -218,16 +230,22 @@ public final class LocalCluster {
     public boolean start(List<Integer> nodes, boolean trustDisk) {
         List<Integer> stopped =
                 nodes.stream().filter(node -> process(node).isEmpty()).toList();
+        // Newcomers are numbered as they join, so they join one at a time, and in order.
+        List<Integer> newcomers =
+                stopped.stream().filter(this::isNewcomer).sorted().toList();
+        for (int node = seeds; !newcomers.isEmpty() && node < newcomers.getLast(); node++) {
+            if (isNewcomer(node) && !newcomers.contains(node)) {
+                throw new IllegalArgumentException("Nodes are numbered as they join. Start node %d before node %d."
+                        .formatted(node, newcomers.getLast()));
+            }
+        }
         for (int node : stopped) {
             roster.setRetired(node, false);
-            if (!await(() -> isFree(sqlPort(node)), Duration.ofSeconds(3))) {
+            // Another command may have started it meanwhile.
+            if (!await(() -> isFree(sqlPort(node)) || process(node).isPresent(), Duration.ofSeconds(3))) {
                 throw new IllegalStateException("Port " + sqlPort(node) + " is in use.");
             }
         }
-        // Newcomers are numbered as they join, so they join one at a time. One with a log has only lost its disk.
-        List<Integer> newcomers = stopped.stream()
-                .filter(node -> node >= seeds && !Files.exists(dataDirectory(node)) && !Files.exists(log(node)))
-                .toList();
         boolean serving = startTogether(
                 stopped.stream().filter(node -> !newcomers.contains(node)).toList(), trustDisk);
         for (int node : newcomers) {
@@ -236,8 +254,16 @@ public final class LocalCluster {
         return serving;
     }
 
+    /** One with a log has only lost its disk, and one that was drained may have had both deleted. */
+    private boolean isNewcomer(int node) {
+        return node >= seeds
+                && !Files.exists(dataDirectory(node))
+                && !Files.exists(log(node))
+                && !roster.isRetired(node);
+    }
+
     private boolean startTogether(List<Integer> starting, boolean trustDisk) {
-        List<Process> processes =
+        List<ProcessHandle> processes =
                 starting.stream().map(node -> launch(node, trustDisk)).toList();
         BooleanSupplier serving = () -> allAnswer(starting, processes, "ready");
         if (await(() -> allAnswer(starting, processes, "health"), START_LIMIT)) {
@@ -269,19 +295,27 @@ public final class LocalCluster {
                 || (!trustDisk && waits().values().stream().anyMatch(why -> why.contains("waiting for voters")));
     }
 
-    /** What each node that is running, but does not answer SQL yet, says that it is waiting for. */
+    /** Why each node that is running does not answer SQL: what it says that it is waiting for, or that it is silent. */
     SortedMap<Integer, String> waits() {
         SortedMap<Integer, String> waits = new ConcurrentSkipListMap<>();
-        nodes().parallelStream().filter(node -> process(node).isPresent()).forEach(node -> {
-            try {
-                new StreamingClient(url(node)).close();
-            } catch (SQLException e) {
-                if (SqlState.STARTING_UP.code().equals(e.getSQLState())) {
-                    waits.put(node, e.getMessage());
-                }
-            }
-        });
+        try (var askers = Executors.newVirtualThreadPerTaskExecutor()) {
+            nodes().stream()
+                    .filter(node -> process(node).isPresent())
+                    .forEach(node -> askers.execute(() -> obstacle(node).ifPresent(why -> waits.put(node, why))));
+        }
         return waits;
+    }
+
+    private Optional<String> obstacle(int node) {
+        try {
+            new StreamingClient(url(node), StreamingClient.BRIEFLY).close();
+            return Optional.empty();
+        } catch (SQLException e) {
+            // Any other refusal is for the real work to meet and report.
+            return Loader.isNodeAway(e) || e.getSQLState().startsWith("08")
+                    ? Optional.of(e.getMessage())
+                    : Optional.empty();
+        }
     }
 
     /** Stops all nodes. Their data stays. */
@@ -319,7 +353,7 @@ public final class LocalCluster {
         }
     }
 
-    private Process launch(int node, boolean trustDisk) {
+    private ProcessHandle launch(int node, boolean trustDisk) {
         List<String> addresses = IntStream.range(0, seeds)
                 .mapToObj(seed -> LocalNode.HOST + ":" + sqlPort(seed))
                 .toList();
@@ -346,7 +380,7 @@ public final class LocalCluster {
         return local(node).launch(command);
     }
 
-    private boolean allAnswer(List<Integer> nodes, List<Process> processes, String question) {
+    private boolean allAnswer(List<Integer> nodes, List<ProcessHandle> processes, String question) {
         for (int i = 0; i < nodes.size(); i++) {
             if (!processes.get(i).isAlive()) {
                 throw new IllegalStateException("Node %d stopped. See %s.".formatted(nodes.get(i), log(nodes.get(i))));

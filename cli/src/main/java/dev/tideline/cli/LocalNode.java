@@ -1,5 +1,8 @@
 package dev.tideline.cli;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.tideline.cli.client.ClientSockets;
 import dev.tideline.server.access.Protection;
 import dev.tideline.server.system.Ports;
@@ -9,12 +12,15 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.HttpsURLConnection;
 
 /** One node of a {@link LocalCluster}: its files in the cluster's folder, and its process. */
@@ -29,7 +35,28 @@ record LocalNode(Path cluster, int number, int sqlPort) {
         return file(".log");
     }
 
-    Process launch(List<String> command) {
+    /** Returns the node's process. Of two commands that come here at once, only the first starts one. */
+    ProcessHandle launch(List<String> command) {
+        // A process can hold a file's lock only once.
+        synchronized (LocalNode.class) {
+            try (FileChannel lock = FileChannel.open(cluster.resolve("launch.lock"), CREATE, WRITE)) {
+                lock.lock();
+                return process().or(this::processAfterExec).orElseGet(() -> start(command));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    /** A process that was launched a moment ago has no command line while it changes from one program to the next. */
+    private Optional<ProcessHandle> processAfterExec() {
+        if (wasLaunched()) {
+            LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+        }
+        return process();
+    }
+
+    private ProcessHandle start(List<String> command) {
         try {
             // The log quotes statements, and so perhaps data.
             log().toFile().createNewFile();
@@ -41,7 +68,7 @@ record LocalNode(Path cluster, int number, int sqlPort) {
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
                     .start();
             Files.writeString(pidFile(), process.pid() + "\n");
-            return process;
+            return process.toHandle();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -21,7 +21,10 @@ final class SeedList {
         List<String[]> nodes = new ArrayList<>();
         try (StreamingClient client = new StreamingClient(url)) {
             client.run("SELECT host, port FROM system.nodes WHERE state = 'up'", nodes::add);
-        } catch (StreamingClient.NodeError _) {
+        } catch (StreamingClient.NodeError e) {
+            if (Loader.isNodeAway(e)) {
+                throw e;
+            }
             // Whatever the node objects to, the real work will meet it and report it.
             return List.of();
         }

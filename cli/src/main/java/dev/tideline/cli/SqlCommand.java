@@ -1,15 +1,11 @@
 package dev.tideline.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tideline.cli.output.OutputFormat;
 import dev.tideline.cli.shell.Shell;
 import dev.tideline.cli.shell.StatementRunner;
-import java.io.BufferedReader;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -54,6 +50,6 @@ final class SqlCommand implements Callable<Integer> {
         }
         return System.console() != null && System.console().isTerminal()
                 ? new Shell(runner, format).run()
-                : runner.runScript(new BufferedReader(new InputStreamReader(System.in, UTF_8)), format);
+                : runner.runScript(System.in, format);
     }
 }

@@ -7,6 +7,7 @@ import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.columns.SqlState;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -24,6 +25,8 @@ import picocli.CommandLine.Option;
 final class StatusCommand implements Callable<Integer> {
     /** In a larger cluster, only the nodes that vote or need attention are listed. */
     private static final int MOST_LISTED = 24;
+
+    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(20);
 
     private record Node(String number, String address, boolean up, String duty, String rack, String vote) {
         boolean isMissed() {
@@ -54,7 +57,7 @@ final class StatusCommand implements Callable<Integer> {
                     || cluster.nodes().stream()
                             .anyMatch(node -> !waits.containsKey(node)
                                     && cluster.process(node).isPresent())) {
-                show(cluster.urlOfRunningNode(node -> !waits.containsKey(node)));
+                show(cluster.urlOfServingNode(node -> !waits.containsKey(node)));
             }
             waits.forEach((node, why) -> System.out.printf("node %-3d %s%n", node, why));
             if (!waits.isEmpty()) {
@@ -67,7 +70,8 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private void show(String gateway) throws SQLException {
-        try (StreamingClient client = new StreamingClient(gateway)) {
+        try (StreamingClient client = new StreamingClient(gateway, LONGEST_SILENCE)) {
+            client.limitSilence(LONGEST_SILENCE);
             client.run("SET statement_timeout = '5s'");
             showNodes(client);
             showData(client);
@@ -133,11 +137,16 @@ final class StatusCommand implements Callable<Integer> {
         }
     }
 
-    private static void showQueries(StreamingClient client) throws SQLException {
-        // Less one, which is this query.
-        client.run(
-                "SELECT COUNT(*) FILTER (WHERE state = 'running') - 1, COUNT(*) FILTER (WHERE state = 'queued')"
-                        + " FROM system.queries",
-                row -> System.out.printf("queries  %s running, %s queued%n", (Object[]) row));
+    /** This asks every node, and one that has only just frozen still counts as up. */
+    private void showQueries(StreamingClient client) {
+        try {
+            // Less one, which is this query.
+            client.run(
+                    "SELECT COUNT(*) FILTER (WHERE state = 'running') - 1, COUNT(*) FILTER (WHERE state = 'queued')"
+                            + " FROM system.queries",
+                    row -> System.out.printf("queries  %s running, %s queued%n", (Object[]) row));
+        } catch (SQLException e) {
+            troubles.add("the nodes do not all list their queries (" + e.getSQLState() + ")");
+        }
     }
 }

@@ -28,6 +28,8 @@ public final class Connections {
         properties.setProperty("options", "-c TimeZone=UTC");
         properties.setProperty("sslmode", sslMode(uri));
         properties.setProperty("channelBinding", needsBinding(uri) ? "require" : "prefer");
+        // A node never asks for the password itself, so whoever does is not one.
+        properties.setProperty("requireAuth", "none,scram-sha-256");
         String options = uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery();
         return DriverManager.getConnection(
                 "jdbc:postgresql://" + uri.getHost() + ":" + port(uri) + "/tideline" + options, properties);

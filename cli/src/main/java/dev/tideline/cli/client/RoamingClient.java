@@ -1,9 +1,11 @@
 package dev.tideline.cli.client;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
 import dev.tideline.server.session.BoundsReport;
 import dev.tideline.sql.Statements;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +27,11 @@ public final class RoamingClient implements AutoCloseable {
     /** A collection makes one answer late. It takes a slow node to make several in a row. */
     private static final int LATE_IN_A_ROW = 3;
 
+    /** A node that is silent for so long is given up in the middle of a statement, which then fails. */
+    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(20);
+
     private static final int CANDIDATES = 3;
+    private static final Set<String> BEGIN_STATE = Set.of("begin", "start", "declare");
     private static final Set<String> LEAVE_NO_STATE =
             Set.of("SELECT", "EXPLAIN", "SHOW", "INSERT", "COPY", "CREATE", "DROP");
 
@@ -34,7 +40,7 @@ public final class RoamingClient implements AutoCloseable {
     private final List<String> urls;
     private final List<String> settings = new ArrayList<>();
     private volatile Gateway gateway;
-    private boolean tied;
+    private volatile boolean tied;
     private volatile Gateway foundSlow;
     private volatile boolean waiting;
 
@@ -44,7 +50,8 @@ public final class RoamingClient implements AutoCloseable {
         this.tied = urls.size() == 1;
         for (int index = 0; gateway == null; index++) {
             try {
-                settle(new Gateway(index, new StreamingClient(urls.get(index))));
+                Duration patience = index == urls.size() - 1 ? StreamingClient.PATIENTLY : StreamingClient.BRIEFLY;
+                settle(new Gateway(index, new StreamingClient(urls.get(index), patience)));
             } catch (SQLException e) {
                 if (index == urls.size() - 1) {
                     throw e;
@@ -58,6 +65,8 @@ public final class RoamingClient implements AutoCloseable {
         if (!tied && (foundSlow == gateway || gateway.client().isClosed())) {
             move();
         }
+        // By the text, and before it is sent: after an error or a lost connection, the reply may not say what was done.
+        tied = tied || beginsState(sql);
         List<String> tags = new ArrayList<>();
         waiting = true;
         try {
@@ -137,12 +146,24 @@ public final class RoamingClient implements AutoCloseable {
         gateway.client().close();
     }
 
+    /** A load id cannot be taken along: set again elsewhere, it might make the next write a repeat of an earlier one. */
+    private static boolean beginsState(String sql) {
+        try {
+            return Statements.split(sql).stream().anyMatch(statement -> {
+                String text = statement.toLowerCase(Locale.ROOT);
+                String verb = text.split("\\W", 2)[0];
+                return BEGIN_STATE.contains(verb) || verb.equals("set") && text.contains("load_id");
+            });
+        } catch (SqlException _) {
+            // The node will run none of it either.
+            return false;
+        }
+    }
+
     private void remember(String sql, List<String> tags) {
         for (int index = 0; index < tags.size() && !tied; index++) {
             if (tags.get(index).equals("SET") || tags.get(index).equals("RESET")) {
                 settings.add(Statements.split(sql).get(index));
-                // Set again elsewhere, a load id would make the next write a repeat of an earlier one.
-                tied = settings.getLast().toLowerCase(Locale.ROOT).contains("load_id");
             } else {
                 tied = !LEAVE_NO_STATE.contains(tags.get(index));
             }
@@ -159,10 +180,12 @@ public final class RoamingClient implements AutoCloseable {
             int index = (gateway.index() + step) % urls.size();
             Thread.startVirtualThread(() -> {
                 try {
-                    StreamingClient client = new StreamingClient(urls.get(index));
+                    StreamingClient client = new StreamingClient(urls.get(index), StreamingClient.BRIEFLY);
+                    client.limitSilence(StreamingClient.BRIEFLY);
                     for (String setting : replay) {
                         client.run(setting);
                     }
+                    client.limitSilence(Duration.ZERO);
                     if (!first.complete(new Gateway(index, client))) {
                         client.close();
                     }
@@ -193,17 +216,26 @@ public final class RoamingClient implements AutoCloseable {
 
     /** A query's own time says nothing about its node, so while one runs, a second connection asks for nothing. */
     private void takePulse(Gateway watched) {
-        try (StreamingClient pulse = new StreamingClient(urls.get(watched.index()))) {
-            for (int late = 0; late < LATE_IN_A_ROW && !watched.client().isClosed(); Thread.sleep(PULSE)) {
+        try (StreamingClient pulse = new StreamingClient(urls.get(watched.index()), LONGEST_SILENCE)) {
+            pulse.limitSilence(LONGEST_SILENCE);
+            for (int late = 0; !tied && !watched.client().isClosed(); Thread.sleep(PULSE)) {
                 if (waiting) {
                     long start = System.nanoTime();
                     pulse.run("");
                     late = System.nanoTime() - start > LATE.toNanos() ? late + 1 : 0;
                 }
+                if (late == LATE_IN_A_ROW && watched == gateway) {
+                    foundSlow = watched;
+                }
             }
-        } catch (SQLException | InterruptedException _) {
+        } catch (SQLException | InterruptedException e) {
             // A node that cannot be asked is no better than a slow one.
+            if (watched == gateway) {
+                foundSlow = watched;
+            }
+            if (!tied && e.getCause() instanceof SocketTimeoutException) {
+                watched.client().close();
+            }
         }
-        foundSlow = watched;
     }
 }

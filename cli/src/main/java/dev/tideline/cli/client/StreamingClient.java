@@ -20,6 +20,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.security.cert.X509Certificate;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +32,15 @@ import javax.net.ssl.SSLSocket;
  * rows until the end and drops them on an error, or pays a round trip for each.
  */
 public final class StreamingClient implements AutoCloseable {
+    /** How long a login waits on a silent node, if there are others to try. */
+    public static final Duration BRIEFLY = Duration.ofSeconds(10);
+
+    /** The same, if there are none. */
+    public static final Duration PATIENTLY = Duration.ofSeconds(60);
+
     private static final int CONNECT_MILLIS = 10_000;
+    private static final int LOGGED_IN = 0;
+    private static final int SASL = 10;
     private static final int VERSION_3 = 3 << 16;
     private static final int CANCEL_REQUEST = 80877102;
     private static final String CONNECTION_FAILURE = "08006";
@@ -83,15 +92,22 @@ public final class StreamingClient implements AutoCloseable {
     private byte[] cancelKey;
 
     public StreamingClient(String url) throws SQLException {
+        this(url, PATIENTLY);
+    }
+
+    /** @param patience with each step of the login. A frozen node's kernel still takes connections. */
+    public StreamingClient(String url, Duration patience) throws SQLException {
         URI uri = Connections.parse(url);
         try {
             socket.connect(new InetSocketAddress(uri.getHost(), Connections.port(uri)), CONNECT_MILLIS);
             socket.setTcpNoDelay(true);
             socket.setKeepAlive(true);
+            socket.setSoTimeout((int) patience.toMillis());
             Socket speaking = ClientSockets.negotiate(socket, uri);
             in = new MessageReader(speaking);
             out = new MessageWriter(speaking.getOutputStream());
             logIn(uri, speaking);
+            socket.setSoTimeout(0);
         } catch (IOException | UncheckedIOException | ScramException e) {
             close();
             throw new SQLException(
@@ -101,6 +117,15 @@ public final class StreamingClient implements AutoCloseable {
         } catch (SQLException e) {
             close();
             throw e;
+        }
+    }
+
+    /** From now on, a node that says nothing for so long counts as lost. For statements that are known to be short. */
+    public void limitSilence(Duration limit) throws SQLException {
+        try {
+            socket.setSoTimeout((int) limit.toMillis());
+        } catch (IOException e) {
+            throw lost(e);
         }
     }
 
@@ -127,9 +152,7 @@ public final class StreamingClient implements AutoCloseable {
             }
         } catch (IOException | UncheckedIOException e) {
             close();
-            throw failure != null
-                    ? failure
-                    : new SQLException("The connection to the node was lost.", CONNECTION_FAILURE, e);
+            throw failure != null ? failure : lost(e);
         }
         if (failure != null) {
             throw failure;
@@ -176,6 +199,10 @@ public final class StreamingClient implements AutoCloseable {
         }
     }
 
+    private static SQLException lost(Exception cause) {
+        return new SQLException("The connection to the node was lost.", CONNECTION_FAILURE, cause);
+    }
+
     private void logIn(URI uri, Socket speaking) throws IOException, SQLException, ScramException {
         out.beginUntyped()
                 .int32(VERSION_3)
@@ -184,22 +211,28 @@ public final class StreamingClient implements AutoCloseable {
                 .int8(0)
                 .end()
                 .flush();
-        boolean bound = false;
+        boolean proved = false;
         for (WireMessage message = expect(); message.type() != 'Z'; message = expect()) {
             if (message.type() == 'K') {
                 cancelKey = message.rest();
-            } else if (message.type() == 'R' && message.int32() != 0) {
-                bound = provePassword(message, Connections.password(uri), speaking);
+            } else if (message.type() == 'R') {
+                int request = message.int32();
+                if (request == SASL) {
+                    provePassword(message, uri, speaking);
+                    proved = true;
+                } else if (request != LOGGED_IN) {
+                    throw new IOException("it asked for the password itself, which no node does");
+                }
             }
         }
-        if (!bound && Connections.needsBinding(uri)) {
+        if (!proved && Connections.needsBinding(uri)) {
             throw new IOException("it did not prove that it knows the password");
         }
     }
 
-    /** Says whether the node's own proof was bound to its certificate. */
-    private boolean provePassword(WireMessage offer, String password, Socket speaking)
+    private void provePassword(WireMessage offer, URI uri, Socket speaking)
             throws IOException, SQLException, ScramException {
+        String password = Connections.password(uri);
         if (password.isEmpty()) {
             throw new SQLException("This node needs a password. Set TIDELINE_PASSWORD.", "28P01");
         }
@@ -217,6 +250,11 @@ public final class StreamingClient implements AutoCloseable {
                     .ifPresent(hash -> builder.channelBinding(TlsServerEndpoint.TLS_SERVER_END_POINT, hash));
         }
         ScramClient scram = builder.build();
+        // Before anything is sent: someone in between could pass an unbound proof on, and keep the session.
+        if (Connections.needsBinding(uri) && !scram.getScramMechanism().isPlus()) {
+            throw new IOException("the login cannot be bound to its certificate. To verify that instead, add"
+                    + " sslrootcert=FILE to the URL");
+        }
         String mechanism = scram.getScramMechanism().getName();
         byte[] first = scram.clientFirstMessage().toString().getBytes(UTF_8);
         out.begin('p').string(mechanism).int32(first.length).bytes(first).end().flush();
@@ -226,7 +264,6 @@ public final class StreamingClient implements AutoCloseable {
                 .end()
                 .flush();
         scram.serverFinalMessage(saslText());
-        return scram.getScramMechanism().isPlus();
     }
 
     private String saslText() throws IOException, SQLException {

@@ -8,14 +8,14 @@ import dev.tideline.sql.Statement.CopyFormat;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.zip.GZIPInputStream;
 
 /** CSV as PostgreSQL reads it, perhaps gzipped. With a header, columns go by name; without, by position. */
 final class CsvFiles {
@@ -56,10 +56,10 @@ final class CsvFiles {
     }
 
     private static InputStream open(Path file) throws IOException {
-        InputStream raw = Files.newInputStream(file);
+        FileChannel raw = FileChannel.open(file);
         try {
-            InputStream in =
-                    new BufferedInputStream(file.toString().endsWith(".gz") ? new GZIPInputStream(raw, 1 << 16) : raw);
+            InputStream in = new BufferedInputStream(
+                    file.toString().endsWith(".gz") ? new WholeGzip(raw) : Channels.newInputStream(raw));
             in.mark(BYTE_ORDER_MARK.length);
             if (!Arrays.equals(in.readNBytes(BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)) {
                 in.reset();

@@ -2,11 +2,13 @@ package dev.tideline.cli.files;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.text.ValueText;
 import dev.tideline.server.copy.ColumnMapping;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -14,6 +16,9 @@ import java.util.Map;
 /** The values that Hive, Spark and DuckDB keep in the names of a file's folders, as in {@code day=2026-01-01/}. */
 final class FolderColumns {
     private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
+
+    /** What Java puts in the place of bytes that it cannot decode. */
+    private static final char REPLACEMENT = '\uFFFD';
 
     /** DuckDB's spelling. In a text column it might be the word, so there it is taken as written. */
     static final String DUCKDB_NULL = "NULL";
@@ -26,7 +31,12 @@ final class FolderColumns {
         for (Path folder : file.toAbsolutePath().normalize().getParent()) {
             String[] parts = folder.toString().split("=", 2);
             if (parts.length == 2 && !parts[0].isEmpty()) {
-                values.put(unescape(parts[0]), unescape(parts[1]));
+                String value = unescape(parts[1]);
+                if (value.indexOf(REPLACEMENT) >= 0 && !spellsReplacement(folder, parts[1])) {
+                    throw new SqlException(
+                            SqlState.INVALID_ENCODING, "%s: the folder name %s is not UTF-8".formatted(file, folder));
+                }
+                values.put(unescape(parts[0]), value);
             }
         }
         return values;
@@ -46,6 +56,16 @@ final class FolderColumns {
         } catch (SqlException e) {
             throw new SqlException(
                     e.state(), "%s, the folder for column %s: %s".formatted(file, column.name(), e.getMessage()));
+        }
+    }
+
+    /** Whether the name itself has that character, each time that the value does. */
+    private static boolean spellsReplacement(Path folder, String written) {
+        String others = written.replaceAll("(?i)%EF%BF%BD|" + REPLACEMENT, "?");
+        try {
+            return unescape(others).indexOf(REPLACEMENT) < 0 && folder.equals(Path.of(folder.toString()));
+        } catch (InvalidPathException _) {
+            return false;
         }
     }
 

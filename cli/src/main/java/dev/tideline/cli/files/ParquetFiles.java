@@ -2,6 +2,9 @@ package dev.tideline.cli.files;
 
 import dev.hardwood.InputFile;
 import dev.hardwood.Validity;
+import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
@@ -18,14 +21,18 @@ import dev.tideline.server.copy.ColumnMapping;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Flat Parquet files. Columns go by name. */
 final class ParquetFiles {
     private static final int BATCH_ROWS = 4 * Batch.USUAL_ROWS;
+    private static final int BATCH_BYTES = 4 << 20;
 
     private ParquetFiles() {}
+
+    private record Range(int from, int to) {}
 
     private interface Step<T> {
         T take() throws IOException;
@@ -43,12 +50,16 @@ final class ParquetFiles {
             try (ColumnReaders readers = reading(file, () -> {
                 ParquetClaims.check(input, parquet.getFileMetaData());
                 return parquet.buildColumnReaders(ColumnProjection.all())
-                        .batchSize(BATCH_ROWS)
+                        .batchSize(rowsAtOnce(parquet.getFileMetaData()))
                         .build();
             })) {
                 for (long before = 0; reading(file, readers::nextBatch); before += readers.getRecordCount()) {
                     long rowsBefore = before;
-                    target.out().accept(reading(file, () -> convert(readers, target.mapping(), file, rowsBefore)));
+                    for (Range rows : reading(file, () -> cut(readers, target.mapping()))) {
+                        target.out()
+                                .accept(reading(
+                                        file, () -> convert(readers, rows, target.mapping(), file, rowsBefore)));
+                    }
                 }
             }
         }
@@ -69,22 +80,57 @@ final class ParquetFiles {
         }
     }
 
-    private static Batch convert(ColumnReaders readers, ColumnMapping mapping, Path file, long rowsBefore) {
-        List<Vector> vectors = new ArrayList<>();
-        for (int i = 0; i < mapping.given().size(); i++) {
-            vectors.add(convert(readers.getColumnReader(i), mapping.given().get(i), file, rowsBefore));
+    /** Only a guess, since pages may use a dictionary and rows may differ. */
+    private static int rowsAtOnce(FileMetaData footer) {
+        long widest = 1;
+        for (RowGroup group : footer.rowGroups()) {
+            widest = Math.max(widest, group.totalByteSize() / Math.max(1, group.numRows()));
         }
-        return mapping.complete(readers.getRecordCount(), vectors);
+        return Math.clamp(BATCH_BYTES / widest, 1, BATCH_ROWS);
     }
 
-    private static Vector convert(ColumnReader reader, Column column, Path file, long rowsBefore) {
+    /** Cuts the rows that have been read into batches that a node can take. */
+    private static List<Range> cut(ColumnReaders readers, ColumnMapping mapping) {
+        long[] bytes = new long[readers.getRecordCount()];
+        Arrays.fill(bytes, (long) mapping.table().size() * Long.BYTES);
+        for (int i = 0; i < mapping.given().size(); i++) {
+            ColumnReader reader = readers.getColumnReader(i);
+            PhysicalType type = reader.getColumnSchema().type();
+            if (type == PhysicalType.BYTE_ARRAY || type == PhysicalType.FIXED_LEN_BYTE_ARRAY) {
+                Validity validity = reader.getLeafValidity();
+                int[] starts = reader.getBinaryStarts();
+                int[] ends = reader.getBinaryEnds();
+                for (int row = 0; row < bytes.length; row++) {
+                    bytes[row] += validity.isNotNull(row) ? ends[row] - starts[row] : 0;
+                }
+            }
+        }
+        List<Range> ranges = new ArrayList<>();
+        for (int from = 0, to = 0; from < bytes.length; from = to) {
+            for (long taken = 0; to < bytes.length && taken < BATCH_BYTES; to++) {
+                taken += bytes[to];
+            }
+            ranges.add(new Range(from, to));
+        }
+        return ranges;
+    }
+
+    private static Batch convert(ColumnReaders readers, Range rows, ColumnMapping mapping, Path file, long rowsBefore) {
+        List<Vector> vectors = new ArrayList<>();
+        for (int i = 0; i < mapping.given().size(); i++) {
+            vectors.add(
+                    convert(readers.getColumnReader(i), rows, mapping.given().get(i), file, rowsBefore));
+        }
+        return mapping.complete(rows.to() - rows.from(), vectors);
+    }
+
+    private static Vector convert(ColumnReader reader, Range rows, Column column, Path file, long rowsBefore) {
         VectorBuilder out = new VectorBuilder(column.type());
         Validity validity = reader.getLeafValidity();
-        int rows = reader.getRecordCount();
-        int row = 0;
+        int row = rows.from();
         try {
             ParquetValues.Copier copier = null;
-            for (; row < rows; row++) {
+            for (; row < rows.to(); row++) {
                 if (validity.isNotNull(row)) {
                     // Made late, because a column of nothing but NULLs may have any type.
                     copier = copier == null ? ParquetValues.copier(reader, column.type(), out) : copier;

@@ -28,6 +28,8 @@ final class ParquetValues {
     /** Days from 1970 that are surely valid, as dates and as timestamps. */
     private static final long SAFE_DAYS = 2_000_000;
 
+    private static final int LARGEST_PLAIN_SCALE = 1000;
+
     /** Adds one row's value, which is not NULL. */
     interface Copier {
         void copy(int row);
@@ -69,10 +71,7 @@ final class ParquetValues {
             case BOOLEAN -> booleans(reader.getBooleans());
             case INT32, INT64 -> numbers(0);
             case INT96 -> timestamps(legacyMicros(reader.getBinaries()));
-            case FLOAT -> {
-                float[] values = reader.getFloats();
-                yield doubles(row -> values[row]);
-            }
+            case FLOAT -> floats(reader.getFloats());
             case DOUBLE -> {
                 double[] values = reader.getDoubles();
                 yield doubles(row -> values[row]);
@@ -98,10 +97,7 @@ final class ParquetValues {
                     case DECIMAL -> Math.powExact(10L, target.precision()) - 1;
                     default -> -1;
                 };
-        return within(
-                greatest,
-                values,
-                row -> BigDecimal.valueOf(values.applyAsLong(row), scale).toString());
+        return within(greatest, values, row -> digits(BigDecimal.valueOf(values.applyAsLong(row), scale)));
     }
 
     private Copier unsigned() {
@@ -112,7 +108,19 @@ final class ParquetValues {
 
     private Copier wideDecimals(int scale) {
         byte[][] values = reader.getBinaries();
-        return throughText(row -> new BigDecimal(new BigInteger(values[row]), scale).toString());
+        return throughText(row -> digits(new BigDecimal(new BigInteger(values[row]), scale)));
+    }
+
+    /** Where digits are kept, they are the float's own: as a double, 0.1 would be 0.10000000149011612. */
+    private Copier floats(float[] values) {
+        return target.kind() == Type.Kind.DECIMAL || target.equals(Type.TEXT)
+                ? throughText(row -> ValueText.format(Type.REAL, (double) values[row]))
+                : doubles(row -> values[row]);
+    }
+
+    /** Without an exponent, unless the file's scale is absurd. */
+    private static String digits(BigDecimal number) {
+        return Math.abs((long) number.scale()) <= LARGEST_PLAIN_SCALE ? number.toPlainString() : number.toString();
     }
 
     private Copier doubles(IntToDoubleFunction values) {

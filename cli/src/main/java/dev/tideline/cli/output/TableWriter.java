@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,8 +16,6 @@ import org.jline.utils.WCWidth;
 final class TableWriter implements RowWriter {
     private static final int MAX_PADDING = 40;
     private static final int MOST_HELD_ROWS = 200;
-    /** Data must not be able to steer the terminal. */
-    private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}&&[^\\n\\t]]");
 
     private final List<Column> columns;
     private final OutputStream out;
@@ -107,10 +104,6 @@ final class TableWriter implements RowWriter {
         if (value == null) {
             return "NULL";
         }
-        return isPlain(value)
-                ? value
-                : CONTROL.matcher(value)
-                        .replaceAll(control ->
-                                "\\\\x%02x".formatted((int) control.group().charAt(0)));
+        return isPlain(value) ? value : ControlCharacters.escaped(value);
     }
 }

@@ -3,6 +3,7 @@ package dev.tideline.cli.shell;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tideline.cli.client.StreamingClient;
+import dev.tideline.cli.output.ControlCharacters;
 import dev.tideline.cli.output.LiveLine;
 import dev.tideline.cli.output.OutputFormat;
 import dev.tideline.cli.output.RowWriter;
@@ -146,7 +147,7 @@ final class Results implements StreamingClient.Listener, AutoCloseable {
 
     private void tell(String message) {
         flush();
-        live.above(() -> System.err.println(message));
+        live.above(() -> System.err.println(ControlCharacters.escaped(message)));
     }
 
     private void flush() {

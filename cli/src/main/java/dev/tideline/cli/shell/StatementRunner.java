@@ -4,10 +4,13 @@ import dev.tideline.cli.client.RoamingClient;
 import dev.tideline.cli.output.LiveLine;
 import dev.tideline.cli.output.OutputFormat;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.text.Utf8;
 import dev.tideline.sql.Statements;
-import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
@@ -56,11 +59,11 @@ public final class StatementRunner implements AutoCloseable {
     }
 
     /** Runs each statement as soon as it has been read, and stops at the first error. */
-    public boolean runScript(BufferedReader script, OutputFormat format) throws IOException {
+    public boolean runScript(InputStream script, OutputFormat format) throws IOException {
         StringBuilder pending = new StringBuilder();
-        for (String line; (line = script.readLine()) != null && !(pending.isEmpty() && QUIT.contains(line.strip())); ) {
+        for (String line; (line = readLine(script)) != null && !(pending.isEmpty() && QUIT.contains(line.strip())); ) {
             if (!line.isBlank() || !pending.isEmpty()) {
-                pending.append(line).append('\n');
+                pending.append(line);
             }
             if (line.contains(";") && isComplete(pending.toString())) {
                 if (!run(pending.toString(), format) || interrupts.get() > 0) {
@@ -88,6 +91,17 @@ public final class StatementRunner implements AutoCloseable {
         }
         Thread.startVirtualThread(interrupts.getAndIncrement() == 0 ? client::cancel : client::close);
         return true;
+    }
+
+    /** With its end, since a carriage return may be part of a literal. Null after the last. */
+    private static String readLine(InputStream script) throws IOException {
+        var line = new ByteArrayOutputStream();
+        for (int next = 0; next != '\n' && (next = script.read()) >= 0; ) {
+            line.write(next);
+        }
+        byte[] bytes = line.toByteArray();
+        Utf8.check(bytes, 0, bytes.length);
+        return bytes.length == 0 ? null : new String(bytes, StandardCharsets.UTF_8);
     }
 
     /** It is if one more word would be a statement of its own, rather than part of an open one, a string or a comment. */

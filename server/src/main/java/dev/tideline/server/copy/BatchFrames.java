@@ -7,6 +7,7 @@ import dev.tideline.columns.Headroom;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.TextVector;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.text.Utf8;
 import dev.tideline.columns.wire.Codec;
@@ -14,18 +15,30 @@ import dev.tideline.columns.wire.MalformedException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /** {@code COPY t FROM STDIN (FORMAT batches)}: encoded batches, each after its length. Nothing is parsed row by row. */
 public final class BatchFrames {
     private static final int MAX_FRAME_BYTES = 64 << 20;
-    private static final Codec<Batch> CODEC = Codec.of(Batch.class);
+    private static final Codec<Frame> CODEC = Codec.of(Frame.class);
+
+    /**
+     * Values are raw numbers, which mean something else in a table that has been made again with other columns.
+     *
+     * @param columns the {@link #signature} of those that the sender had in mind
+     */
+    record Frame(String columns, Batch batch) {}
 
     private BatchFrames() {}
 
-    public static byte[] encode(Batch batch) {
-        byte[] body = CODEC.encode(batch);
+    public static byte[] encode(List<Column> columns, Batch batch) {
+        byte[] body = CODEC.encode(new Frame(signature(columns), batch));
+        if (body.length > MAX_FRAME_BYTES) {
+            throw new SqlException(SqlState.RESOURCE_LIMIT, "A row, or a batch of rows, takes more than 64 MB.");
+        }
         return ByteBuffer.allocate(Integer.BYTES + body.length)
                 .putInt(body.length)
                 .put(body)
@@ -57,12 +70,18 @@ public final class BatchFrames {
     }
 
     private static Batch decode(byte[] body, List<Column> columns) {
-        Batch batch;
+        Frame frame;
         try {
-            batch = CODEC.decode(body);
+            frame = CODEC.decode(body);
         } catch (MalformedException e) {
             throw malformed(e.getMessage());
         }
+        if (frame != null && !signature(columns).equals(frame.columns())) {
+            throw new SqlException(
+                    SqlState.CONCURRENT_CHANGE,
+                    "The table's columns have changed since the load began. Nothing was saved. Run it again.");
+        }
+        Batch batch = frame == null ? null : frame.batch();
         if (batch == null || batch.columns().size() != columns.size()) {
             throw malformed("it must have " + columns.size() + " columns");
         }
@@ -83,6 +102,16 @@ public final class BatchFrames {
             }
         }
         return batch;
+    }
+
+    private static String signature(List<Column> columns) {
+        var text = new StringBuilder();
+        for (Column column : columns) {
+            Type type = column.type();
+            text.append(column.name() + "\0" + type.kind() + "(" + type.precision() + "," + type.scale() + ")\0");
+        }
+        return UUID.nameUUIDFromBytes(text.toString().getBytes(StandardCharsets.UTF_8))
+                .toString();
     }
 
     private static SqlException malformed(String why) {

@@ -37,6 +37,9 @@ public final class RecordReader {
     private long line;
     private long nextLine = 1;
 
+    /** How the first line ended. Null until it has. */
+    private String lineEnd;
+
     public RecordReader(InputStream in, CopyFormat format) {
         this.in = in;
         this.format = format;
@@ -58,8 +61,8 @@ public final class RecordReader {
         do {
             terminator = readField();
         } while (terminator == format.delimiter());
-        if (terminator == '\r' && peek() == '\n') {
-            position++;
+        if (terminator != END) {
+            endLine(terminator);
         }
         nextLine++;
         return fields > 1 || !isEndMarker();
@@ -103,6 +106,21 @@ public final class RecordReader {
 
     public String text(int field) {
         return new String(bytes, start(field), end(field) - start(field), StandardCharsets.UTF_8);
+    }
+
+    /** As in PostgreSQL, all lines end alike. Any other break may be part of a value, which would become two rows. */
+    private void endLine(int terminator) throws IOException {
+        String end = terminator == '\n' ? "LF" : "CR";
+        if (terminator == '\r' && peek() == '\n') {
+            position++;
+            end = "CR LF";
+        }
+        if (lineEnd == null) {
+            lineEnd = end;
+        } else if (!lineEnd.equals(end)) {
+            throw malformed("this line ends in %s, and the first in %s. A line break in a value must be %s."
+                    .formatted(end, lineEnd, format.csv() ? "quoted" : "written \\r or \\n"));
+        }
     }
 
     /** Old clients end their data with a line holding only a backslash and a dot. */

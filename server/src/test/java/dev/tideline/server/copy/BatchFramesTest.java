@@ -40,7 +40,7 @@ class BatchFramesTest {
     }
 
     private static byte[] frame(List<Type> types, Object... row) {
-        return BatchFrames.encode(Batch.ofRows(types, List.of(List.of(row))));
+        return BatchFrames.encode(COLUMNS, Batch.ofRows(types, List.of(List.of(row))));
     }
 
     private static List<Batch> read(byte[] bytes) throws IOException {

@@ -66,6 +66,19 @@ class RecordsTest {
         assertThatThrownBy(() -> read("a,\"b\nc,d\n", CSV)).isInstanceOf(SqlException.class);
     }
 
+    @Test
+    void allLinesEndAsTheFirstDoes() throws IOException {
+        for (CopyFormat format : List.of(TEXT, CSV)) {
+            for (String alike : List.of("a\nb\n", "a\r\nb\r\n", "a\rb\r", "a\r\nb")) {
+                assertThat(read(alike, format)).containsExactly(List.of("a"), List.of("b"));
+            }
+            for (String mixed : List.of("a\nb\rc\n", "a\rb\n", "a\r\r\nb\r\r\n", "a\r\nb\nc\r\n", "a\nb\r\n")) {
+                assertThatThrownBy(() -> read(mixed, format)).hasMessageContaining("line break");
+            }
+        }
+        assertThat(read("a\n\"b\r\nc\r\"\n", CSV)).containsExactly(List.of("a"), List.of("b\r\nc\r"));
+    }
+
     private static List<List<String>> read(String text, CopyFormat format) throws IOException {
         // Two bytes at a time, so that buffers end in the middle of everything.
         InputStream trickle = new ByteArrayInputStream(text.getBytes(UTF_8)) {

@@ -9,7 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -82,6 +86,54 @@ class ClusterCommandsTest {
                             "" + cluster.local().sqlPort(6));
             assertThat(tideline("up", "--dir", folder, "--nodes", "6").errors()).contains("cannot shrink");
         }
+    }
+
+    @Test
+    void drainStopsTheNodeThatItDrainedHoweverTheFoldersAreNumbered() throws Exception {
+        try (TestCluster cluster = TestCluster.create(7, "768m")) {
+            String folder = cluster.directory().toString();
+            succeeds(tideline("up", "--dir", folder, "--nodes", "5"));
+            assertThat(tideline("up", "--dir", folder, "--nodes", "7", "--only", "6")
+                            .errors())
+                    .contains("Start node 5 before node 6");
+            // As after a first start that failed.
+            Files.createFile(cluster.local().log(5));
+            succeeds(tideline("up", "--dir", folder, "--only", "6"));
+            succeeds(tideline("up", "--dir", folder));
+
+            Finished drain = tideline("drain", "5", "--dir", folder);
+            assertThat(drain.output()).as(drain.errors()).endsWith("node-6\n");
+            assertThat(cluster.local().process(6)).isEmpty();
+            assertThat(cluster.query(5, "SELECT duty FROM system.nodes WHERE node >= 5 ORDER BY node"))
+                    .containsExactly("drained", "active");
+        }
+    }
+
+    @Test
+    void startsAtTheSameMomentLaunchEachNodeOnce() throws Exception {
+        try (TestCluster cluster = TestCluster.create(5, "768m");
+                var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Callable<Boolean> start = () -> cluster.local().start(List.of(0));
+            try {
+                for (Future<Boolean> started : threads.invokeAll(Collections.nCopies(4, start))) {
+                    started.get();
+                }
+                assertThat(processesIn(cluster))
+                        .containsExactly(cluster.local().process(0).orElseThrow());
+            } finally {
+                processesIn(cluster).forEach(ProcessHandle::destroyForcibly);
+            }
+        }
+    }
+
+    private static List<ProcessHandle> processesIn(TestCluster cluster) {
+        return ProcessHandle.current()
+                .children()
+                .filter(child -> child.info()
+                        .commandLine()
+                        .orElse("")
+                        .contains(cluster.directory().toString()))
+                .toList();
     }
 
     @Test

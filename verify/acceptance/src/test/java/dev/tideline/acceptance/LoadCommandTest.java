@@ -2,14 +2,25 @@ package dev.tideline.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.cli.Loader;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Type;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -123,6 +134,120 @@ class LoadCommandTest extends SharedCluster {
                     .isZero();
         }
         assertThat(CLUSTER.query(2, "SELECT id FROM repeated")).containsExactlyInAnyOrder("1", "2");
+    }
+
+    @Test
+    void itClaimsOnlyRowsThatItAdded() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE claimed (id INTEGER)", "CREATE TABLE claimed_too (id INTEGER)");
+        Path file = csv("1\n2\n");
+        assertThat(loadAs("day 1", "claimed", file).output()).startsWith("Saved 2 rows");
+        assertThat(loadAs("day 1", "claimed", file).output()).startsWith("Added no rows");
+        assertThat(loadAs("day 1", "claimed_too", file).output()).startsWith("Saved 2 rows");
+        assertThat(CLUSTER.query(1, "SELECT count(*) FROM claimed_too")).containsExactly("2");
+    }
+
+    @Test
+    void anEmptyLoadIdIsRefused() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE unnamed (id INTEGER)");
+        assertThat(loadAs("", "unnamed", csv("1\n")).errors()).contains("load id is empty");
+        assertThat(CLUSTER.query(1, "SELECT count(*) FROM unnamed")).containsExactly("0");
+    }
+
+    @Test
+    void aTableThatIsMadeAgainWithOtherColumnsTakesNoRows() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE remade (charge DECIMAL(10,2))");
+        AtomicInteger attempts = new AtomicInteger();
+        TestCluster.assertFails(
+                "40001",
+                () -> new Loader(CLUSTER.url(1)).load("remade", out -> {
+                    if (attempts.incrementAndGet() == 1) {
+                        String remake = "DROP TABLE remade; CREATE TABLE remade (charge DECIMAL(12,4))";
+                        Finished.tideline("sql", "--url", CLUSTER.url(0), "-c", remake);
+                        throw new UncheckedIOException(
+                                new IOException(new SQLException("as if it were lost", "08006")));
+                    }
+                    out.accept(Batch.ofRows(List.of(Type.decimal(10, 2)), List.of(List.of(1250L))));
+                }));
+        assertThat(CLUSTER.query(1, "SELECT charge FROM remade")).isEmpty();
+    }
+
+    @Test
+    void parquetNumbersKeepTheirOwnDigits() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE digits (a DECIMAL(10,4), b TEXT, c TEXT, d TEXT, e BIGINT)");
+        load("digits", write("""
+                SELECT 1234.56::FLOAT AS a, 0.1::FLOAT AS b, 0::DECIMAL(18,8) AS c, 0.0000001::DECIMAL(30,10) AS d,
+                    134217728::FLOAT AS e""", "digits.parquet", "FORMAT parquet"));
+        assertThat(CLUSTER.query(1, "SELECT * FROM digits"))
+                .containsExactly("1234.5600|0.1|0.00000000|0.0000001000|134217728");
+    }
+
+    @Test
+    void parquetWithLongValuesLoads() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE lengthy (k INTEGER, note TEXT)");
+        // The short rows bring the average down, so that the footer gives no warning of the long ones.
+        Finished load = load("lengthy", write("""
+                SELECT i AS k, CASE WHEN i < 1200 THEN repeat(lpad(i::TEXT, 6, '0'), 10000) WHEN i % 2 = 0 THEN 'x' END AS note
+                FROM range(100000) r(i)""", "lengthy.parquet", "COMPRESSION zstd"));
+        assertThat(load.exitCode()).as(load.errors()).isZero();
+        assertThat(CLUSTER.query(1, "SELECT count(*), sum(length(note)) FROM lengthy"))
+                .containsExactly("100000|" + (1200 * 60_000 + 49_400));
+        assertThat(CLUSTER.query(1, "SELECT count(*) FROM lengthy WHERE k < 1200 AND substr(note, 1, 6)::INTEGER = k"))
+                .containsExactly("1200");
+    }
+
+    @Test
+    void aGzipFileIsReadWholeOrNotAtAll() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE zipped (id BIGINT)");
+        // Longer than the reader's buffer.
+        byte[] first = gzip(new Random(1).longs(20_000).mapToObj(n -> n + "\n").collect(Collectors.joining()));
+        byte[] second = gzip("1\n2\n");
+        byte[] damaged = second.clone();
+        damaged[0] ^= 1;
+        assertThat(load("zipped", joined(first, Arrays.copyOf(second, 6))).errors())
+                .contains("not a sound gzip");
+        assertThat(load("zipped", joined(second, damaged, second)).errors()).contains("not a sound gzip");
+        assertThat(load("zipped", joined(second, first, gzip(""), second, new byte[100]))
+                        .errors())
+                .isEmpty();
+        assertThat(CLUSTER.query(1, "SELECT count(*) FROM zipped")).containsExactly("20004");
+    }
+
+    @Test
+    void aPartitionOfADeltaTableIsRefusedButItsFilesMayBeNamed() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE governed (id INTEGER, day INTEGER)");
+        Path current = file("delta/day=1/new.csv", "1\n");
+        file("delta/day=1/old.csv", "1\n");
+        file("delta/_delta_log/0.json", "{}");
+        assertThat(load("governed", current.getParent()).errors()).contains("_delta_log");
+        load("governed", current);
+        assertThat(CLUSTER.query(1, "SELECT * FROM governed")).containsExactly("1|1");
+    }
+
+    @Test
+    void aFileThatIsNamedTwiceIsReadOnce() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE twice (id INTEGER)");
+        Path file = file("lake/one.csv", "1\n");
+        Finished load = load("twice", file.getParent(), file, folder.resolve("lake/../lake/one.csv"));
+        assertThat(CLUSTER.query(1, "SELECT id FROM twice")).containsExactly("1");
+        assertThat(load.errors()).contains("named twice");
+    }
+
+    private static byte[] gzip(String text) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(bytes)) {
+            out.write(text.getBytes(StandardCharsets.UTF_8));
+        }
+        return bytes.toByteArray();
+    }
+
+    private Path joined(byte[]... members) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        Stream.of(members).forEach(bytes::writeBytes);
+        return Files.write(folder.resolve("members.csv.gz"), bytes.toByteArray());
+    }
+
+    private static Finished loadAs(String loadId, String table, Path file) {
+        return Finished.tideline("load", "--url", CLUSTER.url(3), "--load-id", loadId, table, file.toString());
     }
 
     private void assertRefused(Path good, Path bad, String message) {

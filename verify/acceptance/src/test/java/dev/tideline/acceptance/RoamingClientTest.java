@@ -8,6 +8,9 @@ import dev.tideline.cli.client.RoamingClient;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -55,6 +58,52 @@ class RoamingClientTest {
             assertFails("08006", () -> ask(fetching, "FETCH one"));
         } finally {
             CLUSTER.restart();
+        }
+    }
+
+    @Test
+    void itStaysThoughTheLineThatSetItsLoadIdGotNoReply() throws Exception {
+        String endless = "SELECT count(*) FROM generate_series(1, 1000000) a (i), generate_series(1, 1000000) b (j)"
+                + " WHERE i + j <> i * j";
+        try (RoamingClient client = new RoamingClient(URLS)) {
+            var lost = CompletableFuture.runAsync(() ->
+                    assertFails("08006", () -> ask(client, "/* once */ SET tideline.load_id = 'once'; " + endless)));
+            String running = "SELECT 1 FROM system.queries WHERE text LIKE 'SELECT count(*) FROM generate%'";
+            while (!lost.isDone() && CLUSTER.query(4, running).isEmpty()) {
+                Thread.sleep(20);
+            }
+            CLUSTER.kill(4);
+            lost.join();
+            assertFails("08006", () -> ask(client, "SELECT 2"));
+        } finally {
+            CLUSTER.restart();
+        }
+    }
+
+    @Test
+    void neitherItNorStatusWaitsForEverOnAFrozenNode() throws Exception {
+        List<String> urls = List.of(CLUSTER.url(0), CLUSTER.url(1));
+        try (RoamingClient early = new RoamingClient(urls);
+                var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            CLUSTER.pause(0);
+            try {
+                var status = threads.submit(() ->
+                        Finished.tideline("status", "--dir", CLUSTER.directory().toString()));
+                var stayed = threads.submit(() -> {
+                    assertFails("08006", () -> ask(early, "SELECT 1"));
+                    return ask(early, "SELECT 2");
+                });
+                var came = threads.submit(() -> {
+                    try (RoamingClient late = new RoamingClient(urls)) {
+                        return ask(late, "SELECT 3");
+                    }
+                });
+                assertThat(came.get(2, TimeUnit.MINUTES)).containsExactly("3");
+                assertThat(stayed.get(1, TimeUnit.MINUTES)).containsExactly("2");
+                assertThat(status.get(1, TimeUnit.MINUTES).output()).contains("node 0 ", "DEGRADED");
+            } finally {
+                CLUSTER.resume(0);
+            }
         }
     }
 

@@ -35,7 +35,7 @@ record SqlPort(LiveCluster cluster) implements Target {
     @Override
     public List<byte[]> seeds() {
         String row = new String(Sample.ROW.getBytes(UTF_8), ISO_8859_1);
-        String batch = new String(BatchFrames.encode(Sample.batch(5)), ISO_8859_1);
+        String batch = new String(BatchFrames.encode(Sample.COLUMNS, Sample.batch(5)), ISO_8859_1);
         String stranger = framed("", "\0\3\0\2user\0nobody\0_pq_.x\0y\0\0");
         List<String> seeds = new ArrayList<>(List.of(
                 LOGIN + framed("Q", "SELECT 1\0") + framed("X", ""),

@@ -25,6 +25,10 @@ class LoadRetryTest {
         CLUSTER.local().secure().start();
         Files.write(
                 file(), IntStream.rangeClosed(1, ROWS).mapToObj(String::valueOf).toList());
+        Files.createDirectory(files());
+        for (int copy = 0; copy < FILES; copy++) {
+            Files.createLink(files().resolve(copy + ".csv"), file());
+        }
     }
 
     @AfterAll
@@ -46,9 +50,8 @@ class LoadRetryTest {
 
     private static void load(String table, int gateway, Runnable fault, String complaint) throws SQLException {
         CLUSTER.execute(0, "CREATE TABLE " + table + " (n INTEGER)");
-        String files = "$(yes %s | head -%d)".formatted(file(), FILES);
         try (Screen load =
-                new Screen("../../tideline load --url '%s' %s %s".formatted(CLUSTER.url(gateway), table, files))) {
+                new Screen("../../tideline load --url '%s' %s %s".formatted(CLUSTER.url(gateway), table, files()))) {
             load.shows("[\\d,]+ rows sent");
             fault.run();
             load.shows("exit code");
@@ -63,6 +66,10 @@ class LoadRetryTest {
     private static void assertLoadedOnce(String table, int node) throws SQLException {
         assertThat(CLUSTER.query(node, "SELECT count(*), sum(n) FROM " + table))
                 .containsExactly(ROWS * FILES + "|" + (long) FILES * ROWS * (ROWS + 1) / 2);
+    }
+
+    private static Path files() {
+        return CLUSTER.directory().resolve("copies");
     }
 
     private static Path file() {

@@ -1,0 +1,14 @@
+# The shell hung on a frozen node
+
+2027-01-05
+
+**How it showed.** `sql` and `export` waited for ever if the first of their nodes was frozen. So they did if it froze later.
+
+**Cause.** A frozen node's kernel takes the connection, and neither the login nor the pulse had a time limit.
+
+**Fix.** A login waits ten seconds if there are other nodes, and a minute if not. A session that is free to move hangs up when its pulse has been silent for
+twenty seconds.
+
+**Test.** `RoamingClientTest.neitherItNorStatusWaitsForEverOnAFrozenNode`.
+
+**Cost.** With several URLs, a statement whose node is paused for over twenty seconds fails with `08006`, though the node might have woken.
