@@ -122,6 +122,7 @@ enum Setting {
 
     private static String checkLoadId(String value) {
         require(value.length() <= MAX_LOAD_ID_LENGTH, "the most is " + MAX_LOAD_ID_LENGTH + " characters");
+        require(value.indexOf(0) < 0, "it cannot hold a zero character");
         return value;
     }
 

@@ -205,6 +205,12 @@ class LoadIdTest implements Client {
         assertThat(saved).containsExactly("a");
     }
 
+    @Test
+    void anIdCannotSpellOutAnotherUsersScope() {
+        assertThatThrownBy(() -> session.settings().set("tideline.load_id", "one\0" + "7\0table t"))
+                .hasMessageContaining("zero character");
+    }
+
     private void sendTwoAndFailToCommit(SqlState state) throws IOException {
         send("COPY first", "a");
         send("COPY second", "b");

@@ -64,7 +64,7 @@ class RoamingClientTest {
     @Test
     void itStaysThoughTheLineThatSetItsLoadIdGotNoReply() throws Exception {
         String endless = "SELECT count(*) FROM generate_series(1, 1000000) a (i), generate_series(1, 1000000) b (j)"
-                + " WHERE i + j <> i * j";
+                + " WHERE i + j <> i - j";
         try (RoamingClient client = new RoamingClient(URLS)) {
             var lost = CompletableFuture.runAsync(() ->
                     assertFails("08006", () -> ask(client, "/* once */ SET tideline.load_id = 'once'; " + endless)));

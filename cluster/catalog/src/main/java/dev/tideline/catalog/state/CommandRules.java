@@ -283,7 +283,7 @@ final class CommandRules {
         LoadScope scope = LoadScope.decode(loadId);
         int saved = scope.savedIn(state()).size();
         if (saved > 0 && saved < scope.targets().size()) {
-            throw new SqlException(SqlState.WRONG_STATE, LoadScope.partlySaved(scope.id()));
+            throw new Refusal(SqlState.WRONG_STATE, LoadScope.partlySaved(scope.id()));
         }
         return saved > 0 || loads.contains(loadId);
     }

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -7,7 +8,7 @@ import java.util.stream.Stream;
  * A load id, with the user who gave it and the things that its transaction writes. The catalog remembers one key for
  * each of those targets, so the same id from another user, or for another table, is another load.
  *
- * <p>It travels in a commit's load id, with zero characters between its parts. No SQL text holds one, so it is never
+ * <p>It travels in a commit's load id, with zero characters between its parts. No id holds one, so it is never
  * mistaken for a bare id in an older log, and it needs no later revision: it works while some nodes are still down.
  *
  * @param targets {@link #table tables}, or any other words that say what a statement changes
@@ -24,7 +25,7 @@ public record LoadScope(String id, long user, List<String> targets) {
     /** A bare id has no targets. */
     static LoadScope decode(String loadId) {
         List<String> parts = List.of(loadId.split(SEPARATOR, -1));
-        return parts.size() < 3
+        return parts.size() < 3 || !isNumber(parts.get(1))
                 ? new LoadScope(loadId, 0, List.of())
                 : new LoadScope(parts.get(0), Long.parseLong(parts.get(1)), parts.subList(2, parts.size()));
     }
@@ -50,6 +51,10 @@ public record LoadScope(String id, long user, List<String> targets) {
     /** What to remember, given the tables that the transaction leaves. */
     Stream<String> keys(Tables after) {
         return targets.isEmpty() ? Stream.of(id) : targets.stream().map(target -> key(target, after));
+    }
+
+    private static boolean isNumber(String text) {
+        return text.matches("\\d{1,19}") && new BigInteger(text).bitLength() < Long.SIZE;
     }
 
     /** A table that is dropped and made again is another table. */
