@@ -196,6 +196,15 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### SQL that was misread
 
 ### Numbers, times and text
+- [Intervals were saved as other values](interval-text-is-misread.md): digits that a clock left over were added as seconds.
+- [A table made from a query rounded later inserts](table-from-a-query-rounds-later-inserts.md): 0.25 was saved as 0.3 in a column made from 0.5.
+- [Adding decimals dropped digits](adding-decimals-drops-digits.md): a sum gave up scale to make room for a carry.
+- [One ratio differed from itself](equal-ratios-compare-unequal.md): averages and quotients had 16, 18 or 20 digits.
+- [Powers of decimals lost a cent](powers-of-decimals-lose-a-cent.md): they were worked out in doubles.
+- [An offset beside now() was ignored](offset-in-a-time-literal-is-ignored.md): it is now refused wherever PostgreSQL might obey it.
+- [Regular expressions extracted other text](regexp-extracts-other-text.md): RE2 takes the first alternative, and PostgreSQL the longest.
+- [Tiny decimals lose digits, and huge ones overflow](tiny-and-huge-decimals.md): still open, since an expression has one scale for all its rows.
+- [Rare forms of SQL gave wrong answers](rare-forms-give-wrong-answers.md): nine small causes, in functions and in the binder.
 
 ### Limits on statements
 

@@ -170,7 +170,6 @@ SET SCHEMA 'public'
 SET NAMES 'UTF8'
 SET CONSTRAINTS ALL DEFERRED
 LOAD 'plpgsql'
-SELECT regexp_replace('abcd', '(a|ab)(c|bcd)(d*)', '\1-\2-\3')
 SELECT E'a\nb' ~ '(?m)a.b'
 SELECT 'é' ~ '[\W]'
 SELECT 'é' ~ '[[:print:]]'

@@ -74,14 +74,15 @@ public final class Loader {
 
     private static List<Column> columns(String url, String table) throws SQLException {
         String query =
-                "SELECT column_name, kind, digits, decimals, nullable FROM system.columns WHERE table_name = ? ORDER BY ordinal_position";
+                "SELECT column_name, kind, digits, decimals, nullable, refuses_rounding FROM system.columns WHERE table_name = ? ORDER BY ordinal_position";
         try (Connection connection = Connections.open(url);
                 PreparedStatement statement = connection.prepareStatement(query)) {
             statement.setString(1, table);
             List<Column> columns = new ArrayList<>();
             for (ResultSet rows = statement.executeQuery(); rows.next(); ) {
                 Type type = new Type(Type.Kind.valueOf(rows.getString(2)), rows.getInt(3), rows.getInt(4));
-                columns.add(new Column(rows.getString(1), type, rows.getBoolean(5)));
+                Column column = new Column(rows.getString(1), type, rows.getBoolean(5));
+                columns.add(rows.getBoolean(6) ? column.withoutRounding() : column);
             }
             if (columns.isEmpty()) {
                 throw new SQLException("There is no table \"" + table + "\".", SqlState.UNDEFINED_TABLE.code());

@@ -47,7 +47,7 @@ final class FolderColumns {
         try {
             if (!text.equals(HIVE_NULL)
                     && (!text.equals(DUCKDB_NULL) || column.type().equals(Type.TEXT))) {
-                return ValueText.parse(column.type(), text);
+                return ValueText.parse(column, text);
             }
             if (!column.nullable()) {
                 throw ColumnMapping.nullNotAllowed();

@@ -133,7 +133,7 @@ final class ParquetFiles {
             for (; row < rows.to(); row++) {
                 if (validity.isNotNull(row)) {
                     // Made late, because a column of nothing but NULLs may have any type.
-                    copier = copier == null ? ParquetValues.copier(reader, column.type(), out) : copier;
+                    copier = copier == null ? ParquetValues.copier(reader, column, out) : copier;
                     copier.copy(row);
                 } else if (column.nullable()) {
                     out.addNull();

@@ -4,6 +4,7 @@ import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.schema.ColumnSchema;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -37,18 +38,20 @@ final class ParquetValues {
 
     private final ColumnReader reader;
     private final PhysicalType physical;
+    private final Column column;
     private final Type target;
     private final VectorBuilder out;
 
-    private ParquetValues(ColumnReader reader, Type target, VectorBuilder out) {
+    private ParquetValues(ColumnReader reader, Column column, VectorBuilder out) {
         this.reader = reader;
         this.physical = reader.getColumnSchema().type();
-        this.target = target;
+        this.column = column;
+        this.target = column.type();
         this.out = out;
     }
 
-    static Copier copier(ColumnReader reader, Type target, VectorBuilder out) {
-        return new ParquetValues(reader, target, out).choose(reader.getColumnSchema());
+    static Copier copier(ColumnReader reader, Column column, VectorBuilder out) {
+        return new ParquetValues(reader, column, out).choose(reader.getColumnSchema());
     }
 
     private Copier choose(ColumnSchema schema) {
@@ -133,7 +136,7 @@ final class ParquetValues {
         byte[] bytes = reader.getBinaryValues();
         int[] starts = reader.getBinaryStarts();
         int[] ends = reader.getBinaryEnds();
-        return row -> ValueText.parse(target, bytes, starts[row], ends[row] - starts[row], out);
+        return row -> ValueText.parse(column, bytes, starts[row], ends[row] - starts[row], out);
     }
 
     private Copier timestamps(IntToLongFunction micros) {
@@ -194,7 +197,7 @@ final class ParquetValues {
     private Copier throughText(IntFunction<String> text) {
         return row -> {
             byte[] bytes = text.apply(row).getBytes(StandardCharsets.UTF_8);
-            ValueText.parse(target, bytes, 0, bytes.length, out);
+            ValueText.parse(column, bytes, 0, bytes.length, out);
         };
     }
 }

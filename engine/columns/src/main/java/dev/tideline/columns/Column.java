@@ -1,12 +1,28 @@
 package dev.tideline.columns;
 
-/** @param longest the n of a table's VARCHAR(n) column, which only writes look at; otherwise zero */
+/**
+ * @param longest what a table's column declares beyond its type, which only writes look at: the n of VARCHAR(n), or
+ *     {@link #NO_DECLARED_SCALE}; otherwise zero
+ */
 public record Column(String name, Type type, boolean nullable, int longest) {
+    /** As PostgreSQL marks a plain NUMERIC, with a type modifier of -1. */
+    private static final int NO_DECLARED_SCALE = -1;
+
     public Column(String name, Type type, boolean nullable) {
         this(name, type, nullable, 0);
     }
 
     public Column orNull() {
         return new Column(name, type, true, longest);
+    }
+
+    /** This decimal column, for when its scale is only that of the query that made it. */
+    public Column withoutRounding() {
+        return new Column(name, type, nullable, NO_DECLARED_SCALE);
+    }
+
+    /** Whether a value with further digits is refused, since nobody asked for it to be rounded. */
+    public boolean refusesRounding() {
+        return longest == NO_DECLARED_SCALE;
     }
 }

@@ -48,7 +48,7 @@ public final class ExpressionText {
             case IS_NULL, IS_NOT_NULL, IS_TRUE ->
                 arguments.getFirst() + " " + call.function().name().replace('_', ' ');
             case IN -> arguments.getFirst() + " IN (" + String.join(", ", arguments.subList(1, arguments.size())) + ")";
-            case CAST, SATURATING_CAST -> "CAST(" + arguments.getFirst() + " AS " + call.type() + ")";
+            case CAST, SATURATING_CAST, EXACT_CAST -> "CAST(" + arguments.getFirst() + " AS " + call.type() + ")";
             default -> call.function().name().toLowerCase(Locale.ROOT) + "(" + String.join(", ", arguments) + ")";
         };
     }

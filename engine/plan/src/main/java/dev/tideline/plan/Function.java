@@ -39,6 +39,8 @@ public enum Function {
      * fail: a value that is too large becomes 10^38 units, with its sign, which lies just beyond all the type's values.
      */
     SATURATING_CAST,
+    /** A CAST of a number to a decimal that fails rather than round. */
+    EXACT_CAST,
     /** Conditions and results in pairs, then the ELSE result. Branches not taken cannot fail. */
     CASE,
     COALESCE,
@@ -93,13 +95,17 @@ public enum Function {
     BIT_XOR,
     GCD,
 
-    /** These take and give doubles. */
+    /** These take and give doubles, or else take exact numbers and give a decimal. */
     SQRT,
-    CBRT,
     POWER,
-    EXP,
     LN,
     LOG10,
+    /** An exact base, then an exact number. Gives a decimal. */
+    LOG,
+
+    /** These take and give doubles. */
+    CBRT,
+    EXP,
     SIN,
     COS,
     TAN,

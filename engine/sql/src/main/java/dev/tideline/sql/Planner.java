@@ -14,6 +14,7 @@ import dev.tideline.sql.bind.Binding;
 import dev.tideline.sql.bind.LocatedError;
 import dev.tideline.sql.bind.Lookups;
 import dev.tideline.sql.bind.QueryBinder;
+import dev.tideline.sql.typing.DeclaredScales;
 import dev.tideline.sql.typing.Library;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -103,6 +104,14 @@ public final class Planner {
         return new Description(parameters.types(), List.of());
     }
 
+    /** The columns of the table that the statement makes. */
+    public List<Column> columns(Statement.CreateTableAs create, Context context) {
+        Statement.Query query = create.query();
+        Parameters parameters = new Parameters(query, context.parameters());
+        return DeclaredScales.columns(
+                guarded(query, () -> QueryBinder.plan(binding(context, parameters, true), query.tree())));
+    }
+
     public ViewDescription describe(Statement.CreateView view, Context context) {
         Binding binding = binding(context, new Parameters(view.query(), List.of()));
         List<Column> columns = new ArrayList<>(guarded(
@@ -139,6 +148,10 @@ public final class Planner {
     }
 
     private Binding binding(Context context, Parameters parameters) {
+        return binding(context, parameters, false);
+    }
+
+    private Binding binding(Context context, Parameters parameters, boolean marksScales) {
         Lookups lookups = new Lookups(
                 context.tables(),
                 name -> context.views()
@@ -150,7 +163,13 @@ public final class Planner {
                 lookups,
                 parameters::term,
                 parameters.lackValues(),
-                new Library(context.user(), context.now(), context.statementStart(), context.timeZone(), folder),
+                new Library(
+                        context.user(),
+                        context.now(),
+                        context.statementStart(),
+                        context.timeZone(),
+                        folder,
+                        marksScales),
                 context.seed(),
                 folder);
     }

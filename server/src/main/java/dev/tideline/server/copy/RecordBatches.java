@@ -93,7 +93,7 @@ public final class RecordBatches {
             throw new SqlException(SqlState.BAD_COPY_FORMAT, "missing data");
         } else if (!records.isNull(field)) {
             int start = records.start(field);
-            ValueText.parse(columns[field].type(), records.bytes(), start, records.end(field) - start, builders[field]);
+            ValueText.parse(columns[field], records.bytes(), start, records.end(field) - start, builders[field]);
         } else if (columns[field].nullable()) {
             builders[field].addNull();
         } else {

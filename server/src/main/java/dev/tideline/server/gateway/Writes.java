@@ -82,7 +82,8 @@ final class Writes {
     /** For EXPLAIN: the table in which a statement would store this plan's rows. It changes nothing. */
     Optional<Table> targetOf(Statement statement, Plan plan, StatementSnapshot view) {
         if (statement instanceof Statement.CreateTableAs create) {
-            Command.CreateTable made = definition(create, plan);
+            Command.CreateTable made = definition(
+                    create, plan.columns().stream().map(Column::orNull).toList());
             return Optional.of(new Table(0, made.name(), made.columns(), made.partitionKey(), made.partitions()));
         }
         return statement instanceof Statement.Insert insert
@@ -198,7 +199,7 @@ final class Writes {
                 throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
             }
             Plan plan = planner.plan(create.query(), view.context(request));
-            view.changes().define(definition(create, plan), view.committed());
+            view.changes().define(definition(create, planner.columns(create, view.context(request))), view.committed());
             return "SELECT " + addResult(view.state().table(create.name()).orElseThrow(), request, plan, write);
         } catch (SqlException e) {
             if (e.state() == SqlState.DUPLICATE_TABLE && create.ifNotExists()) {
@@ -215,8 +216,7 @@ final class Writes {
         }
     }
 
-    private Command.CreateTable definition(Statement.CreateTableAs create, Plan plan) {
-        List<Column> columns = plan.columns().stream().map(Column::orNull).toList();
+    private Command.CreateTable definition(Statement.CreateTableAs create, List<Column> columns) {
         if (new HashSet<>(columns.stream().map(Column::name).toList()).size() < columns.size()) {
             throw new SqlException(SqlState.DUPLICATE_COLUMN, "the query has two columns of the same name");
         }

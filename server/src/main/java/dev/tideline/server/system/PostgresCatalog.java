@@ -66,7 +66,10 @@ public final class PostgresCatalog {
                                 "decimals",
                                 INTEGER,
                                 entry -> entry.column().type().scale())
-                        .column("longest", INTEGER, entry -> entry.column().longest())
+                        .column(
+                                "longest",
+                                INTEGER,
+                                entry -> Math.max(0, entry.column().longest()))
                         .column("nullable", BOOLEAN, entry -> entry.column().nullable()));
     }
 

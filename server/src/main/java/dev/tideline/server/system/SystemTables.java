@@ -195,7 +195,11 @@ public final class SystemTables {
                                     "decimals",
                                     INTEGER,
                                     entry -> entry.column().type().scale())
-                            .column("nullable", BOOLEAN, entry -> entry.column().nullable()))
+                            .column("nullable", BOOLEAN, entry -> entry.column().nullable())
+                            .column(
+                                    "refuses_rounding",
+                                    BOOLEAN,
+                                    entry -> entry.column().refusesRounding()))
             .toList();
 
     private static final Map<String, SystemTable<?>> ALL = Stream.concat(OWN.stream(), PostgresCatalog.tables())

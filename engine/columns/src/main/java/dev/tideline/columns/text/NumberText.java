@@ -63,6 +63,24 @@ public final class NumberText {
         }
     }
 
+    /** For a column that {@linkplain dev.tideline.columns.Column#refusesRounding refuses rounding}. */
+    public static BigDecimal checkUnrounded(BigDecimal value, Type type) {
+        long excess = (long) value.scale() - type.scale();
+        if (excess > 0
+                && value.signum() != 0
+                && (excess >= value.precision()
+                        || value.unscaledValue()
+                                        .mod(BigInteger.TEN.pow((int) excess))
+                                        .signum()
+                                != 0)) {
+            throw new SqlException(
+                    SqlState.OVERFLOW,
+                    "%s has more digits than its column keeps, which got the type %s from the query that made the table. Round the value, or make the table with a cast to the NUMERIC(p,s) that you want."
+                            .formatted(value, type));
+        }
+        return value;
+    }
+
     /** Puts the point into the text of an unscaled value. */
     public static String formatDecimal(String unscaled, int scale) {
         if (scale == 0) {

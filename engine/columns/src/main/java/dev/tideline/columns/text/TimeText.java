@@ -2,6 +2,7 @@ package dev.tideline.columns.text;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.regex.Matcher;
@@ -14,7 +15,8 @@ public final class TimeText {
     private static final long FIRST_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
     private static final long LAST_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
     private static final Pattern SUFFIX = Pattern.compile(
-            "(?i)\\s*+(?:z|utc|gmt|[+-]\\d{1,2}(?::?\\d\\d){0,2})?\\s*+(?:ad|(bc))?\\s*+(?:[+-]\\d\\d(?::\\d\\d){0,2})?");
+            "(?i)\\s*+(?<zone>z|utc|gmt|[+-]\\d{1,2}(?::?\\d\\d){0,2})?\\s*+(?:ad|(?<bc>bc))?\\s*+(?<late>[+-]\\d\\d(?::\\d\\d){0,2})?");
+    private static final Pattern OFFSET = Pattern.compile("[+-](0?\\d|1[0-5])([0-5]\\d|(:[0-5]\\d){0,2})");
     private static final Pattern WORD = Pattern.compile("(?i)[+-]?infinity|epoch|now|today|tomorrow|yesterday");
 
     private final String type;
@@ -24,6 +26,7 @@ public final class TimeText {
     private int at;
     private long day;
     private long microsOfDay;
+    private boolean hasOffset;
 
     private TimeText(String type, byte[] bytes, int from, int to) {
         this.type = type;
@@ -43,6 +46,12 @@ public final class TimeText {
             throw text.outOfRange();
         }
         return text.day * MICROS_PER_DAY + text.microsOfDay;
+    }
+
+    /** Whether a timestamp's text names a zone other than UTC. */
+    public static boolean hasOffset(String timestamp) {
+        byte[] bytes = timestamp.strip().getBytes(StandardCharsets.UTF_8);
+        return new TimeText("timestamp", bytes, 0, bytes.length).read().hasOffset;
     }
 
     public static String formatDate(long day) {
@@ -92,6 +101,10 @@ public final class TimeText {
         int month = number(1, 2);
         expect('-');
         int dayOfMonth = number(1, 2);
+        if (skip('-')) {
+            // More likely an hour than a zone.
+            throw invalid();
+        }
         boolean separated = skip('T') || skip('t');
         while (skip(' ')) {
             separated = true;
@@ -129,24 +142,31 @@ public final class TimeText {
     }
 
     private long readFraction() {
-        long digits = 0;
-        int places = 0;
-        for (; at < to && Utf8.isDigit(bytes[at]); at++) {
-            if (places < 15) {
-                digits = digits * 10 + bytes[at] - '0';
-                places++;
-            }
+        int point = at - 1;
+        while (at < to && Utf8.isDigit(bytes[at])) {
+            at++;
         }
-        return (long) Math.rint(digits / (double) PlainNumber.powerOfTen(places) * MICROS_PER_SECOND);
+        return at == point + 1 ? 0 : (long) Math.rint(DoubleText.parse(bytes, point, at) * MICROS_PER_SECOND);
     }
 
     /** Reads the zone and the era, and tells whether the era is BC. */
     private boolean readSuffix() {
         Matcher suffix = SUFFIX.matcher(Utf8.string(bytes, at, to));
-        if (!suffix.matches()) {
+        if (!suffix.matches() || suffix.group("zone") != null && suffix.group("late") != null) {
             throw invalid();
         }
-        return suffix.group(1) != null;
+        checkZone(suffix.group("zone"));
+        checkZone(suffix.group("late"));
+        return suffix.group("bc") != null;
+    }
+
+    private void checkZone(String zone) {
+        if (zone != null && zone.chars().anyMatch(digit -> digit > '0' && digit <= '9')) {
+            hasOffset = true;
+            if (!OFFSET.matcher(zone).matches()) {
+                throw outOfRange();
+            }
+        }
     }
 
     private int number(int leastDigits, int mostDigits) {

@@ -19,7 +19,8 @@ public final class Units {
             case "mon", "mons" -> "month";
             case "y", "yr", "yrs" -> "year";
             case "centuries" -> "century";
-            default -> unit.endsWith("s") ? unit.substring(0, unit.length() - 1) : unit;
+            default ->
+                unit.length() > "mss".length() && unit.endsWith("s") ? unit.substring(0, unit.length() - 1) : unit;
         };
     }
 }

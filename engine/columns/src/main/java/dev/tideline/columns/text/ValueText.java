@@ -1,5 +1,6 @@
 package dev.tideline.columns.text;
 
+import dev.tideline.columns.Column;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.SqlState;
@@ -7,6 +8,7 @@ import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Locale;
@@ -21,6 +23,23 @@ public final class ValueText {
         VectorBuilder one = new VectorBuilder(type);
         parse(type, bytes, 0, bytes.length, one);
         return one.build().get(0);
+    }
+
+    /** The value to store in a column, boxed. */
+    public static Object parse(Column column, String text) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        VectorBuilder one = new VectorBuilder(column.type());
+        parse(column, bytes, 0, bytes.length, one);
+        return one.build().get(0);
+    }
+
+    /** Adds the value to store in a column. */
+    public static void parse(Column column, byte[] bytes, int from, int length, VectorBuilder out) {
+        parse(column.type(), bytes, from, length, out);
+        if (column.refusesRounding()) {
+            NumberText.checkUnrounded(
+                    new BigDecimal(Utf8.string(bytes, from, from + length).strip()), column.type());
+        }
     }
 
     /** Adds the value that some UTF-8 bytes spell. The usual forms allocate nothing. */

@@ -4,11 +4,13 @@ import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
+import dev.tideline.columns.text.NumberText;
 import dev.tideline.columns.text.ValueText;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.List;
 
 /** Checked conversions, rounding as PostgreSQL does: decimals half away from zero, doubles half to even. */
 final class CastEvaluators extends Evaluator {
@@ -40,6 +42,12 @@ final class CastEvaluators extends Evaluator {
 
     static Evaluator saturating(Type from, Type to, Evaluator operand) {
         return new CastEvaluators(from, to, operand, true);
+    }
+
+    static Evaluator unrounded(Type from, Type to, Evaluator operand) {
+        CastEvaluators cast = new CastEvaluators(from, to, operand, false);
+        return new RowByRow(
+                to, List.of(operand), values -> Exact.box(NumberText.checkUnrounded(cast.number(values[0]), to), to));
     }
 
     @Override
@@ -124,8 +132,12 @@ final class CastEvaluators extends Evaluator {
                 value instanceof Double number
                         ? narrowed(number)
                         : (double) Exact.number(value, from).floatValue();
-            default -> Exact.box(value instanceof Double number ? exact(number) : Exact.number(value, from), to);
+            default -> Exact.box(number(value), to);
         };
+    }
+
+    private BigDecimal number(Object value) {
+        return value instanceof Double number ? exact(number) : Exact.number(value, from);
     }
 
     private BigDecimal exact(double number) {

@@ -54,19 +54,20 @@ final class Compiler {
                         call.type(),
                         arguments,
                         values -> NumberFunctions.gcd((long) values[0], (long) values[1], call.type()));
-            case SQRT, CBRT, EXP, LN, LOG10, SIN, COS, TAN, ASIN, ACOS, ATAN, SINH, COSH, TANH ->
+            case SQRT, POWER, LN, LOG10, LOG ->
+                call.type().equals(Type.DOUBLE)
+                        ? NumberFunctions.powers(call, arguments)
+                        : DecimalPowers.of(call, arguments);
+            case CBRT, EXP, SIN, COS, TAN, ASIN, ACOS, ATAN, SINH, COSH, TANH ->
                 NumberFunctions.onDoubles(call.function(), arguments.getFirst());
-            case POWER ->
-                new RowByRow(
-                        Type.DOUBLE,
-                        arguments,
-                        values -> NumberFunctions.power((double) values[0], (double) values[1]));
             case ATAN2 ->
                 new RowByRow(
                         Type.DOUBLE, arguments, values -> StrictMath.atan2((double) values[0], (double) values[1]));
             case CAST -> CastEvaluators.of(call.arguments().getFirst().type(), call.type(), arguments.getFirst());
             case SATURATING_CAST ->
                 CastEvaluators.saturating(call.arguments().getFirst().type(), call.type(), arguments.getFirst());
+            case EXACT_CAST ->
+                CastEvaluators.unrounded(call.arguments().getFirst().type(), call.type(), arguments.getFirst());
             case CASE, COALESCE ->
                 PlainDefault.suits(call, arguments) ? new PlainDefault(arguments) : new Choice(call, arguments);
             case GREATEST, LEAST -> new GreatestOrLeast(call, arguments);

@@ -99,6 +99,12 @@ final class NumberFunctions {
         return Exact.box(new BigDecimal(BigInteger.valueOf(first).gcd(BigInteger.valueOf(second))), type);
     }
 
+    static Evaluator powers(Call call, List<Evaluator> arguments) {
+        return call.function() == Function.POWER
+                ? new RowByRow(Type.DOUBLE, arguments, values -> power((double) values[0], (double) values[1]))
+                : onDoubles(call.function(), arguments.getFirst());
+    }
+
     static double power(double base, double exponent) {
         if (base == 1 || base == -1 && Double.isInfinite(exponent)) {
             return 1;

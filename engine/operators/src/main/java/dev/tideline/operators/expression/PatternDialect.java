@@ -3,6 +3,8 @@ package dev.tideline.operators.expression;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import dev.tideline.columns.SqlException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 
@@ -12,13 +14,16 @@ record PatternDialect(String pattern) {
     private static final Pattern ATOM =
             Pattern.compile("\\\\.|\\[\\^?]?(\\[:\\w+:]|\\\\.|[^]])*]|\\(\\?(i\\)|.)", Pattern.DOTALL);
 
-    private static final Pattern CLASS = Pattern.compile("\\\\.|\\[:\\w+:]");
+    private static final Pattern TOKEN =
+            Pattern.compile("\\\\0[0-7]{0,2}|" + ATOM.pattern() + "|\\{\\d+(,\\d*)?}|.", Pattern.DOTALL);
+    private static final Pattern CHOICE = Pattern.compile("\\||\\)[*+?{]");
+    private static final Pattern CLASS = Pattern.compile("\\\\.|\\[:\\w+:]|\\[[:=.]");
     private static final Pattern COSTLY_CLASS = Pattern.compile("\\\\[wW]|\\[:|-[^\\x00-\\x7F]");
     private static final Pattern LAZY = Pattern.compile("[*+?}]\\?");
     private static final Pattern GREEDY = Pattern.compile("[*+?}|]");
     /** What RE2 lacks, or reads differently. */
     private static final Pattern DISPUTED =
-            Pattern.compile("\\\\[bBpPQzCyYmMZxuUWS1-9]|\\[:(print|graph|cntrl|blank):]|\\(\\?[^:]");
+            Pattern.compile("\\\\[bBpPQzCyYmMZxuUWS1-9]|\\[:(print|graph|cntrl|blank):]|\\[[:=.]|\\(\\?[^:]");
 
     private static final char FIRST_ENDLESS = 0x1C80;
     private static final char LAST_ENDLESS = 0x1C88;
@@ -61,20 +66,35 @@ record PatternDialect(String pattern) {
         return count;
     }
 
-    String forRe2() {
+    String forRe2(boolean ignoresCase) {
+        boolean caseless = ignoresCase || pattern.startsWith("(?i)");
         return replaceEach(ATOM, pattern, atom -> switch (atom) {
             case "\\w", "\\s" -> "[" + CLASSES.get(atom) + "]";
             case "\\W" -> "[^" + WORD + "]";
             case "\\S" -> "[^" + SPACE + "]";
-            default -> atom.startsWith("[") ? "[" + replaceEach(CLASS, atom.substring(1), this::part) : part(atom);
+            default ->
+                atom.startsWith("[")
+                        ? "[" + replaceEach(CLASS, atom.substring(1), part -> part(part, caseless))
+                        : part(atom, caseless);
         });
     }
 
-    private String part(String part) {
+    private String part(String part, boolean caseless) {
         if (DISPUTED.matches(part)) {
             throw refusal();
         }
-        return CLASSES.getOrDefault(part, part);
+        boolean anyLetter = caseless && (part.equals("[:upper:]") || part.equals("[:lower:]"));
+        return CLASSES.getOrDefault(anyLetter ? "[:alpha:]" : part, part);
+    }
+
+    /** The pattern in RE2's spelling, cut into single characters or classes, parentheses, bars and quantifiers. */
+    List<String> tokens(boolean ignoresCase) {
+        List<String> tokens = new ArrayList<>();
+        replaceEach(TOKEN, forRe2(ignoresCase), token -> {
+            tokens.add(token);
+            return "";
+        });
+        return tokens;
     }
 
     /** RE2 loops for ever in search of the other case of nine old Cyrillic letters, even if they are only inside a range. */
@@ -101,9 +121,9 @@ record PatternDialect(String pattern) {
                 && GREEDY.matcher(LAZY.matcher(operators()).replaceAll("")).find();
     }
 
-    /** Of the ways to share a match among groups, PostgreSQL favours long alternatives, and RE2 early ones. */
-    boolean hasAlternatives() {
-        return operators().contains("|");
+    /** Whether it has alternatives or repeated groups, so that RE2 may share a match among the groups in another way. */
+    boolean hasChoices() {
+        return CHOICE.matcher(operators()).find();
     }
 
     SqlException refusal() {

@@ -7,6 +7,8 @@ import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
 
 /** Regular expressions by RE2, whose time is at most the length of the text times the {@link PatternSize}. */
 final class RegularExpressions {
@@ -14,6 +16,7 @@ final class RegularExpressions {
 
     private List<Object> source = List.of();
     private Pattern compiled;
+    private Optional<Captures> captures;
     private long steps;
 
     Object like(Object[] values) {
@@ -22,7 +25,7 @@ final class RegularExpressions {
 
     Object extract(Object[] values) {
         Matcher match = matcher(new Object[] {values[0], values[1], "\\1", values[2]});
-        return match.find() ? match.group(Math.min(1, match.groupCount())) : null;
+        return match.find() ? groups((String) values[0], match).apply(Math.min(1, match.groupCount())) : null;
     }
 
     Object replace(Object[] values) {
@@ -30,27 +33,37 @@ final class RegularExpressions {
         Matcher match = matcher(values);
         StringBuilder result = new StringBuilder();
         int copied = 0;
-        while (match.find()) {
+        for (int next = 0; next <= text.length() && match.find(next); ) {
             Cancellation.check();
-            expand((String) values[2], match, result.append(text, copied, match.start()));
+            expand((String) values[2], groups(text, match), match.end(), result.append(text, copied, match.start()));
             copied = match.end();
             RowByRow.checkGrowth(result.length() - copied);
             if (!((String) values[3]).contains("g")) {
                 break;
             }
+            // After an empty match, RE2 itself would step into the middle of a character of two UTF-16 units.
+            boolean splits = copied < text.length() && Character.isHighSurrogate(text.charAt(copied));
+            next = match.start() < copied ? copied : copied + (splits ? 2 : 1);
         }
         return result.append(text, copied, text.length()).toString();
     }
 
-    private static void expand(String replacement, Matcher match, StringBuilder result) {
+    /** The text of each group, or null if it has none. Group zero is the whole match. */
+    private IntFunction<String> groups(String text, Matcher match) {
+        return captures.isPresent()
+                ? captures.get().share(text, match.start(), match.end())::get
+                : group -> group <= match.groupCount() ? match.group(group) : null;
+    }
+
+    private static void expand(String replacement, IntFunction<String> groups, int consumed, StringBuilder result) {
         for (int at = 0; at < replacement.length(); at++) {
             boolean escapes = replacement.charAt(at) == '\\' && at + 1 < replacement.length();
             int group = escapes ? "&123456789".indexOf(replacement.charAt(at + 1)) : -1;
             if (group < 0) {
                 result.append(replacement.charAt(at));
-            } else if (group <= match.groupCount() && match.group(group) != null) {
-                result.append(match.group(group));
-                RowByRow.checkGrowth(result.length() - match.end());
+            } else if (groups.apply(group) instanceof String captured) {
+                result.append(captured);
+                RowByRow.checkGrowth(result.length() - consumed);
             }
             at += group >= 0 || escapes && replacement.charAt(at + 1) == '\\' ? 1 : 0;
         }
@@ -64,11 +77,13 @@ final class RegularExpressions {
         if (!wanted.equals(source)) {
             PatternDialect dialect = new PatternDialect((String) values[1]);
             steps = dialect.steps();
-            Pattern pattern = compile(dialect, (String) wanted.getLast());
-            if (replacing && dialect.mayMatchOtherText()
-                    || usesGroups && pattern.groupCount() > 1 && dialect.hasAlternatives()) {
+            String flags = (String) wanted.getLast();
+            Pattern pattern = compile(dialect, flags);
+            boolean shares = usesGroups && pattern.groupCount() > 0 && dialect.hasChoices();
+            if (replacing && dialect.mayMatchOtherText() || shares && dialect.isLazy()) {
                 throw dialect.refusal();
             }
+            captures = shares ? Optional.of(new Captures(dialect, flags.contains("i"), pattern)) : Optional.empty();
             compiled = pattern;
             source = wanted;
         }
@@ -89,7 +104,7 @@ final class RegularExpressions {
         }
         try {
             return Pattern.compile(
-                    dialect.forRe2(),
+                    dialect.forRe2(flags.contains("i")),
                     Pattern.DOTALL
                             | (dialect.isLazy() ? 0 : Pattern.LONGEST_MATCH)
                             | (flags.contains("i") ? Pattern.CASE_INSENSITIVE : 0));

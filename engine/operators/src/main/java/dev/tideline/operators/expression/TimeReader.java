@@ -14,16 +14,18 @@ import java.util.regex.Pattern;
 final class TimeReader {
     private static final List<String> FIELDS = List.of("YYYY", "MM", "DD", "HH24", "MI", "SS", "MON");
     private static final List<String> MONTHS = List.of("JAN FEB MAR APR MAY JUN JUL AUG SEP OCT NOV DEC".split(" "));
-    private static final Pattern PART =
-            Pattern.compile("(?i:YYYY|MM|DD(?!D)|HH24|MI|SS(?!SS)|MON(?!TH))|[-/.,: ]|\"T\"");
+    private static final Pattern PART = Pattern.compile(
+            "YYYY|yyyy|MM|mm|DD(?!D)|dd(?!d)|HH24|hh24|MI|mi|SS(?!SS)|ss(?!ss)|(MON|[Mm]on)(?!TH|th)|[-/.,: ]|\"T\"");
 
     private final String written;
     private final List<String> fields = new ArrayList<>();
     private final Pattern shape;
 
     TimeReader(String pattern) {
+        TimePattern.checkLength(pattern);
         written = pattern;
-        StringBuilder regex = new StringBuilder();
+        // Without the anchor, Java prepares a search for the leading marks, in time that is the square of their number.
+        StringBuilder regex = new StringBuilder("^");
         Matcher part = PART.matcher(pattern);
         for (int at = 0; at < pattern.length(); at = part.end()) {
             String field =

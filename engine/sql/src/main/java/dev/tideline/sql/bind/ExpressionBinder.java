@@ -17,6 +17,7 @@ import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.SimilarPatterns;
 import dev.tideline.sql.typing.TypedExpression;
+import dev.tideline.sql.typing.ZonedTimes;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,7 @@ import org.apache.calcite.sql.fun.SqlLikeOperator;
 /** Resolves the names in an expression and gives each part its type. */
 final class ExpressionBinder {
     private static final Set<SqlKind> RESPELLED_OPERATORS = Set.of(SqlKind.BITAND, SqlKind.BITXOR);
+    private static final Set<String> NEED_EVERY_DIGIT = Set.of("mod", "div", "gcd", "lcm");
 
     private final Scope scope;
 
@@ -48,7 +50,7 @@ final class ExpressionBinder {
     /** The node's meaning for the scope's current rows, which may be groups. */
     TypedExpression term(SqlNode node) {
         try {
-            return bind(node).map(scope.block()::overGroups);
+            return zonedTimes().whole(() -> bind(node)).map(scope.block()::overGroups);
         } catch (SqlException error) {
             throw LocatedError.at(node, error);
         }
@@ -64,10 +66,14 @@ final class ExpressionBinder {
             return TypedExpression.of(known.get());
         }
         try {
-            return meaning(node);
+            return zonedTimes().leave(zonedTimes().enter(), meaning(node));
         } catch (SqlException error) {
             throw LocatedError.at(node, error);
         }
+    }
+
+    private ZonedTimes zonedTimes() {
+        return scope.binding().library().zonedTimes();
     }
 
     private TypedExpression meaning(SqlNode node) {
@@ -88,7 +94,9 @@ final class ExpressionBinder {
                         .call("power", all(List.of(((SqlCall) call.operand(0)).operand(0), call.operand(1))));
             case SqlCall call
             when OutputNames.isCast(call) ->
-                Coercions.explicit(bind(call.operand(0)), TypeName.read(new Tokens(Syntax.string(call.operand(1)))));
+                scope.binding()
+                        .library()
+                        .cast(bind(call.operand(0)), TypeName.read(new Tokens(Syntax.string(call.operand(1)))));
             case SqlCall call
             when AggregateCalls.isAggregate(call, scope.binding()) ->
                 throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed here");
@@ -122,7 +130,10 @@ final class ExpressionBinder {
                     || Syntax.children(call).stream().anyMatch(AggregateCalls::isStar)) {
                 throw SqlException.notSupported("The aggregate function " + function);
             }
-            return scope.binding().library().call(function, all(call.getOperandList()));
+            List<SqlNode> arguments = call.getOperandList();
+            return scope.binding()
+                    .library()
+                    .call(function, NEED_EVERY_DIGIT.contains(function) ? operands(arguments) : all(arguments));
         }
         return switch (call.getKind()) {
             case TIMES -> arithmetic(Function.MULTIPLY, call);

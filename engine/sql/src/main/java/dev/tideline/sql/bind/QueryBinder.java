@@ -45,7 +45,7 @@ public final class QueryBinder {
         List<Expression> values = new ArrayList<>();
         for (Column column : table.columns()) {
             int output = targets.subList(0, given).indexOf(values.size());
-            values.add(Coercions.assign(
+            values.add(Coercions.store(
                     output < 0
                             ? new TypedExpression.Untyped(null)
                             : result.fields().get(output).term(),

@@ -40,7 +40,7 @@ final class ValuesBinder {
                     rows.stream().map(row -> row.get(index)).toList();
             List<Expression> column = index < targets.size()
                     ? terms.stream()
-                            .map(term -> Coercions.assign(term, targets.get(index)))
+                            .map(term -> Coercions.store(term, targets.get(index)))
                             .toList()
                     : Coercions.unify(terms, "VALUES");
             columns.add(column.stream().map(binding::fold).toList());

@@ -15,8 +15,9 @@ record Separators(Tokens tokens, Consumer<String> out) {
             out.accept(", " + quote('\'', TypeName.read(tokens).toString()));
         } else if (function.equals("substring") && tokens.accept("for")) {
             out.accept(", '" + keyword("for") + "',");
-        } else if (function.equals("position") && tokens.accept("in")
-                || List.of("extract", "substring").contains(function) && tokens.accept("from")) {
+        } else if (function.equals("position") && tokens.accept("in")) {
+            out.accept(", '" + keyword("in") + "',");
+        } else if (List.of("extract", "substring").contains(function) && tokens.accept("from")) {
             out.accept(",");
         } else if (function.equals("trim") && tokens.accept("from")) {
             out.accept(tokens.peek(-2).is("(") || isTrimSide(tokens.peek(-2)) ? "' '," : ",");

@@ -13,8 +13,11 @@ import java.util.Locale;
 
 /** The types of + - * / and %. */
 public final class Arithmetic {
-    /** PostgreSQL gives a quotient of modest numbers this many fraction digits. */
-    private static final int QUOTIENT_SCALE = 20;
+    /** Quotients have the digits of averages, so that one ratio is one value however it is written. */
+    static final int QUOTIENT_SCALE = 18;
+
+    /** No count of rows comes near a power of ten beyond this, so no average is compared with such a quotient. */
+    private static final int MOST_USUAL_SHIFT = 12;
 
     private Arithmetic() {}
 
@@ -101,16 +104,71 @@ public final class Arithmetic {
         int rightScale = right.type().scale();
         int scale = Math.max(leftScale, rightScale);
         return switch (function) {
-            case MULTIPLY -> fit(leftWhole + rightWhole, leftScale + rightScale);
-            case DIVIDE -> fit(leftWhole + rightScale, Math.max(scale, QUOTIENT_SCALE));
+            case MULTIPLY -> {
+                int needed = leftScale + rightScale - trailingZeros(left) - trailingZeros(right);
+                yield fit(
+                        leftWhole + rightWhole,
+                        leftScale + rightScale,
+                        needed <= QUOTIENT_SCALE ? Math.max(needed, Types.SAFE_SCALE) : Types.SAFE_SCALE);
+            }
+            case DIVIDE -> quotient(left, right);
             case MODULO -> Types.decimal(Math.min(leftWhole, rightWhole), scale);
-            default -> fit(Math.max(leftWhole, rightWhole) + 1, scale);
+            default -> fit(Math.max(leftWhole, rightWhole) + 1, scale, Math.max(firmScale(left), firmScale(right)));
         };
     }
 
-    private static Type fit(int wholeDigits, int scale) {
-        return Types.decimal(
-                wholeDigits, Math.min(scale, Math.max(Type.MAX_PRECISION - wholeDigits, Types.SAFE_SCALE)));
+    private static Type quotient(Expression dividend, Expression divisor) {
+        int whole = wholeDigits(dividend) + divisor.type().scale();
+        int scale = Math.max(
+                QUOTIENT_SCALE, Math.max(dividend.type().scale(), divisor.type().scale()));
+        int shift = magnitude(divisor) - Math.min(0, magnitude(dividend));
+        if (shift > MOST_USUAL_SHIFT) {
+            // Its constants show that it is tiny, so its digits start further from the point.
+            whole = divisor instanceof Literal ? Math.max(0, wholeDigits(dividend) - magnitude(divisor)) : whole;
+            scale = Math.max(scale, QUOTIENT_SCALE + shift);
+        }
+        return fit(whole, scale, QUOTIENT_SCALE);
+    }
+
+    /** The power of ten of a constant's first digit. Zero for anything else. */
+    private static int magnitude(Expression operand) {
+        return operand instanceof Literal(Number unscaled, Type type) && unscaled.doubleValue() != 0
+                ? new BigDecimal(unscaled.toString()).precision() - 1 - type.scale()
+                : 0;
+    }
+
+    /** Makes room for the whole digits by giving up some after the point, but keeps the least scale. */
+    private static Type fit(int wholeDigits, int scale, int leastScale) {
+        return Types.decimal(wholeDigits, Math.min(scale, Math.max(Type.MAX_PRECISION - wholeDigits, leastScale)));
+    }
+
+    /**
+     * The digits after the point that a sum must keep. That is all of them, except in a product of quotients or averages,
+     * whose further digits come from rounding and would leave no room before the point.
+     */
+    static int firmScale(Expression operand) {
+        int scale = operand.type().scale();
+        if (scale <= QUOTIENT_SCALE || !(operand instanceof Call call)) {
+            return scale;
+        }
+        boolean follows = switch (call.function()) {
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, NEGATE, ABS -> true;
+            default -> false;
+        };
+        int inherited = follows
+                ? call.arguments().stream()
+                        .mapToInt(Arithmetic::firmScale)
+                        .max()
+                        .orElseThrow()
+                : 0;
+        return inherited >= QUOTIENT_SCALE ? Math.min(inherited, scale) : scale;
+    }
+
+    /** Multiplying by 100.0 takes three digits fewer after the point than the scales say. */
+    private static int trailingZeros(Expression factor) {
+        return factor instanceof Literal(Long unscaled, Type _)
+                ? -BigDecimal.valueOf(unscaled).stripTrailingZeros().scale()
+                : 0;
     }
 
     /** A small literal keeps a result narrow, and so in a long. */

@@ -114,6 +114,16 @@ public final class Coercions {
         return function.apply(realAsDouble(real)).map(result -> cast(result, Type.REAL));
     }
 
+    /** The term as INSERT stores it. */
+    public static Expression store(TypedExpression term, Column column) {
+        Expression value = typed(ZonedTimes.plain(term), column.type());
+        boolean mayRound = value.type().layout() == Type.Layout.DOUBLE
+                || value.type().scale() > column.type().scale();
+        return mayRound && column.refusesRounding()
+                ? new Call(Function.EXACT_CAST, List.of(value), column.type())
+                : assign(TypedExpression.of(value), column);
+    }
+
     public static Expression assign(TypedExpression term, Column column) {
         Expression value = typed(term, column.type());
         if (!assignable(value.type(), column.type())) {
@@ -130,9 +140,8 @@ public final class Coercions {
     }
 
     public static TypedExpression explicit(TypedExpression term, TypeName name) {
-
         Type type = name.isOpenDecimal() ? openDecimal(term) : name.type();
-        Expression value = typed(term, type);
+        Expression value = typed(ZonedTimes.plain(term), type);
         if (name.isOpenDecimal() && value.type().kind() == Type.Kind.DECIMAL) {
             return TypedExpression.of(value);
         }

@@ -9,7 +9,6 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.sql.syntax.TypeName;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -17,10 +16,7 @@ import java.util.function.UnaryOperator;
 /** The rarer functions of numbers and text, nearly all spelled out in terms of the common ones. */
 record Derived(Library library, UnaryOperator<Expression> folder) {
     private static final Set<String> NAMES =
-            Set.of("power pow cot div gcd lcm width_bucket bit_length num_nulls num_nonnulls".split(" "));
-
-    /** Each use of an operand is computed afresh, so this bounds the work. */
-    private static final int MOST_FACTORS = 8;
+            Set.of("cot div gcd lcm width_bucket bit_length num_nulls num_nonnulls".split(" "));
 
     static boolean has(String name) {
         return NAMES.contains(name);
@@ -36,7 +32,6 @@ record Derived(Library library, UnaryOperator<Expression> folder) {
                     .orElseThrow();
         }
         return switch (name + "/" + arguments.size()) {
-            case "power/2", "pow/2" -> power(arguments.getFirst(), arguments.getLast());
             case "cot/1" -> Signatures.call("power", Signatures.call("tan", arguments), integer(-1));
             case "div/2" -> wholeQuotient(decimal(arguments.getFirst()), decimal(arguments.getLast()));
             case "gcd/2" -> gcd(arguments);
@@ -54,21 +49,6 @@ record Derived(Library library, UnaryOperator<Expression> folder) {
                 Arithmetic.apply(Function.MULTIPLY, Signatures.call("octet_length", arguments), integer(8));
             default -> throw Coercions.undefined(name, arguments);
         };
-    }
-
-    /** A small whole power of a decimal is a product, and so exact. */
-    private TypedExpression power(TypedExpression base, TypedExpression exponent) {
-        if (base.is(Type.Kind.DECIMAL)
-                && exponent instanceof TypedExpression.Typed(Expression times)
-                && folder.apply(times) instanceof Literal(Long factors, Type type)
-                && type.isInteger()
-                && factors > 0
-                && factors <= MOST_FACTORS) {
-            return Collections.nCopies(factors.intValue(), base).stream()
-                    .reduce((left, right) -> Arithmetic.apply(Function.MULTIPLY, left, right))
-                    .orElseThrow();
-        }
-        return Signatures.call("power", base, exponent);
     }
 
     /** Takes the remainder off first, since a rounded quotient could reach the next whole number. */
@@ -119,7 +99,9 @@ record Derived(Library library, UnaryOperator<Expression> folder) {
                 Conditions.compare(Function.GREATER_OR_EQUAL, value, high),
                 Coercions.cast(count.value(), Type.INTEGER),
                 Coercions.cast(before.value(), Type.INTEGER));
-        return Arithmetic.apply(Function.ADD, TypedExpression.of(bucket), integer(1));
+        return literal.value() == null
+                ? TypedExpression.of(new Literal(null, Type.INTEGER))
+                : Arithmetic.apply(Function.ADD, TypedExpression.of(bucket), integer(1));
     }
 
     private static TypedExpression decimal(TypedExpression term) {

@@ -21,23 +21,55 @@ import java.util.stream.Stream;
 public final class Library {
     /** The functions written out in this class. The rest are in {@link Signatures}. */
     private static final Set<String> NAMES = Set.of("""
-            nullif mod abs sign floor ceil round trunc ceiling log radians degrees + - || & | # ~ ~* !~ !~* position \
+            nullif mod abs sign floor ceil round trunc ceiling radians degrees + - || & | # ~ ~* !~ !~* position \
             btrim trim substring date coalesce greatest least concat concat_ws pi version current_schema \
             current_database current_catalog current_user session_user""".split(" "));
 
     private final String user;
+    private final ZonedTimes zonedTimes = new ZonedTimes();
     private final Times times;
     private final UnaryOperator<Expression> folder;
+    private final boolean marksScales;
 
+    /** @param marksScales whether the plan is made only for {@link DeclaredScales} to read */
     public Library(
-            String user, Instant now, Instant statementStart, String timeZone, UnaryOperator<Expression> folder) {
+            String user,
+            Instant now,
+            Instant statementStart,
+            String timeZone,
+            UnaryOperator<Expression> folder,
+            boolean marksScales) {
         this.user = user;
-        this.times = new Times(now, statementStart, new SessionZone(timeZone), folder);
+        this.times = new Times(now, statementStart, new SessionZone(timeZone), zonedTimes, folder);
         this.folder = folder;
+        this.marksScales = marksScales;
+    }
+
+    public ZonedTimes zonedTimes() {
+        return zonedTimes;
+    }
+
+    /** A cast that the statement asks for. */
+    public TypedExpression cast(TypedExpression term, TypeName name) {
+        zonedTimes.dropZone();
+        TypedExpression cast = Coercions.explicit(name.isOpenDecimal() ? withItsDigits(term) : term, name);
+        return marksScales && cast.is(Type.Kind.DECIMAL) && !name.isOpenDecimal()
+                ? cast.map(DeclaredScales::mark)
+                : cast;
+    }
+
+    /** A constant double or text can be given the scale that its value needs. */
+    private TypedExpression withItsDigits(TypedExpression term) {
+        if (!(term instanceof TypedExpression.Typed(Expression value)) || Types.isExact(value.type())) {
+            return term;
+        }
+        return folder.apply(value) instanceof Literal constant
+                ? Literals.asDecimal(constant).map(TypedExpression::of).orElse(term)
+                : term;
     }
 
     public static boolean has(String name) {
-        return NAMES.contains(name) || Times.has(name) || Derived.has(name) || Signatures.has(name);
+        return NAMES.contains(name) || Times.has(name) || Derived.has(name) || Powers.has(name) || Signatures.has(name);
     }
 
     public TypedExpression call(String name, List<TypedExpression> arguments) {
@@ -46,6 +78,9 @@ public final class Library {
         }
         if (Derived.has(name)) {
             return new Derived(this, folder).call(name, arguments);
+        }
+        if (Powers.has(name)) {
+            return new Powers(folder).call(name, arguments);
         }
         if (!NAMES.contains(name)) {
             return Signatures.call(name, arguments);
@@ -63,9 +98,6 @@ public final class Library {
             case "abs/1", "sign/1", "floor/1", "ceil/1", "round/1", "round/2", "trunc/1", "trunc/2" ->
                 rounding(name, arguments);
             case "ceiling/1" -> rounding("ceil", arguments);
-            case "log/1" -> call("log10", arguments);
-            case "log/2" ->
-                Arithmetic.apply(Function.DIVIDE, Signatures.call("log10", last), Signatures.call("log10", first));
             case "radians/1" -> Arithmetic.apply(Function.MULTIPLY, first, number(Math.PI / 180));
             case "degrees/1" -> Arithmetic.apply(Function.DIVIDE, first, number(Math.PI / 180));
             case "||/2" -> concatenate(first, last);
@@ -77,7 +109,13 @@ public final class Library {
                         Signatures.call("regexp_like", first, last, text(name.endsWith("*") ? "i" : ""));
                 yield TypedExpression.of(Conditions.notIf(name.startsWith("!"), matches.value()));
             }
-            case "position/2" -> Signatures.call("strpos", last, first);
+            case "position/2" -> Signatures.call("strpos", first, last);
+            case "position/3" -> {
+                if (!isWord(arguments.get(1), "in")) {
+                    throw Coercions.undefined(name, arguments);
+                }
+                yield Signatures.call("strpos", last, first);
+            }
             case "btrim/1", "btrim/2" -> {
                 TypedExpression characters = arguments.size() == 2 ? last : text(" ");
                 yield Signatures.call("ltrim", Signatures.call("rtrim", first, characters), characters);

@@ -6,6 +6,10 @@ import dev.tideline.columns.text.ValueText;
 import dev.tideline.plan.Expression.Literal;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Constants, typed as PostgreSQL types them. */
 public final class Literals {
@@ -13,6 +17,7 @@ public final class Literals {
     public static final Literal UNKNOWN = new Literal(null, Type.BOOLEAN);
 
     private static final int DOUBLE_DIGITS = 17;
+    private static final Pattern PLAIN_NUMBER = Pattern.compile("[+-]?\\d{1,38}(\\.\\d{1,38})?([eE][+-]?\\d{1,2})?");
 
     private Literals() {}
 
@@ -47,6 +52,21 @@ public final class Literals {
             throw SqlException.notSupported("A decimal of more than 38 digits");
         }
         return decimal(value);
+    }
+
+    /** A double with the digits that PostgreSQL's cast keeps, or a text with all of its own, if a decimal can hold them. */
+    static Optional<Literal> asDecimal(Literal constant) {
+        BigDecimal value = switch (constant.value()) {
+            case Double number
+            when Double.isFinite(number) ->
+                new BigDecimal(
+                                number,
+                                new MathContext(constant.type().equals(Type.REAL) ? 6 : 15, RoundingMode.HALF_EVEN))
+                        .stripTrailingZeros();
+            case String text when PLAIN_NUMBER.matcher(text).matches() -> new BigDecimal(text);
+            case null, default -> null;
+        };
+        return Optional.ofNullable(value).filter(Literals::fitsDecimal).map(Literals::decimal);
     }
 
     private static boolean fitsDecimal(BigDecimal value) {

@@ -42,12 +42,19 @@ final class Times {
     private final Literal now;
     private final Literal statementStart;
     private final SessionZone zone;
+    private final ZonedTimes zonedTimes;
     private final UnaryOperator<Expression> folder;
     private boolean hasTruncatedDate;
     private boolean hasEpochOfColumn;
 
     /** Every clock stands still at a moment, which travels in the plan as a literal. */
-    Times(Instant now, Instant statementStart, SessionZone zone, UnaryOperator<Expression> folder) {
+    Times(
+            Instant now,
+            Instant statementStart,
+            SessionZone zone,
+            ZonedTimes zonedTimes,
+            UnaryOperator<Expression> folder) {
+        this.zonedTimes = zonedTimes;
         this.zone = zone;
         this.now = timestamp(now);
         this.statementStart = timestamp(statementStart);
@@ -65,6 +72,9 @@ final class Times {
     TypedExpression call(String name, List<TypedExpression> arguments) {
         TypedExpression first = arguments.isEmpty() ? null : arguments.getFirst();
         TypedExpression last = arguments.isEmpty() ? null : arguments.getLast();
+        if (givesZone(name, arguments)) {
+            zonedTimes.addZone();
+        }
         if (CLOCKS.contains(name) && first == null) {
             zone.requireUtc(name);
             boolean ofStatement = name.equals("statement_timestamp") || name.equals("clock_timestamp");
@@ -103,6 +113,16 @@ final class Times {
             case "justify_interval/1" -> TypedExpression.of(Intervals.justify(Intervals.of(first)));
             default ->
                 throw SqlException.notSupported("The function %s of %d arguments".formatted(name, arguments.size()));
+        };
+    }
+
+    /** PostgreSQL gives a date a zone wherever a function takes either kind of timestamp. */
+    private static boolean givesZone(String name, List<TypedExpression> arguments) {
+        return switch (name) {
+            case "localtimestamp" -> false;
+            case "to_timestamp" -> true;
+            case "date_trunc", "date_bin", "age" -> arguments.stream().noneMatch(term -> term.is(Type.Kind.TIMESTAMP));
+            default -> CLOCKS.contains(name);
         };
     }
 

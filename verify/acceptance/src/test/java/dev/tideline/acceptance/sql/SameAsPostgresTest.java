@@ -313,7 +313,7 @@ class SameAsPostgresTest {
         assertThat(differences(twins, refused)).isEmpty();
     }
 
-    private static Stream<String> cases(String file) throws IOException {
+    static Stream<String> cases(String file) throws IOException {
         try (InputStream cases = SameAsPostgresTest.class.getResourceAsStream("/sql/" + file + ".sql")) {
             return new String(cases.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()

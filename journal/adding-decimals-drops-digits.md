@@ -1,0 +1,14 @@
+# Adding decimals dropped digits
+
+2027-01-05
+
+**How it showed.** In `DECIMAL(38,18)`, `1.000000000000000004 - 1.000000000000000001` was 0. `RANGE` frames, `div` and `generate_series` are built on sums, and were wrong with them.
+
+**Cause.** A sum whose declared digits could pass 38 was rounded to as few as 16 after the point, like a product.
+
+**Fix.** A sum keeps the larger scale, and fails with 22003 only if its value does not fit. Only an operand that is written as a product of quotients or averages may give up digits, down to 18.
+A product that needs no more than 18 digits after the point, such as an amount times a count, is exact too.
+
+**Test.** `sql/decimal-sums.sql`, in `ValuesTest`.
+
+**Cost.** A sum or such a product with 18 digits after the point now overflows at 10^20, not 10^22, and sooner if it has more.

@@ -1,0 +1,14 @@
+# An offset beside now() was ignored
+
+2027-01-05
+
+**How it showed.** `to_timestamp(epoch) >= '2026-01-01 00:00:00+02'` was out by two hours.
+
+**Cause.** In PostgreSQL, `now()`, `to_timestamp` and a truncated date have a time zone, so a quoted time beside them is read with its offset. Here they are plain timestamps, beside which it is ignored.
+
+**Fix.** `ZonedTimes` follows such values while a statement is bound. A quoted time or an untyped parameter with an offset other than zero is refused (0A000) if it meets one, or if one
+has already become a column of a subquery, a view or an aggregate. Obeying the offset would need a type with a zone.
+
+**Test.** `ValuesTest.anOffsetIsRefusedWherePostgresWouldObeyIt`.
+
+**Cost.** A few statements are refused in which PostgreSQL ignores the offset, such as `at BETWEEN '... +02' AND now()`.

@@ -1,0 +1,220 @@
+package dev.tideline.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tideline.acceptance.KnownIssue;
+import dev.tideline.acceptance.TestCluster;
+import dev.tideline.cli.Loader;
+import dev.tideline.columns.Column;
+import java.io.IOException;
+import java.io.StringReader;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** Single values, to their last digit, beside PostgreSQL. For a longer hunt, set {@code -Dfuzz.count} and {@code -Dfuzz.firstSeed}. */
+class ValuesTest {
+    private static final int COUNT = Integer.getInteger("fuzz.count", 1500);
+    private static final long FIRST_SEED = Long.getLong("fuzz.firstSeed", 0);
+
+    private static Postgres postgres;
+    private static TestCluster cluster;
+    private static Twins twins;
+
+    @BeforeAll
+    static void start() throws SQLException {
+        postgres = new Postgres();
+        cluster = TestCluster.start(5);
+        twins = new Twins(postgres.connect(), cluster.connect(0));
+        for (String statement : """
+                CREATE TABLE amounts (billed DECIMAL(38,18), paid DECIMAL(38,18), rate DECIMAL(30,25), n BIGINT)
+                INSERT INTO amounts VALUES (1.000000000000000004, 1.000000000000000001, 0.0000000000000000001234567, 1)
+                CREATE TABLE parcels (carrier TEXT, late INTEGER, lost BIGINT, sent BIGINT, charge DECIMAL(10,2))
+                INSERT INTO parcels VALUES ('a', 1, 1, 1, 10), ('a', 0, 0, 1, 10), ('a', 0, 0, 1, 11)
+                CREATE TABLE loans (charge DECIMAL(10,2), years INTEGER)
+                INSERT INTO loans VALUES (50, 2)
+                CREATE TABLE moments (epoch BIGINT, day DATE, at TIMESTAMP)
+                INSERT INTO moments VALUES (1767222000, '2026-01-01', '2025-12-31 23:00')
+                CREATE VIEW zoned_moments AS SELECT to_timestamp(epoch) AS at FROM moments
+                SET statement_timeout = '60s'""".split("\n")) {
+            twins.execute(statement);
+        }
+    }
+
+    @AfterAll
+    static void stop() throws Exception {
+        for (AutoCloseable server : new AutoCloseable[] {cluster, postgres}) {
+            if (server != null) {
+                server.close();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"decimal-sums", "ratios", "powers", "rare-functions"})
+    void writtenCases(String file) throws IOException {
+        assertThat(differences(SameAsPostgresTest.cases(file))).isEmpty();
+    }
+
+    @Test
+    void aSumThatDoesNotFitIsAnError() {
+        assertThat(error("SELECT rate + n * 1000000000000000 FROM amounts")).isEqualTo("22003");
+    }
+
+    @Test
+    void intervalsAreReadAsPostgresReadsThem() {
+        assertThat(differences(Stream.of(
+                                "0 days 00:00:01.123456789",
+                                "1:02:03.1234567",
+                                "1 days 00:00:00.0000004",
+                                "00:00:60",
+                                "00:00:75",
+                                "1:70",
+                                "10:75:00",
+                                "1:02.5",
+                                "1:002",
+                                "1 day 1 day",
+                                "1 h 2:00",
+                                "1.5 us",
+                                "1h30m",
+                                "1.1234567891234 days")
+                        .map("SELECT interval '%s'"::formatted)))
+                .isEmpty();
+        assertSameOrRefused(RandomSpellings::interval, COUNT / 5);
+    }
+
+    @Test
+    void timesAndNumbersAreReadAsPostgresReadsThem() {
+        assertSameOrRefused(RandomSpellings::time, COUNT / 5);
+        assertSameOrRefused(RandomSpellings::number, COUNT / 5);
+    }
+
+    @Test
+    void powersRootsAndLogarithmsHavePostgresDigits() {
+        assertSameOrRefused(RandomSpellings::power, COUNT * 2 / 3);
+    }
+
+    @Test
+    void regularExpressionsExtractWhatPostgresDoes() {
+        assertThat(differences("""
+                SELECT substring('NYC-17' FROM '(NY|NYC).*'), regexp_replace('12 kgs net', '^\\d+ (kg|kgs)\\D*$', '\\1')
+                SELECT substring('GB-1' FROM '^(GB|FR)-'), substring('aaa' FROM '(a+)+'), substring('a,b' FROM '(?:^|,)(b|$)')
+                SELECT regexp_replace('abcd', '(a|ab)(c|bcd)(d*)', '\\1-\\2-\\3'), substring('NyC' FROM '(?i)(ny|nyc).*')
+                SELECT regexp_replace('a 😀 b', '\\s*', '', 'g'), regexp_replace('a😀b', ' *', '-', 'g')
+                SELECT 'A' ~* '[^[:lower:]]', '日' ~* '[[:upper:]]', 'a' ~ '(?i)[^[:upper:]]'""".lines())).isEmpty();
+        assertThat(Stream.of("[[=a=]]", "[[.-.]]", "[[:<:]]").map(pattern -> error("SELECT 'a' ~ '" + pattern + "'")))
+                .containsOnly("0A000");
+        assertSameOrRefused(RandomSpellings::extraction, COUNT * 2 / 3);
+    }
+
+    @Test
+    void rareFormsThatWouldBeWrongAreRefused() {
+        assertThat(Stream.of("mod(1e40, 10)", "to_char(now(), 'Yyyy')", "to_char(now(), 'Dd')", "to_date('1', 'Dd')")
+                        .map(call -> error("SELECT " + call)))
+                .containsOnly("0A000");
+    }
+
+    @Test
+    void anOffsetIsRefusedWherePostgresWouldObeyIt() {
+        assertThat("""
+                SELECT to_timestamp(epoch) >= '2026-01-01 00:00:00+02' FROM moments
+                SELECT date_trunc('month', day) + interval '1 hour' IN ('2026-01-01 00:00-05', '2026-01-01') FROM moments
+                SELECT '2026-01-01 00:00:00+02' - now()
+                SELECT coalesce(NULL, '2026-01-01 00:00:00+0530', now())
+                SELECT at FROM zoned_moments WHERE at >= '2026-01-01 00:00:00+02'
+                SELECT max(to_timestamp(epoch)) >= '2026-01-01 00:00:00+02' FROM moments
+                SELECT '2026-01-01 00:00:00+02' UNION SELECT now()
+                SELECT * FROM generate_series('2026-01-01 00:00:00+02', to_timestamp(1767222000), '1 hour')
+                SELECT age(day, '2026-01-01 00:00:00+02') FROM moments""".lines())
+                .allSatisfy(query -> assertThat(error(query)).as(query).isEqualTo("0A000"));
+        assertThat(differences("""
+                SELECT to_timestamp(epoch) >= '2026-01-01 00:00:00+00', to_timestamp(epoch) >= '2026-01-01T00:00:00Z' FROM moments
+                SELECT epoch FROM moments WHERE at < now() AND at < '2026-01-01 00:00:00+02'
+                SELECT to_timestamp(epoch)::timestamp >= '2026-01-01 00:00:00+02' FROM moments
+                SELECT at FROM zoned_moments WHERE at < TIMESTAMP '2026-01-01 00:00:00+02'
+                CREATE TABLE stamped (first TIMESTAMP, second TIMESTAMP)
+                INSERT INTO stamped VALUES (to_timestamp(0), '2026-01-01 00:00:00+02')
+                SELECT * FROM stamped""".lines())).isEmpty();
+    }
+
+    @Test
+    void aTableFromAQueryRoundsOnlyToAScaleThatWasDeclared() throws SQLException, IOException {
+        twins.execute("""
+                CREATE TABLE reported AS SELECT 0.5 AS constant, sum(late)::numeric AS whole, sum(charge) AS total,
+                  round(avg(charge), 1) AS mean, charge AS kept, sum(late)::numeric(9,1) AS cast_ FROM parcels GROUP BY charge""");
+        twins.execute("CREATE TABLE reported_again AS SELECT * FROM reported ORDER BY 1 LIMIT 5");
+        for (String table : List.of("reported", "reported_again")) {
+            for (String column : List.of("constant", "whole", "total", "mean")) {
+                for (String rows : List.of("VALUES (0.125)", "VALUES ('0.125')", "SELECT 1 / 8::float8 FROM loans")) {
+                    assertThat(error("INSERT INTO %s (%s) %s".formatted(table, column, rows)))
+                            .isEqualTo("22003");
+                }
+                assertThatThrownBy(() -> copy("COPY %s (%s) FROM STDIN".formatted(table, column), "0.125\n"))
+                        .hasMessageContaining("more digits");
+            }
+            twins.execute("INSERT INTO " + table + " VALUES (0.700, 2.0, 0.25::float8, '1.50', 0.125, 0.125)");
+            assertThat(twins.difference("SELECT * FROM " + table)).isEmpty();
+            assertThat(new Loader(cluster.url(0)).columns(table))
+                    .extracting(Column::refusesRounding)
+                    .containsExactly(true, true, true, true, false, false);
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "tiny-and-huge-decimals", failsWith = "but got")
+    void tinyValuesKeepTheirDigits() {
+        assertThat(
+                        differences(
+                                Stream.of(
+                                        "SELECT round(sum(n) / sum(n * 3000000000000000) * 1e20), (sum(n) * 1e-20::float8)::numeric > 0 FROM amounts")))
+                .isEmpty();
+    }
+
+    @Test
+    @KnownIssue(name = "tiny-and-huge-decimals", failsWith = "22003")
+    void hugeVariancesAndProductsOfAveragesHaveAnAnswer() {
+        assertThat(differences(Stream.of(
+                        "SELECT variance(x) > 0, avg(x) * avg(x) > 0 FROM (VALUES (0), (400000000000)) v (x)")))
+                .isEmpty();
+    }
+
+    /** We may refuse what PostgreSQL reads, but must agree with it on enough of the queries to mean something. */
+    private static void assertSameOrRefused(Function<RandomSpellings, String> queries, int leastSame) {
+        List<String> wrong = new ArrayList<>();
+        int same = 0;
+        for (long seed : LongStream.range(FIRST_SEED, FIRST_SEED + COUNT).toArray()) {
+            String query = queries.apply(new RandomSpellings(seed));
+            Answer ours = Answer.of(twins.tideline(), query);
+            if (ours.error() == null || !ours.error().matches("0A000|22...")) {
+                Answer.of(twins.postgres(), query)
+                        .difference(ours, true)
+                        .ifPresent(how -> wrong.add(query + "\n    " + how));
+                same++;
+            }
+        }
+        assertThat(wrong.stream().limit(30)).isEmpty();
+        assertThat(same).isGreaterThan(leastSame);
+    }
+
+    private static void copy(String statement, String data) throws SQLException, IOException {
+        twins.tideline().unwrap(PGConnection.class).getCopyAPI().copyIn(statement, new StringReader(data));
+    }
+
+    private static String error(String statement) {
+        return Answer.of(twins.tideline(), statement).error();
+    }
+
+    private static List<String> differences(Stream<String> queries) {
+        return queries.flatMap(query -> twins.difference(query).stream()).toList();
+    }
+}

@@ -1,0 +1,9 @@
+-- Adding and subtracting decimals is exact. Long numbers are compared as text, so that no digit is excused.
+SELECT (billed - paid)::text, (billed + paid)::text, billed - paid <> 0, billed + 0 = billed, (rate + n)::text, (n - rate)::text FROM amounts
+SELECT (sum(billed) - sum(paid))::text, (sum(rate) + count(*))::text, (-rate + sum(n))::text FROM amounts GROUP BY rate
+SELECT (billed * 1)::text, (billed * n - paid)::text, (2 * rate + n)::text, billed * 100.0 = 100.0000000000000004 FROM amounts
+SELECT count(*) OVER (ORDER BY billed RANGE BETWEEN 1 PRECEDING AND 0 FOLLOWING), div(billed, 0.000000000000000001) FROM amounts
+SELECT count(*) FROM amounts, generate_series(paid, billed, 0.000000000000000001)
+SELECT (x + n)::text FROM (SELECT rate + rate AS x, n FROM amounts) a
+-- A product of quotients still makes room for a large number.
+SELECT round((1 / 3.0) * (1 / 7.0) + 1000000000 * n, 6), round(n - avg(0.25) * avg(0.5) + 123456789, 6) FROM amounts GROUP BY n
