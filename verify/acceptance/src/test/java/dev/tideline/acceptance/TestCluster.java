@@ -50,6 +50,7 @@ public final class TestCluster implements AutoCloseable {
         cluster = LocalCluster.create(
                 directory, new LocalCluster.Settings(nodes, port, memory, cores, LocalCluster.NOT_PINNED));
         Runtime.getRuntime().addShutdownHook(cleanUpOnExit);
+        Evidence.opened(this);
     }
 
     /** One-core nodes of 768 MB, answering SQL. */
@@ -203,6 +204,7 @@ public final class TestCluster implements AutoCloseable {
     @Override
     public void close() {
         Runtime.getRuntime().removeShutdownHook(cleanUpOnExit);
+        Evidence.closing(this);
         destroy();
     }
 

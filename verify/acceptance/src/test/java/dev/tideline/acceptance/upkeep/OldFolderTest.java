@@ -14,17 +14,17 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A crashed cluster's folders, which build 43ed0e0 wrote in disk format 2, open in place. The script beside the archive
- * says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
+ * A crashed cluster's folders open in place: those that build 43ed0e0 wrote in disk format 2, and those of 82c65289 in
+ * format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
  *
- * <p>Never write that archive again with a later build. A new format gets an archive of its own.
+ * <p>Never write an archive again with a later build. A new format gets an archive of its own.
  */
 class OldFolderTest {
-    private static final Path ARCHIVE = Path.of("src/test/resources/formats/folder-2.tar.xz");
-    private static final int PORT_IN_ARCHIVE = 8750;
+    private static final Path ARCHIVES = Path.of("src/test/resources/formats");
     private static final List<String> AGES = List.of("early", "late");
 
     private static final String ROWS_WRITTEN = """
@@ -33,14 +33,15 @@ class OldFolderTest {
                 TIMESTAMP '2026-01-01' + n * INTERVAL '1 minute', n % 9 * INTERVAL '1 day 1 second'
             FROM generate_series(1, 1000) AS numbers (n) ORDER BY n""";
 
-    @Test
-    void itOpensWithAllThatWasInItThoughTheFirstStartCrashes() throws Exception {
-        try (TestCluster cluster = TestCluster.createAt(PORT_IN_ARCHIVE, 5, "768m")) {
+    @ParameterizedTest
+    @CsvSource({"folder-2.tar.xz, 8750", "folder-3.tar.xz, 8850"})
+    void itOpensWithAllThatWasInItThoughTheFirstStartCrashes(String archive, int portInArchive) throws Exception {
+        try (TestCluster cluster = TestCluster.createAt(portInArchive, 5, "768m")) {
             Finished unpacked = Finished.run(
                     "",
                     "tar",
                     "-xf",
-                    ARCHIVE.toString(),
+                    ARCHIVES.resolve(archive).toString(),
                     "-C",
                     cluster.directory().toString());
             assertThat(unpacked.exitCode()).as(unpacked.errors()).isZero();
