@@ -163,6 +163,12 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A cancelled COMMIT left one node with another catalog](cancelled-commit-splits-one-nodes-catalog.md): entries were applied on the statement's thread.
 
 ### Copies on disks
+- [A paused commit was saved with no copy](paused-commit-is-saved-with-no-copy.md)
+- [A commit counted damaged copies](commit-counts-damaged-copies.md)
+- [Two nodes ran on one folder](two-nodes-share-one-folder.md)
+- [Swapped disks made nodes delete every copy](swapped-disks-delete-every-copy.md)
+- [A node that was refilled while it ran could not start again](node-refilled-while-running-cannot-restart.md)
+- [The override deleted rows that its catalog listed](override-deletes-rows-that-it-lists.md)
 
 ### Load ids and the commands
 - [A relay took over a login](relay-takes-over-a-login.md): the commands sent a proof that was bound to no certificate.

@@ -17,9 +17,6 @@ import java.util.stream.Stream;
 final class FolderVersion {
     private static final String PREFIX = "format-";
 
-    /** What wrote a folder that has data but no mark. */
-    private static final String UNMARKED = "1";
-
     private FolderVersion() {}
 
     /**
@@ -34,20 +31,17 @@ final class FolderVersion {
                     .map(name -> name.substring(PREFIX.length()))
                     .toList();
         }
-        boolean hasData = Files.exists(folder.resolve("catalog")) || Files.exists(folder.resolve("storage"));
         Path mark = folder.resolve(PREFIX + Versions.DISK);
-        if (found.isEmpty() && !hasData) {
+        if (found.isEmpty()) {
+            // Every release has left a mark. Data without one is a refill, of a folder that was emptied while its node
+            // ran.
             Files.createFile(mark);
         } else if (found.size() == 1 && isReadable(found.getFirst())) {
             Files.move(folder.resolve(PREFIX + found.getFirst()), mark, StandardCopyOption.ATOMIC_MOVE);
         } else {
             throw new IOException(
                     "%s is in disk format %s, and this build reads formats %d to %d. Nothing was changed; see docs/operations.md."
-                            .formatted(
-                                    folder,
-                                    found.isEmpty() ? UNMARKED : String.join(" and ", found),
-                                    Versions.OLDEST_DISK,
-                                    Versions.DISK));
+                            .formatted(folder, String.join(" and ", found), Versions.OLDEST_DISK, Versions.DISK));
         }
         try (FileChannel names = FileChannel.open(folder)) {
             names.force(true);

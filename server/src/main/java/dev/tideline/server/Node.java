@@ -78,12 +78,10 @@ public final class Node {
         Protection.Keys keys = options.protection().load(options.host(), System.getenv());
         Optional<Identity> toClients = keys.credentials().map(Credentials::toClients);
         Logins logins = new Logins(keys);
-        // Both ports open first, so that a second copy of this node fails before it touches the folder.
         SqlListener listener = new SqlListener(options.sqlAddress(), logins, toClients, workingBytes);
         Readiness readiness = new Readiness(listener);
         HttpPort http = new HttpPort(options.httpAddress(), options.host(), toClients, logins, readiness::isReady);
-        PrivateFolder.secure(options.directory());
-        FolderVersion.check(options.directory());
+        NodeFolder folder = NodeFolder.claim(options.directory(), options.host(), options.port());
         if (keys.credentials().isPresent()) {
             Path file = Files.createDirectories(options.directory()).resolve("authority.pem");
             Pem.write(file, keys.credentials().get().authorities());
@@ -124,10 +122,15 @@ public final class Node {
 
         Thread.ofPlatform().name("scan-warm-up").daemon().start(Chunk::warmUp);
         LOG.info("Node {} is catching up with its cluster", catalog.self());
-        catalog.awaitReady(provenance::check);
-        catalog.recordRevision();
         catalog.recordHeap(Runtime.getRuntime().maxMemory());
-        catalog.nameRack(options.rack());
+        catalog.awaitReady(state -> {
+            provenance.check(state);
+            folder.markAsOwn();
+            folder.watch(storage::findMissingFiles, () -> Runtime.getRuntime().halt(1));
+            // Writers choose among the nodes that are up, so both are known before this one is.
+            catalog.recordStart();
+            catalog.nameRack(options.rack());
+        });
         try {
             storage.reconcile();
         } catch (SqlException e) {

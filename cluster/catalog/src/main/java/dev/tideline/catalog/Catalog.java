@@ -2,6 +2,7 @@ package dev.tideline.catalog;
 
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Lineage;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.table.Snapshot;
 import java.util.OptionalInt;
@@ -33,6 +34,9 @@ public interface Catalog {
 
     /** This node's copy, at once. All of it is committed, but it may be behind, or empty just after a start. */
     CatalogState local();
+
+    /** The history of this node's copy, which is at least as far on as any earlier {@link #local}. */
+    Lineage lineage();
 
     /**
      * Applies a command at most once, retrying inside. Blocks. Once it is saved, {@link #local} holds it. If this throws,

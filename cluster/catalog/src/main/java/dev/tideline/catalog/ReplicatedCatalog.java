@@ -17,9 +17,11 @@ import dev.tideline.catalog.raft.VoterSettings;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
+import dev.tideline.catalog.state.Lineage;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Revisions;
+import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.wire.Versions;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Transport;
@@ -33,7 +35,6 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -131,8 +132,13 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         awaitReady(_ -> {});
     }
 
+    /** What a node does with the catalog before others see it as up. */
+    public interface Preparation {
+        void accept(CatalogState state) throws InterruptedException;
+    }
+
     /** The check may throw, to refuse the catalog before this node has done anything on its word. */
-    public void awaitReady(Consumer<CatalogState> check) throws InterruptedException {
+    public void awaitReady(Preparation check) throws InterruptedException {
         CatalogState state = null;
         while (state == null) {
             state = fresh.tryReadUnhurried();
@@ -191,10 +197,13 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         }
     }
 
-    /** Records this build's revision, if that is news. Blocks, however long it takes. */
-    public void recordRevision() throws InterruptedException {
-        while (local().members().get(self()).revision() != Versions.REVISION) {
-            submit(new Command.SetRevision(self(), Versions.REVISION));
+    /**
+     * Records this build's revision, and that the disk may not be the one that {@linkplain Vouching vouched} for files.
+     * Blocks, however long it takes.
+     */
+    public void recordStart() throws InterruptedException {
+        while (!(submit(new Command.SetRevision(self(), Versions.REVISION)) instanceof Outcome.Saved)) {
+            Thread.sleep(10);
             checkOpen();
         }
     }
@@ -254,6 +263,11 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     @Override
     public CatalogState local() {
         return copy.state();
+    }
+
+    @Override
+    public Lineage lineage() {
+        return copy.history().lineage();
     }
 
     @Override

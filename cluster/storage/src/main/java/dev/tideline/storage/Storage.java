@@ -25,12 +25,14 @@ import dev.tideline.storage.upkeep.Maintenance;
 import dev.tideline.storage.upkeep.Mover;
 import dev.tideline.storage.upkeep.Preloader;
 import dev.tideline.storage.upkeep.Reconciler;
+import dev.tideline.storage.upkeep.Rollbacks;
 import dev.tideline.storage.upkeep.Scrubber;
 import dev.tideline.storage.upkeep.SpareCapacity;
 import dev.tideline.storage.upkeep.Survey;
 import dev.tideline.storage.upkeep.Sweeper;
 import dev.tideline.storage.upkeep.Tiler;
 import dev.tideline.storage.upkeep.TilingPolicy;
+import dev.tideline.storage.upkeep.Withdrawals;
 import dev.tideline.transport.Transport;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -83,7 +85,9 @@ public final class Storage implements SegmentSource, AutoCloseable {
         tiling = new TilingPolicy(options.fewestStretches(), options.segmentBytes());
         Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch);
         reconciler = new Reconciler(catalog, peers, uploads, store);
-        Sweeper sweeper = new Sweeper(catalog, peers, pins, store, intake);
+        Withdrawals withdrawals = new Withdrawals(catalog, peers, store);
+        Sweeper sweeper =
+                new Sweeper(catalog, peers, pins, store, intake, replicas, new Rollbacks(catalog, store, directory));
         Maintenance maintenance = new Maintenance(
                 catalog,
                 peers,
@@ -95,7 +99,10 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("scrub", scrubber::scrub);
         background.everyBeat("preload", new Preloader(store, cache)::preload);
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
-        background.everyBeat("sweep", whenServing(sweeper::sweep), pins::pollIfWanted);
+        background.everyBeat(
+                "withdraw", whenServing(withdrawals::reportOwnDamage), whenServing(withdrawals::reportGoneNodes));
+        background.everyBeat("sweep", whenServing(sweeper::sweep));
+        background.everyBeat("pins", pins::pollIfWanted);
         background.everyBeat("drains", whenServing(new Drains(catalog, pins)::finish));
         background.everyBeat("steward", whenServing(maintenance::tend));
         background.everyBeat("tiler", whenServing(tiler::tend));
@@ -114,6 +121,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
     public void reconcile() {
         scrubber.checkAtStart();
         reconciler.reconcile();
+    }
+
+    /** For when many files may have vanished, which the scrub could take days to notice. */
+    public void findMissingFiles() {
+        store.findMissingFiles();
     }
 
     @Override

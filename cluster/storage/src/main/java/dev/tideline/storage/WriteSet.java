@@ -9,9 +9,12 @@ import dev.tideline.catalog.state.LoadScope;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Rights;
+import dev.tideline.catalog.state.Revisions;
 import dev.tideline.catalog.state.TransactionStep;
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
+import dev.tideline.catalog.state.Upload;
+import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
@@ -26,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -37,6 +41,9 @@ import java.util.function.Predicate;
 public final class WriteSet implements AutoCloseable {
     /** Each may hold a file open, and some memory that is not counted. */
     private static final int MOST_OPEN_WRITES = 64;
+
+    /** Each further attempt takes another holder's restart, within the time of one commit. */
+    private static final int MOST_COMMIT_ATTEMPTS = 8;
 
     /** A moment to roll back to. */
     public record Mark(int steps, RepeatCheck.Mark load) {}
@@ -207,8 +214,15 @@ public final class WriteSet implements AutoCloseable {
                 return new Outcome.Saved(catalog.local().version(), 0, load.isRepeat());
             }
             Set<Long> justShipped = stage(List.copyOf(open.values()));
-            List<TransactionStep> safe = withLostCopiesRestored(justShipped);
-            return submit(new Command.CommitTransaction(staging.upload(), safe, load.encoded()));
+            for (int attempt = 1; ; attempt++) {
+                Command commit = vouchedCommit(justShipped);
+                Outcome outcome = submit(commit);
+                if (!(outcome instanceof Outcome.Refused)
+                        || Vouching.doubtedHolder(commit, catalog.local()).isEmpty()
+                        || attempt == MOST_COMMIT_ATTEMPTS) {
+                    return outcome;
+                }
+            }
         } finally {
             close();
         }
@@ -254,8 +268,25 @@ public final class WriteSet implements AutoCloseable {
         return justShipped;
     }
 
+    /** Asks the holders for all that was not just shipped, and for that too if any node's word has been withdrawn. */
+    private Command vouchedCommit(Set<Long> justShipped) {
+        CatalogState seen = catalog.local();
+        Upload upload = seen.uploads().get(staging.upload());
+        long vouchedAt = 0;
+        if (upload == null || upload.withdrawals().isEmpty()) {
+            restoreLostCopies(justShipped, _ -> true);
+        } else if (Revisions.allHave(seen, Vouching.REVISION)) {
+            restoreLostCopies(Set.of(), _ -> true);
+            vouchedAt = seen.version();
+        } else {
+            // Until every node is upgraded, a commit cannot say that it has asked again.
+            restoreLostCopies(Set.of(), node -> !upload.withdrawals().containsKey(node));
+        }
+        return new Command.CommitTransaction(staging.upload(), List.copyOf(steps), load.encoded(), vouchedAt);
+    }
+
     /** A transaction can be open for hours, and nothing repairs a segment before it is committed. */
-    private List<TransactionStep> withLostCopiesRestored(Set<Long> justShipped) {
+    private void restoreLostCopies(Set<Long> justShipped, IntPredicate counts) {
         List<Segment> older = new ArrayList<>();
         Map<Long, Table> owners = new HashMap<>();
         for (TransactionStep step : steps) {
@@ -268,15 +299,13 @@ public final class WriteSet implements AutoCloseable {
                         });
             }
         }
-        Map<Long, Segment> restored = staging.restore(older, owners::get);
-        return steps.stream()
-                .map(step -> step instanceof Append(long table, List<Segment> segments)
-                        ? new Append(
-                                table,
-                                segments.stream()
-                                        .map(segment -> restored.getOrDefault(segment.id(), segment))
-                                        .toList())
-                        : step)
-                .toList();
+        Map<Long, Segment> restored = staging.restore(older, owners::get, counts);
+        steps.replaceAll(step -> step instanceof Append(long table, List<Segment> segments)
+                ? new Append(
+                        table,
+                        segments.stream()
+                                .map(segment -> restored.getOrDefault(segment.id(), segment))
+                                .toList())
+                : step);
     }
 }

@@ -1,6 +1,7 @@
 package dev.tideline.storage;
 
 import static dev.tideline.storage.StorageCluster.await;
+import static dev.tideline.storage.StorageCluster.flipAByte;
 import static dev.tideline.storage.StorageCluster.ids;
 import static dev.tideline.storage.StorageCluster.letBeatsPass;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -176,12 +177,6 @@ class HealingTest {
 
     private List<Segment> segments() {
         return cluster.content("t").segments();
-    }
-
-    private static void flipAByte(Path file) throws IOException {
-        byte[] bytes = Files.readAllBytes(file);
-        bytes[bytes.length / 2] ^= 1;
-        Files.write(file, bytes);
     }
 
     private static byte[] bytesOf(Path file) {

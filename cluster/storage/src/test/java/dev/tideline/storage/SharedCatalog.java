@@ -1,14 +1,19 @@
 package dev.tideline.storage;
 
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Lineage;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Tip;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
 
 /** The real catalog's rules without its consensus, so that tests can lose and delay commands at will. */
 final class SharedCatalog {
@@ -21,6 +26,16 @@ final class SharedCatalog {
     volatile BiFunction<Integer, Command, Outcome> interceptor = (_, _) -> null;
 
     private volatile CatalogState state = CatalogState.EMPTY;
+
+    /** The first version that each leadership logged. */
+    private volatile PSortedMap<Long, Long> leaders = TreePMap.singleton(0L, 1L);
+
+    /** As when the voters start again from an old copy of their folders. */
+    synchronized void goBackTo(CatalogState earlier) {
+        long leader = leaders.lastEntry().getValue() + 1;
+        leaders = leaders.headMap(earlier.version(), true).plus(earlier.version() + 1, leader);
+        state = earlier;
+    }
 
     CatalogState state() {
         return state;
@@ -50,6 +65,13 @@ final class SharedCatalog {
             @Override
             public synchronized CatalogState local() {
                 return lagging.contains(node) ? seen : read();
+            }
+
+            @Override
+            public Lineage lineage() {
+                long version = local().version();
+                return new Lineage(
+                        new Tip(version, 0, leaders.floorEntry(version).getValue(), Position.EMPTY), leaders);
             }
 
             @Override

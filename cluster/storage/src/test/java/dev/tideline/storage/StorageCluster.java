@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -84,6 +85,7 @@ final class StorageCluster implements AutoCloseable {
             }
         }
         nodes[node] = new Storage(folder(node), transports[node], catalog.door(node), new ChunkCache(1 << 20), options);
+        catalog.apply(Vouching.withdrawal(catalog.state().members().get(node)));
         catalog.up.add(node);
     }
 
@@ -102,6 +104,20 @@ final class StorageCluster implements AutoCloseable {
         transports[node].ignore(_ -> deaf);
     }
 
+    /** For a node that has stored nothing yet. A file stands where it would make its folder. */
+    void setRefusingFiles(int node, boolean refusing) {
+        try {
+            Path obstacle = Files.createDirectories(folder(node)).resolve("segments");
+            if (refusing) {
+                Files.createFile(obstacle);
+            } else {
+                Files.delete(obstacle);
+            }
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
     Path folder(int node) {
         return directory.resolve("node-" + node);
     }
@@ -109,6 +125,16 @@ final class StorageCluster implements AutoCloseable {
     void wipe(int node) {
         try (Stream<Path> files = Files.walk(folder(node))) {
             files.sorted(Comparator.reverseOrder()).map(Path::toFile).forEach(File::delete);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    static void flipAByte(Path file) {
+        try {
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(file, bytes);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

@@ -61,7 +61,7 @@ public sealed interface Command {
 
     record NameRack(int node, String rack) implements Repost {}
 
-    /** The node has started with a build of another revision. */
+    /** The node has started with a build of this revision. It is also how a node's {@linkplain Vouching word} is withdrawn. */
     record SetRevision(int node, int revision) implements Repost {}
 
     /** The node has started with a heap of another size, on which the {@link Budget} may depend. */
@@ -99,6 +99,17 @@ public sealed interface Command {
     /**
      * Takes all the steps or none, and ends the upload, unless that is 0. The load id is null or an encoded
      * {@link LoadScope}; a known one is saved as a repeat and changes nothing.
+     *
+     * @param vouchedAt a version from before the holders were last {@linkplain Vouching asked} for every segment, or 0
+     *     if their word may be as old as the upload
      */
-    record CommitTransaction(long upload, List<TransactionStep> steps, String loadId) implements Command {}
+    record CommitTransaction(
+            long upload,
+            List<TransactionStep> steps,
+            String loadId,
+            @Since(2) long vouchedAt) implements Command {
+        public CommitTransaction(long upload, List<TransactionStep> steps, String loadId) {
+            this(upload, steps, loadId, 0);
+        }
+    }
 }

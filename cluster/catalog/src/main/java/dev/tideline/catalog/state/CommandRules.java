@@ -122,6 +122,7 @@ final class CommandRules {
             case Command.FinishDrain(int node, long _) when holdsAnything(node) -> saved(node);
             case Command.Repost repost -> {
                 members = new MemberRules(members, version).after(repost);
+                uploads = Vouching.uploadsAfter(repost, uploads, version);
                 yield saved(repost.node());
             }
             case ChangeVoter change -> changeVoter(change);
@@ -148,6 +149,7 @@ final class CommandRules {
     }
 
     private Outcome commit(Command.CommitTransaction commit) {
+        Vouching.check(commit, uploads);
         if (commit.upload() != 0) {
             end(commit.upload());
         }
@@ -309,6 +311,7 @@ final class CommandRules {
     }
 
     private Outcome merge(MergeSegments command) {
+        Vouching.check(command, uploads);
         end(
                 command.upload(),
                 command.table(),
@@ -352,6 +355,7 @@ final class CommandRules {
     }
 
     private Outcome changeReplicas(ChangeReplicas command) {
+        Vouching.check(command, uploads);
         if (command.upload() != 0) {
             end(command.upload());
         }

@@ -1,13 +1,26 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.wire.Since;
+import java.util.Map;
+import org.pcollections.TreePMap;
+
 /**
  * Permission to write files that a later command may commit. Its id is part of its segments' ids, so
  * a node can tell from a file's name whether the file may still be committed.
  *
  * @param owner the node that began it
+ * @param withdrawals for each node whose {@linkplain Vouching word} was withdrawn since it began, the last such version
  */
-public record Upload(long id, int owner) {
+public record Upload(long id, int owner, @Since(2) Map<Integer, Long> withdrawals) {
     private static final int SEQUENCE_BITS = 24;
+
+    public Upload(long id, int owner) {
+        this(id, owner, Map.of());
+    }
+
+    Upload withWithdrawal(int node, long version) {
+        return new Upload(id, owner, TreePMap.from(withdrawals).plus(node, version));
+    }
 
     /** The id of an upload's segment; sequences run from 0. */
     public static long segmentId(long upload, int sequence) {

@@ -143,7 +143,7 @@ public final class Intake {
     }
 
     /** A folder that is not itself synced into its parent can vanish with all that it holds. */
-    private static synchronized void createDurably(Path folder) throws IOException {
+    public static synchronized void createDurably(Path folder) throws IOException {
         if (!Files.isDirectory(folder)) {
             Files.createDirectories(folder);
             for (Path parent = folder.toAbsolutePath().getParent();
@@ -154,7 +154,7 @@ public final class Intake {
         }
     }
 
-    private static void sync(Path path) throws IOException {
+    public static void sync(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, READ)) {
             channel.force(true);
         }

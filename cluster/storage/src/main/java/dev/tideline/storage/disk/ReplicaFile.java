@@ -30,6 +30,10 @@ public final class ReplicaFile {
         return newestUpload;
     }
 
+    public boolean isDamaged() {
+        return damaged;
+    }
+
     Path path() {
         return path;
     }

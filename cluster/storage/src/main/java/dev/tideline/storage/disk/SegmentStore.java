@@ -8,6 +8,7 @@ import dev.tideline.columns.segment.SegmentUnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -126,6 +127,28 @@ public final class SegmentStore implements SegmentSource {
         return sound;
     }
 
+    public void findMissingFiles() {
+        copies().stream().filter(copy -> Files.notExists(copy.path())).forEach(this::markDamaged);
+    }
+
+    /** Gives the file a second name, in a folder from which nothing is ever deleted. */
+    public synchronized void setAside(ReplicaFile copy) throws IOException {
+        Path kept = setAsideFolder().resolve(copy.path().getFileName());
+        if (Files.exists(copy.path()) && !Files.exists(kept)) {
+            Intake.createDurably(setAsideFolder());
+            try {
+                Files.createLink(kept, copy.path());
+            } catch (UnsupportedOperationException | FileSystemException noLinks) {
+                Files.copy(copy.path(), kept);
+                Intake.sync(kept);
+            }
+        }
+    }
+
+    public Path setAsideFolder() {
+        return directory.resolveSibling("set-aside");
+    }
+
     public long bytes(ReplicaFile copy) {
         return copy.path().toFile().length();
     }
@@ -170,11 +193,15 @@ public final class SegmentStore implements SegmentSource {
     /** Renames a verified, synced file into place. The caller syncs the directory. */
     synchronized void install(Path finished, long id, long checksum, long upload) throws IOException {
         Path path = directory.resolve("%016x-%016x.segment".formatted(id, checksum));
-        Files.move(finished, path, StandardCopyOption.ATOMIC_MOVE);
         ReplicaFile previous = copies.get(id);
-        record(id, checksum, upload, path);
         // Ids repeat only after an operator has forced the catalog back to an older state.
-        if (previous != null && !previous.path().equals(path)) {
+        boolean displaces = previous != null && !previous.path().equals(path);
+        if (displaces) {
+            setAside(previous);
+        }
+        Files.move(finished, path, StandardCopyOption.ATOMIC_MOVE);
+        record(id, checksum, upload, path);
+        if (displaces) {
             Files.deleteIfExists(previous.path());
         }
     }

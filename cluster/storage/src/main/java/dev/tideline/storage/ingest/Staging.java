@@ -12,6 +12,7 @@ import dev.tideline.storage.cluster.Uploads;
 import dev.tideline.storage.disk.FileBytes;
 import dev.tideline.storage.placement.Placement;
 import dev.tideline.storage.placement.Shards;
+import dev.tideline.storage.shipping.Confirmation;
 import dev.tideline.storage.shipping.Replicas;
 import dev.tideline.storage.shipping.ReplicationFile;
 import dev.tideline.storage.shipping.Replicator;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 
@@ -100,18 +102,23 @@ public final class Staging implements AutoCloseable {
     /**
      * Sees that segments which were shipped a while ago are still on three nodes, and copies again those that are not.
      *
+     * @param counts the nodes whose copies the catalog will take
      * @return the latter by id, with their new replicas
      */
-    public Map<Long, Segment> restore(List<Segment> segments, LongFunction<Table> tableOfSegment) {
+    public Map<Long, Segment> restore(List<Segment> segments, LongFunction<Table> tableOfSegment, IntPredicate counts) {
         List<Long> lacking = new ArrayList<>();
         for (Segment segment : Confirmation.of(segments, replicas)) {
-            if (segment.replicas().size() < COPIES) {
+            List<Integer> kept =
+                    segment.replicas().stream().filter(counts::test).toList();
+            if (kept.size() < COPIES) {
                 Table table = tableOfSegment.apply(segment.id());
                 Placement placement =
                         Placement.of(table.partitions(), catalog.local().members());
                 // Maintenance moves it later, if the first shard is not its place.
-                var targets = targets(placement, segment.partition(), 0);
-                enqueue(table, new ReplicationFile(segment, FileBytes.of(fetch(table, segment)), COPIES, targets));
+                ReplicationFile.Targets targets = (count, holders, usable) ->
+                        placement.choose(segment.partition(), 0, count, holders, usable.and(counts));
+                FileBytes bytes = FileBytes.of(fetch(table, segment));
+                enqueue(table, new ReplicationFile(segment.withReplicas(kept), bytes, COPIES, targets));
                 lacking.add(segment.id());
             }
         }

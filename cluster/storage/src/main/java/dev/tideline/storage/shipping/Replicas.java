@@ -53,8 +53,8 @@ public final class Replicas {
         return call(node, new Request.Store(upload, pieces));
     }
 
-    /** The ids of those segments of which the node still has a good copy. */
-    public CompletableFuture<Set<Long>> confirm(int node, List<Segment> segments) {
+    /** The ids of those segments whose copies the node has just read, and found sound. */
+    CompletableFuture<Set<Long>> confirm(int node, List<Segment> segments) {
         return call(
                         node,
                         new Request.Confirm(
@@ -84,7 +84,7 @@ public final class Replicas {
             case Request.Confirm(List<Name> names) ->
                 SEGMENT_IDS.encode(names.stream()
                         .filter(name -> store.goodCopy(name.segment(), name.checksum())
-                                .filter(copy -> store.bytes(copy) > 0)
+                                .filter(store::verify)
                                 .isPresent())
                         .mapToLong(Name::segment)
                         .toArray());

@@ -11,20 +11,33 @@ import dev.tideline.storage.cluster.Pins;
 import dev.tideline.storage.disk.Intake;
 import dev.tideline.storage.disk.ReplicaFile;
 import dev.tideline.storage.disk.SegmentStore;
+import dev.tideline.storage.shipping.Confirmation;
+import dev.tideline.storage.shipping.Replicas;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * The only code that deletes a segment. A file goes when two things are proved: from some catalog
  * version on it is not listed here and no open upload could list it; and no query reads an older version.
+ * A copy of a live segment also stays until three other nodes have read theirs.
  */
 public final class Sweeper {
+    /** Others read this much on its behalf in one beat. */
+    private static final long MOST_CONFIRMED_BYTES = 64 << 20;
+
+    private static final int BEATS_AFTER_DOUBT = 10;
+
     private final Catalog catalog;
     private final PeerHealth peers;
     private final Pins pins;
     private final SegmentStore store;
     private final Intake intake;
+    private final Replicas replicas;
+    private final Rollbacks rollbacks;
     private final Holdings holdings;
 
     /** Copies compare by identity, so writing a file again withdraws its sentence. */
@@ -32,13 +45,23 @@ public final class Sweeper {
 
     private long startVersion = -1;
     private long checkedChanges = -1;
+    private long confirmAtBeat;
 
-    public Sweeper(Catalog catalog, PeerHealth peers, Pins pins, SegmentStore store, Intake intake) {
+    public Sweeper(
+            Catalog catalog,
+            PeerHealth peers,
+            Pins pins,
+            SegmentStore store,
+            Intake intake,
+            Replicas replicas,
+            Rollbacks rollbacks) {
         this.catalog = catalog;
         this.peers = peers;
         this.pins = pins;
         this.store = store;
         this.intake = intake;
+        this.replicas = replicas;
+        this.rollbacks = rollbacks;
         this.holdings = new Holdings(catalog.self());
     }
 
@@ -48,6 +71,7 @@ public final class Sweeper {
         }
         CatalogState state = catalog.local();
         intake.deletePartialFiles(state::hasEnded);
+        rollbacks.follow(state);
         long changes = state.version() + store.changes();
         if (changes != checkedChanges) {
             retire(state);
@@ -55,16 +79,53 @@ public final class Sweeper {
         }
         long horizon = pins.horizon();
         long wanted = 0;
-        for (var entries = retiredAtVersion.entrySet().iterator(); entries.hasNext(); ) {
-            Map.Entry<ReplicaFile, Long> retired = entries.next();
-            if (retired.getValue() > horizon) {
-                wanted = Math.max(wanted, retired.getValue());
-            } else if (isSpare(retired.getKey(), state)) {
-                store.delete(retired.getKey());
-                entries.remove();
+        List<ReplicaFile> surplus = new ArrayList<>();
+        for (ReplicaFile copy : List.copyOf(retiredAtVersion.keySet())) {
+            long retiredAt = retiredAtVersion.get(copy);
+            if (retiredAt > horizon) {
+                wanted = Math.max(wanted, retiredAt);
+            } else if (state.segment(copy.segment()).isPresent()) {
+                surplus.add(copy);
+            } else {
+                delete(copy);
             }
         }
         pins.wantHorizon(wanted);
+        if (peers.beats() >= confirmAtBeat) {
+            deleteIfHeldElsewhere(surplus, state);
+        }
+    }
+
+    /** That the catalog lists three copies proves nothing: a node is up before it has struck off what it lacks. */
+    private void deleteIfHeldElsewhere(List<ReplicaFile> surplus, CatalogState state) throws IOException {
+        // So that some which stay in doubt do not hold up the rest.
+        Collections.shuffle(surplus);
+        List<ReplicaFile> asked = new ArrayList<>();
+        List<Segment> segments = new ArrayList<>();
+        long bytes = 0;
+        for (ReplicaFile copy : surplus) {
+            Segment segment = state.segment(copy.segment()).orElseThrow();
+            List<Integer> up = segment.replicas().stream().filter(peers::isUp).toList();
+            if (up.size() >= COPIES && bytes < MOST_CONFIRMED_BYTES) {
+                asked.add(copy);
+                segments.add(segment.withReplicas(up));
+                bytes += segment.bytes();
+            }
+        }
+        List<Segment> confirmed = Confirmation.of(segments, replicas);
+        for (int i = 0; i < asked.size(); i++) {
+            if (confirmed.get(i).replicas().size() >= COPIES) {
+                delete(asked.get(i));
+            } else {
+                confirmAtBeat = peers.beats() + BEATS_AFTER_DOUBT;
+            }
+        }
+    }
+
+    private void delete(ReplicaFile copy) throws IOException {
+        rollbacks.sync();
+        store.delete(copy);
+        retiredAtVersion.remove(copy);
     }
 
     private void retire(CatalogState state) {
@@ -89,12 +150,5 @@ public final class Sweeper {
         return !segment.replicas().contains(catalog.self())
                 && state.version() >= newestUpload
                 && state.uploads().floorKey(newestUpload) == null;
-    }
-
-    /** An unlisted copy of a live segment is kept while the listed ones are short of three. */
-    private boolean isSpare(ReplicaFile copy, CatalogState state) {
-        return state.segment(copy.segment())
-                .map(segment -> segment.replicas().stream().filter(peers::isUp).count() >= COPIES)
-                .orElse(true);
     }
 }

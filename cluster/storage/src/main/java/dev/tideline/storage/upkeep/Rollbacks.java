@@ -1,0 +1,142 @@
+package dev.tideline.storage.upkeep;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Lineage;
+import dev.tideline.catalog.state.Tip;
+import dev.tideline.catalog.state.Upload;
+import dev.tideline.storage.disk.Intake;
+import dev.tideline.storage.disk.ReplicaFile;
+import dev.tideline.storage.disk.SegmentStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Notices that the catalog has gone back, as under the override, and sets aside the files that it no longer knows. They
+ * are not just lost writes: a merged one may be the only form of rows that the older catalog lists.
+ *
+ * <p>For this, a note beside the segments names the last version that they were swept by. The catalog's own bookmark will
+ * not do, since an operator puts an old one back with the rest of its folder.
+ */
+public final class Rollbacks {
+    private static final Logger LOG = LoggerFactory.getLogger(Rollbacks.class);
+
+    private record Note(long version, long leader, long era) {
+        private static final int BYTES = 4 * Long.BYTES;
+
+        /** Null if it is damaged. */
+        static Note decode(byte[] bytes) {
+            ByteBuffer fields = ByteBuffer.wrap(Arrays.copyOf(bytes, BYTES));
+            Note note = new Note(fields.getLong(), fields.getLong(), fields.getLong());
+            return Arrays.equals(note.encode(), bytes) ? note : null;
+        }
+
+        byte[] encode() {
+            ByteBuffer bytes =
+                    ByteBuffer.allocate(BYTES).putLong(version).putLong(leader).putLong(era);
+            CRC32C checksum = new CRC32C();
+            checksum.update(bytes.array());
+            return bytes.putLong(checksum.getValue()).array();
+        }
+
+        static Note of(Tip tip) {
+            return new Note(tip.version(), tip.leader(), tip.position().era());
+        }
+
+        boolean isPartOf(Lineage history) {
+            Note latest = of(history.tip());
+            return version <= latest.version && era == latest.era && history.wasLoggedBy(version, leader);
+        }
+    }
+
+    private final Catalog catalog;
+    private final SegmentStore store;
+    private final Path file;
+    private Note noted;
+    private Note synced;
+
+    public Rollbacks(Catalog catalog, SegmentStore store, Path directory) {
+        this.catalog = catalog;
+        this.store = store;
+        this.file = directory.resolve("swept-by");
+    }
+
+    /** Call before judging any file by this state, which must be no older than the node's start. */
+    void follow(CatalogState state) throws IOException {
+        Lineage history = catalog.lineage();
+        Note latest = Note.of(history.tip());
+        if (latest.equals(noted)) {
+            return;
+        }
+        Note last = noted != null ? noted : read();
+        if (last == null) {
+            // The note is damaged, or an earlier build left none.
+            if (latest.era() > 0 || store.copies().stream().anyMatch(copy -> isFromTheFuture(copy, state))) {
+                setAside(state, copy -> copy.newestUpload() == 0);
+            }
+        } else if (!last.isPartOf(history)) {
+            setAside(state, _ -> true);
+        }
+        write(latest);
+        noted = latest;
+    }
+
+    /** Call before deleting a file. */
+    void sync() throws IOException {
+        if (!noted.equals(synced)) {
+            write(noted);
+            Intake.sync(file);
+            Intake.sync(file.getParent());
+            synced = noted;
+        }
+    }
+
+    private static boolean isFromTheFuture(ReplicaFile copy, CatalogState state) {
+        return copy.newestUpload() == 0 && Upload.of(copy.segment()) > state.version();
+    }
+
+    private void setAside(CatalogState state, Predicate<ReplicaFile> suspect) throws IOException {
+        List<ReplicaFile> unknown = store.copies().stream()
+                .filter(suspect)
+                .filter(copy -> state.segment(copy.segment())
+                        .filter(segment -> segment.checksum() == copy.checksum())
+                        .isEmpty())
+                .toList();
+        for (ReplicaFile copy : unknown) {
+            store.setAside(copy);
+        }
+        if (Files.exists(store.setAsideFolder()) && !unknown.isEmpty()) {
+            Intake.sync(store.setAsideFolder());
+            LOG.warn(
+                    "The catalog has gone back, and does not know {} files. They are kept in {}; see docs/restarts.md",
+                    unknown.size(),
+                    store.setAsideFolder());
+        }
+    }
+
+    private Note read() throws IOException {
+        try {
+            return Note.decode(Files.readAllBytes(file));
+        } catch (NoSuchFileException _) {
+            return null;
+        }
+    }
+
+    /** In place, so that it takes no room on a full disk, which only the sweeper can empty. */
+    private void write(Note note) throws IOException {
+        Intake.createDurably(file.getParent());
+        Files.write(file, note.encode(), CREATE, WRITE);
+    }
+}

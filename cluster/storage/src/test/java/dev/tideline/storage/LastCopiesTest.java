@@ -1,0 +1,109 @@
+package dev.tideline.storage;
+
+import static dev.tideline.storage.StorageCluster.await;
+import static dev.tideline.storage.StorageCluster.letBeatsPass;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Outcome;
+import dev.tideline.columns.table.Table;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The sweeper deletes nothing that may be the only copy of saved rows. */
+class LastCopiesTest {
+    private static final List<Integer> NODES = IntStream.range(0, 6).boxed().toList();
+
+    @TempDir
+    Path directory;
+
+    private StorageCluster cluster;
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void disksOnTheWrongNodesKeepTheirFilesWhileTheCatalogTakesNoWrites() throws IOException {
+        cluster = new StorageCluster(directory, NODES.size());
+        cluster.insert(0, cluster.create("t", 1), 0, 100);
+        cluster.awaitSettled();
+        cluster.awaitSwept();
+        List<Integer> holders = cluster.content("t").segments().getFirst().replicas();
+        List<Integer> others =
+                NODES.stream().filter(node -> !holders.contains(node)).toList();
+
+        cluster.catalog.interceptor = (_, _) -> new Outcome.NotSaved("the voters' disks are full");
+        NODES.forEach(cluster::stop);
+        endUploads();
+        for (int i = 0; i < holders.size(); i++) {
+            Path holder = cluster.folder(holders.get(i));
+            Files.createDirectories(cluster.folder(others.get(i)));
+            Files.move(cluster.folder(others.get(i)), directory.resolve("empty-" + i));
+            Files.move(holder, cluster.folder(others.get(i)));
+        }
+        NODES.forEach(cluster::start);
+        letBeatsPass(100);
+        assertThat(cluster.fileCount()).isEqualTo(3);
+
+        cluster.catalog.interceptor = (_, _) -> null;
+        await(
+                "the listed copies are there",
+                () -> cluster.content("t").segments().getFirst().replicas().stream()
+                        .allMatch(node -> cluster.files(node).size() == 1));
+    }
+
+    @Test
+    void mergedFilesAreKeptWhenTheCatalogGoesBackToTheirParts() {
+        cluster = new StorageCluster(directory, NODES.size());
+        Table table = cluster.create("t", 2);
+        cluster.catalog.interceptor =
+                (_, command) -> command instanceof Command.MergeSegments ? new Outcome.NotSaved("not yet") : null;
+        for (int write = 0; write < 3; write++) {
+            cluster.insert(write, table, write * 100, write * 100 + 100);
+        }
+        CatalogState beforeMerging = cluster.catalog.state();
+        cluster.catalog.interceptor = (_, _) -> null;
+        await("the parts are merged", () -> cluster.content("t").segmentCount() == 2);
+        cluster.awaitSettled();
+        cluster.awaitSwept();
+        List<Path> merged =
+                NODES.stream().flatMap(node -> cluster.files(node).stream()).toList();
+
+        NODES.forEach(cluster::stop);
+        cluster.catalog.goBackTo(beforeMerging);
+        // So that the files' uploads look like any that have ended.
+        IntStream.range(0, 1000).forEach(_ -> cluster.catalog.apply(new Command.Nothing()));
+        NODES.forEach(cluster::start);
+
+        await("the sweepers have been", () -> merged.stream().noneMatch(Files::exists));
+        assertThat(merged)
+                .allSatisfy(file -> assertThat(
+                                file.getParent().resolveSibling("set-aside").resolve(file.getFileName()))
+                        .exists());
+    }
+
+    @Test
+    void anOrdinaryRestartSetsNothingAside() {
+        cluster = new StorageCluster(directory, NODES.size());
+        cluster.insert(0, cluster.create("t", 4), 0, 100);
+        NODES.forEach(cluster::stop);
+        cluster.catalog.apply(new Command.DropTable("t"));
+        NODES.forEach(cluster::start);
+
+        await("the files are deleted", () -> cluster.fileCount() == 0);
+        assertThat(NODES).noneMatch(node -> Files.exists(cluster.folder(node).resolve("set-aside")));
+    }
+
+    private void endUploads() {
+        cluster.catalog.state().uploads().keySet().forEach(id -> cluster.catalog.apply(new Command.AbortUpload(id)));
+    }
+}

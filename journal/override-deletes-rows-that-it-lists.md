@@ -1,0 +1,16 @@
+# The override deleted rows that its catalog listed
+
+2027-01-05
+
+**How it showed.** The voters' `catalog/` folders were put back from a copy that held every acknowledged write, and started with `--trust-disk`. Compaction had
+run since the copy. Within seconds the merged files were deleted as lost writes, and the table could not be read.
+
+**Cause.** The sweeper deleted any file that the catalog did not know, though it was the only form of rows that the catalog did list.
+
+**Fix.** Each node notes, beside its segments, the last version that it swept by. If the catalog does not descend from that version, or is in another era,
+`Rollbacks` first gives every unknown file a second name in `storage/set-aside/`, from which nothing is deleted, and says so in the log. That holds with or
+without the override. A file whose id is used again by the new history is set aside too, where it used to be overwritten.
+
+**Test.** `LastCopiesTest.mergedFilesAreKeptWhenTheCatalogGoesBackToTheirParts`.
+
+**Cost.** After an override, the files of lost writes take room until the operator deletes that folder.

@@ -1,0 +1,21 @@
+# A paused commit was saved with no copy
+
+2027-01-05
+
+**How it showed.** A gateway had confirmed its three copies, and was paused while it waited for a leader. The holders came back with empty disks, one at a
+time, each repaired before the next stopped. The gateway woke and answered `COMMIT`. The rows were nowhere, and every query of the table failed.
+
+**Cause.** Nothing repairs a file before it is listed, and the catalog took a list of holders however old it was. Merges, tiling and moves had the same flaw.
+
+**Fix.** It is now a rule of the catalog, `Vouching`. A node's word for its unlisted files is withdrawn in the log: by the node itself at every start, before
+others see it as up; by the node when it finds such a file damaged or missing; and by the leader once the node has been down for 30 seconds. Each open upload
+notes that. A command that lists a copy on such a node is refused, unless it is a commit that has asked the holders since. The gateway does ask again, makes
+lost copies anew, and repeats the commit. Upkeep simply does its work again. A time limit would only have narrowed the window.
+
+The withdrawal is `SetRevision` with revision 2 or later, which no earlier build logged. So old logs replay as before, and the rule holds after an upgrade even
+while some nodes are down. Until those have started, a commit cannot say that it has asked again, so it copies its files to nodes that have not restarted.
+
+**Test.** `PausedCommitterTest`, for commits, merges and moves.
+
+**Cost.** Every start logs one command, and a node serves only once that is saved: it now waits while the catalog takes no writes. `Upload` and
+`CommitTransaction` each have a new component. A commit that spans any node's restart reads all its files once more.
