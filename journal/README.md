@@ -169,6 +169,12 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Swapped disks made nodes delete every copy](swapped-disks-delete-every-copy.md)
 - [A node that was refilled while it ran could not start again](node-refilled-while-running-cannot-restart.md)
 - [The override deleted rows that its catalog listed](override-deletes-rows-that-it-lists.md)
+- [With two racks up, all three copies landed in one](all-copies-land-in-one-of-two-racks.md)
+- [Repair waited for a replica that could not read](repair-waits-for-replica-that-cannot-read.md)
+- [Repeated long texts blocked compaction, and a drain](repeated-long-texts-block-compaction-and-drain.md)
+- [Two drains at once could leave four nodes up](two-drains-leave-four-nodes-up.md)
+- [One cut link stopped all deletion](one-cut-link-stops-deletion.md)
+- [A node with a read that hung never started](node-with-a-hung-disk-never-starts.md)
 
 ### Load ids and the commands
 - [A relay took over a login](relay-takes-over-a-login.md): the commands sent a proof that was bound to no certificate.

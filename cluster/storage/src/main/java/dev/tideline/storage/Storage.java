@@ -76,8 +76,9 @@ public final class Storage implements SegmentSource, AutoCloseable {
         pins = new Pins(transport, catalog, peers);
         uploads = new Uploads(catalog, peers);
         Intake intake = new Intake(store, scratch, background.pool("sync", SYNC_THREADS));
-        replicas = new Replicas(transport, store, intake, background.pool("disk", DISK_THREADS));
-        replicator = new Replicator(replicas, peers);
+        replicas = new Replicas(
+                transport, store, intake, () -> catalog.isUp(catalog.self()), background.pool("disk", DISK_THREADS));
+        replicator = new Replicator(catalog, replicas, peers);
         workerUploads =
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
         SpareCapacity spare = SpareCapacity.ofThisNode();
@@ -92,7 +93,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 catalog,
                 peers,
                 new Mover(catalog, peers, uploads, store, replicator, spare),
-                new Compactor(catalog, uploads, store, replicator, memory),
+                new Compactor(catalog, peers, uploads, store, replicator, memory),
                 options.segmentBytes());
 
         background.everyBeat("watch", peers::beat, spare::sample);

@@ -6,6 +6,7 @@ import static dev.tideline.storage.StorageCluster.letBeatsPass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Member.Duty;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.table.Segment;
@@ -59,6 +60,25 @@ class DrainTest {
         cluster.catalog.interceptor = (_, _) -> null;
         cluster.start(1);
         assertDrainedWith(2000);
+    }
+
+    @Test
+    void aMergeThatAlwaysFailsDoesNotHoldUpTheEnd() {
+        cluster.catalog.interceptor =
+                (_, command) -> command instanceof Command.MergeSegments ? new Outcome.NotSaved("it fails") : null;
+        cluster.insert(0, table, 2000, 4000);
+        drain();
+        await(
+                "the node is drained",
+                () -> cluster.catalog.state().members().get(LEAVER).duty() == Member.Duty.DRAINED);
+        assertThat(cluster.read("t")).isEqualTo(ids(0, 4000));
+    }
+
+    @Test
+    void aNodeThatOnlyTheLeaderCannotReachHoldsUpNoDeletion() {
+        cluster.cutLink(0, 3);
+        cluster.catalog.apply(new Command.DropTable("t"));
+        await("the files are deleted", () -> cluster.fileCount() == 0);
     }
 
     @Test

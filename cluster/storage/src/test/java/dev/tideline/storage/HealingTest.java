@@ -13,11 +13,14 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.placement.Placement;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +86,46 @@ class HealingTest {
         cluster.stop(0);
         cluster.stop(1);
         assertHealed();
+    }
+
+    @Test
+    void repairsThatFallToANodeWhichCannotDoThemAreTakenOver() {
+        loadAndSettle(5);
+        cluster.catalog.interceptor = (node, _) -> node == 1 ? new Outcome.NotSaved("it has no descriptors") : null;
+        cluster.stop(2);
+
+        await(
+                "every segment is on three running nodes",
+                () -> segments().stream()
+                        .allMatch(segment -> segment.replicas().stream()
+                                        .filter(node -> node != 2)
+                                        .count()
+                                >= 3));
+    }
+
+    @Test
+    void aNodeStartsThoughAReadOfItsDiskNeverReturns() throws Exception {
+        cluster = new StorageCluster(directory, 5, new StorageOptions(1 << 20, 1 << 20, Duration.ofHours(1)));
+        cluster.insert(0, cluster.create("t", 1), 0, 1000);
+        int victim = segments().getFirst().replicas().getFirst();
+        cluster.stop(victim);
+        Path pipe = cluster.files(victim).getFirst();
+        Files.delete(pipe);
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+
+        cluster.start(victim);
+        try {
+            CompletableFuture.runAsync(cluster.node(victim)::reconcile).get(40, TimeUnit.SECONDS);
+            assertThat(segments().getFirst().replicas())
+                    .as("nothing says that it is damaged")
+                    .contains(victim);
+        } finally {
+            // Whoever is waiting to open it goes on once it has a writer.
+            try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+                Files.delete(pipe);
+            }
+        }
     }
 
     @Test

@@ -104,6 +104,16 @@ final class StorageCluster implements AutoCloseable {
         transports[node].ignore(_ -> deaf);
     }
 
+    void cutLink(int one, int other) {
+        transports[one].ignore(sender -> sender == other);
+        transports[other].ignore(sender -> sender == one);
+    }
+
+    /** Its messages wait, and are answered afterwards. */
+    void freezeUntil(int node, BooleanSupplier condition) {
+        transports[node].execute(() -> await("node " + node + " may go on", condition));
+    }
+
     /** For a node that has stored nothing yet. A file stands where it would make its folder. */
     void setRefusingFiles(int node, boolean refusing) {
         try {

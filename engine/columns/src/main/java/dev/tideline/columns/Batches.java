@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Joins, cuts, measures and fills batches. */
 public final class Batches {
@@ -13,6 +14,15 @@ public final class Batches {
 
     /** The rows of one or more batches with the same columns, in order. */
     public static Batch concatenate(List<Batch> batches) {
+        return concatenate(batches, DictionaryBuilder::allowingRepeats);
+    }
+
+    /** Slower, but holds each text once, however many of the batches use it. */
+    public static Batch concatenateWithoutRepeats(List<Batch> batches) {
+        return concatenate(batches, DictionaryBuilder::new);
+    }
+
+    private static Batch concatenate(List<Batch> batches, Supplier<DictionaryBuilder> dictionaries) {
         if (batches.size() == 1) {
             return batches.getFirst();
         }
@@ -22,7 +32,7 @@ public final class Batches {
         }
         List<Vector> columns = new ArrayList<>();
         for (int column = 0; column < batches.getFirst().columns().size(); column++) {
-            columns.add(concatenate(column(batches, column), size));
+            columns.add(concatenate(column(batches, column), size, dictionaries));
         }
         return new Batch(size, columns);
     }
@@ -142,7 +152,7 @@ public final class Batches {
         return rows >= dictionary.size() ? whole : whole * rows / dictionary.size();
     }
 
-    private static Vector concatenate(List<Vector> parts, int size) {
+    private static Vector concatenate(List<Vector> parts, int size, Supplier<DictionaryBuilder> dictionaries) {
         boolean[] nulls = null;
         for (Vector part : parts) {
             if (part.nulls() != null) {
@@ -161,17 +171,18 @@ public final class Batches {
                         copy(parts, part -> ((WideVector) part).low(), new long[size]),
                         nulls,
                         size);
-            case TextVector _ -> concatenateText(parts, nulls, size);
+            case TextVector _ -> concatenateText(parts, nulls, size, dictionaries);
         };
     }
 
-    private static TextVector concatenateText(List<Vector> parts, boolean[] nulls, int size) {
+    private static TextVector concatenateText(
+            List<Vector> parts, boolean[] nulls, int size, Supplier<DictionaryBuilder> dictionaries) {
         Dictionary first = ((TextVector) parts.getFirst()).dictionary();
         int[] codes = new int[size];
         if (parts.stream().allMatch(part -> ((TextVector) part).dictionary() == first)) {
             return new TextVector(copy(parts, part -> ((TextVector) part).codes(), codes), first, nulls, size);
         }
-        DictionaryBuilder merged = DictionaryBuilder.allowingRepeats();
+        DictionaryBuilder merged = dictionaries.get();
         long entries = 0;
         long length = 0;
         for (Vector part : parts) {

@@ -1,11 +1,10 @@
 package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.Catalog;
-import dev.tideline.catalog.CatalogSettings;
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
+import dev.tideline.catalog.state.Revisions;
 import dev.tideline.sql.Statement;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,27 +12,24 @@ import java.util.function.Consumer;
 /** {@code ALTER NODE}. It only records the wish; the maintenance loops and the catalog's leader do the work. */
 record NodeChanges(Catalog catalog, Consumer<Command> submit) {
     String run(Statement.AlterNode statement) {
-        if (statement.drain()) {
-            requireEnoughUp(statement.node());
-        }
-        submit.accept(statement.drain() ? new Command.Drain(statement.node()) : new Command.Resume(statement.node()));
+        submit.accept(statement.drain() ? drain(statement.node()) : new Command.Resume(statement.node()));
         return "ALTER NODE";
     }
 
-    /** The catalog counts the nodes that would be left too, but its rules cannot know which of them are up. */
-    private void requireEnoughUp(int leaver) {
-        List<Integer> active = catalog.read().members().stream()
+    /** The catalog counts the nodes that would be left, so that two drains cannot count on each other. It must be told who is down. */
+    private Command drain(int leaver) {
+        CatalogState state = catalog.read();
+        List<Integer> down = state.members().stream()
                 .filter(Member::isActive)
                 .map(Member::number)
+                .filter(node -> !catalog.isUp(node))
                 .toList();
-        long left = active.stream()
-                .filter(node -> node != leaver && catalog.isUp(node))
-                .count();
-        if (active.contains(leaver) && left < CatalogSettings.VOTERS) {
-            throw new SqlException(
-                    SqlState.WRONG_STATE,
-                    "draining node %d would leave %d nodes that are up, and a cluster needs five; add a node first"
-                            .formatted(leaver, left));
+        Command drain = new Command.Drain(leaver, down);
+        if (Revisions.refusal(state, drain).isEmpty()) {
+            return drain;
         }
+        // Draining is the way to be rid of a node that cannot be upgraded, so until then the rule is applied here.
+        state.apply(drain, state.clockMillis()).outcome().orThrow();
+        return new Command.Drain(leaver);
     }
 }

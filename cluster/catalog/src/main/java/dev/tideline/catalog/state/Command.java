@@ -68,8 +68,12 @@ public sealed interface Command {
     @Since(2)
     record SetHeap(int node, long bytes) implements Repost {}
 
-    /** Refused if too few nodes would be left. */
-    record Drain(int node) implements Repost {}
+    /** Refused if too few nodes would be left, not counting those that the sender saw to be down. */
+    record Drain(int node, @Since(2) List<Integer> down) implements Repost {
+        public Drain(int node) {
+            this(node, List.of());
+        }
+    }
 
     /** Changes nothing unless the drain that began at that version is still going on, and the node has no vote. */
     record FinishDrain(int node, long began) implements Repost {}

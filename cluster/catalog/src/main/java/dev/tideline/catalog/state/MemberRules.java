@@ -19,7 +19,7 @@ record MemberRules(List<Member> members, long version) {
             case Command.NameRack(int _, String rack) -> old.posted(version, rack, old.duty());
             case Command.SetRevision(int _, int revision) -> old.withRevision(revision);
             case Command.SetHeap(int _, long bytes) -> old.withHeap(bytes);
-            case Command.Drain _ -> old.isActive() ? drain(old) : old;
+            case Command.Drain(int _, List<Integer> down) -> old.isActive() ? drain(old, down) : old;
             case Command.Resume _ -> old.posted(version, old.rack(), Duty.ACTIVE);
             case Command.FinishDrain(int _, long began) ->
                 old.duty() == Duty.DRAINING && old.postings().getLast().version() == began && !old.voter()
@@ -31,7 +31,7 @@ record MemberRules(List<Member> members, long version) {
         return changed == old ? members : List.copyOf(all);
     }
 
-    private Member drain(Member leaver) {
+    private Member drain(Member leaver, List<Integer> down) {
         List<Member> left = members.stream()
                 .filter(member -> member.isActive() && member != leaver)
                 .toList();
@@ -40,6 +40,14 @@ record MemberRules(List<Member> members, long version) {
                     SqlState.WRONG_STATE,
                     "draining node %d would leave %d nodes, and a cluster needs five; add a node first"
                             .formatted(leaver.number(), left.size()));
+        }
+        long up =
+                left.stream().filter(member -> !down.contains(member.number())).count();
+        if (up < FEWEST_ACTIVE) {
+            throw new Refusal(
+                    SqlState.WRONG_STATE,
+                    "draining node %d would leave %d nodes that are up, and a cluster needs five; add a node first"
+                            .formatted(leaver.number(), up));
         }
         if (left.stream().noneMatch(Member::isSeed)) {
             throw new Refusal(

@@ -37,6 +37,14 @@ class MemberRulesTest {
     }
 
     @Test
+    void twoDrainsCannotBothCountOnANodeThatIsDown() {
+        apply(new Command.Join("later", 6));
+        apply(new Command.Drain(5, List.of(1))).orThrow();
+        assertRefused(new Command.Drain(6, List.of(1)));
+        apply(new Command.Drain(1, List.of(1))).orThrow();
+    }
+
+    @Test
     void whatARevisionAddedWaitsForEveryNodeThatIsNotDrained() {
         int next = Versions.REVISION + 1;
         IntStream.range(0, 5).forEach(node -> apply(new Command.SetRevision(node, next)));

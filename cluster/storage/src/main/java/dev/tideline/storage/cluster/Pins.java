@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -37,6 +38,9 @@ public final class Pins {
 
         /** A far node asks its parent, which is to pass the wish on and not to poll. */
         record Horizon(long wanted, boolean passOn) implements Question {}
+
+        /** For a node that the asker cannot reach, though others can. */
+        record Relayed(int node, Question question, long timeoutMillis) implements Question {}
     }
 
     private static final Channel CHANNEL = Channel.urgent(21);
@@ -120,6 +124,8 @@ public final class Pins {
                         tree,
                         tree.farChildren(catalog.self()),
                         pins.stream().mapToLong(pin -> pin.version).min().orElse(Long.MAX_VALUE));
+            case Question.Relayed(int node, Question asked, long timeoutMillis) ->
+                askDirectly(node, asked, Duration.ofMillis(timeoutMillis));
             case Question.Horizon(long wanted, boolean passOn) -> {
                 if (passOn) {
                     wantedBelow.accumulateAndGet(wanted, Math::max);
@@ -131,7 +137,21 @@ public final class Pins {
         };
     }
 
+    /** A node that is up is never given up, so one broken link would hold the horizon back for good. */
     private CompletableFuture<Long> ask(int node, Question question, Duration timeout) {
+        return askDirectly(node, question, timeout).exceptionallyCompose(failure -> {
+            List<Integer> relays = catalog.local().voters().stream()
+                    .filter(voter -> voter != node && voter != catalog.self() && peers.isUp(voter))
+                    .toList();
+            if (relays.isEmpty() || !peers.isUp(node)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            int relay = relays.get(ThreadLocalRandom.current().nextInt(relays.size()));
+            return askDirectly(relay, new Question.Relayed(node, question, timeout.toMillis()), timeout);
+        });
+    }
+
+    private CompletableFuture<Long> askDirectly(int node, Question question, Duration timeout) {
         return calls.call(node, QUESTIONS.encode(question), timeout).thenApply(VERSIONS::decode);
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.storage.disk;
 
+import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.segment.NotReadException;
 import dev.tideline.columns.segment.SegmentReader;
@@ -12,6 +13,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
@@ -36,6 +38,7 @@ public final class SegmentStore implements SegmentSource {
 
     private final Path directory;
     private final ChunkCache cache;
+    private final DiskWatch disk = new DiskWatch(Duration.ofSeconds(10));
     private final Map<Long, ReplicaFile> copies = new ConcurrentHashMap<>();
     private final AtomicLong changes = new AtomicLong();
     private final AtomicLong healthChanges = new AtomicLong();
@@ -104,9 +107,14 @@ public final class SegmentStore implements SegmentSource {
         return copy != null && copy.checksum() == checksum && (!copy.damaged || verify(copy));
     }
 
-    /** Reads the whole file and records the verdict. False, with nothing recorded, if it cannot be read now. */
+    /** Reads the whole file and records the verdict. False, with nothing recorded, if it cannot be read now, or hangs. */
     public boolean verify(ReplicaFile copy) {
-        return verify(copy, _ -> {});
+        try {
+            return disk.call(copy.path(), () -> verify(copy, _ -> {}));
+        } catch (IOException hung) {
+            warn(copy, hung);
+            return false;
+        }
     }
 
     /** @param afterRead hears the size of each read, and may rest */
@@ -224,7 +232,7 @@ public final class SegmentStore implements SegmentSource {
     }
 
     /** Every file may meet this at once, so it must not fill the log. */
-    private synchronized void warn(ReplicaFile copy, NotReadException failure) {
+    private synchronized void warn(ReplicaFile copy, IOException failure) {
         if (System.nanoTime() - quietUntilNanos >= 0) {
             quietUntilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(10);
             LOG.warn("{} cannot be read now, and is kept: {}", copy.path(), failure.getMessage());

@@ -110,6 +110,15 @@ public final class Placement {
         return chosen.subList(holders.size(), chosen.size());
     }
 
+    /** Whether a node can join the holders without its rack getting more than its share. */
+    public boolean keepsRacksApart(int node, List<Integer> holders) {
+        return node >= site.nodes() || inRackOf(node, holders) < site.mostPerRack();
+    }
+
+    public boolean areInOneRack(List<Integer> nodes) {
+        return nodes.getFirst() < site.nodes() && inRackOf(nodes.getFirst(), nodes) == nodes.size();
+    }
+
     private long inRackOf(int node, List<Integer> others) {
         return others.stream().filter(other -> site.shareRack(node, other)).count();
     }

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** The calls by which nodes reach each other's disks: both ends. */
@@ -39,9 +40,13 @@ public final class Replicas {
 
     private final SegmentStore store;
     private final Intake intake;
+    private final BooleanSupplier serving;
     private final Calls calls;
 
-    public Replicas(Transport transport, SegmentStore store, Intake intake, Executor diskThreads) {
+    /** @param serving false until the node has checked whose folder it has, and has logged its start and its rack */
+    public Replicas(
+            Transport transport, SegmentStore store, Intake intake, BooleanSupplier serving, Executor diskThreads) {
+        this.serving = serving;
         this.store = store;
         this.intake = intake;
         this.calls = new Calls(
@@ -73,6 +78,8 @@ public final class Replicas {
 
     private byte[] serve(byte[] request) {
         return switch (REQUESTS.decode(request)) {
+            case Request.Store _
+            when !serving.getAsBoolean() -> throw new IllegalStateException("The node is starting");
             case Request.Store(long upload, List<FilePart> pieces) -> {
                 try {
                     intake.accept(upload, pieces);

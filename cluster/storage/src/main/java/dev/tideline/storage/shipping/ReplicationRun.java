@@ -5,6 +5,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.disk.FilePart;
+import dev.tideline.storage.placement.Placement;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -17,13 +18,14 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One run of the {@link Replicator}, on the caller's thread. Each node gets its files in parcels, one
  * at a time. When a node fails or dawdles, its files are also sent to the next best, and the first
- * nodes to finish count.
+ * nodes to finish count, so long as that keeps the copies in different racks.
  */
 final class ReplicationRun {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicationRun.class);
@@ -40,21 +42,32 @@ final class ReplicationRun {
     /** Counted rather than timed, so that a write survives a pause of its own gateway. */
     private static final long MOST_IDLE_POLLS = Replicas.TIMEOUT.toMillis() / POLL_MILLIS;
 
+    /** How long a file waits for slow nodes of another rack, before it settles for fewer racks. */
+    private static final int RACK_PATIENCE_POLLS = 40;
+
     private static final class File {
         final ReplicationFile cargo;
-        final List<Integer> holders;
-        final List<Lane> lanes = new ArrayList<>();
+        /** Those that have stored it in this run, in the order in which they did. */
+        final List<Integer> stored = new ArrayList<>();
 
-        /** Its source could not be read, so it stays with the holders that it has. */
-        boolean unreadable;
+        final List<Lane> lanes = new ArrayList<>();
+        /** It has the copies that it will get, or its source could not be read. */
+        boolean done;
+
+        int stalledPolls;
 
         File(ReplicationFile cargo) {
             this.cargo = cargo;
-            this.holders = new ArrayList<>(cargo.segment().replicas());
         }
 
-        boolean isDone() {
-            return unreadable || holders.size() >= cargo.wanted();
+        List<Integer> holders() {
+            List<Integer> holders = new ArrayList<>(cargo.segment().replicas());
+            holders.addAll(stored);
+            return holders;
+        }
+
+        boolean waitsForRacks() {
+            return stalledPolls < RACK_PATIENCE_POLLS;
         }
     }
 
@@ -83,6 +96,7 @@ final class ReplicationRun {
 
     private final Replicas replicas;
     private final PeerHealth peers;
+    private final Placement racks;
     private final TransferPace transferPace;
     private final long upload;
     private final List<File> files;
@@ -91,9 +105,15 @@ final class ReplicationRun {
     private int idlePolls;
 
     ReplicationRun(
-            Replicas replicas, PeerHealth peers, TransferPace transferPace, long upload, List<ReplicationFile> cargo) {
+            Replicas replicas,
+            PeerHealth peers,
+            Placement racks,
+            TransferPace transferPace,
+            long upload,
+            List<ReplicationFile> cargo) {
         this.replicas = replicas;
         this.peers = peers;
+        this.racks = racks;
         this.transferPace = transferPace;
         this.upload = upload;
         this.files = cargo.stream().map(File::new).toList();
@@ -101,10 +121,8 @@ final class ReplicationRun {
 
     List<Segment> run() {
         while (idlePolls < MOST_IDLE_POLLS) {
-            List<File> unfinished =
-                    files.stream().filter(file -> !file.isDone()).toList();
-            unfinished.forEach(this::findTargets);
-            if (unfinished.stream().allMatch(file -> file.lanes.isEmpty())) {
+            files.stream().filter(file -> !file.done).forEach(this::plan);
+            if (files.stream().allMatch(file -> file.done || file.lanes.isEmpty())) {
                 break;
             }
             lanes.values().forEach(this::sendParcel);
@@ -114,32 +132,94 @@ final class ReplicationRun {
             lanes.values().forEach(this::checkPace);
         }
         return files.stream()
-                .map(file -> file.cargo.segment().withReplicas(List.copyOf(file.holders)))
+                .map(file -> file.cargo.segment().withReplicas(bestHolders(file)))
                 .toList();
     }
 
-    /** Nodes that look bad are the last resort, since it may be our view of them that is wrong. */
+    private void plan(File file) {
+        int wanted = file.cargo.wanted();
+        List<Integer> holders = file.holders();
+        List<Integer> apart = apart(file, holders);
+        if (apart.size() >= wanted) {
+            file.done = true;
+            return;
+        }
+        findTargets(file);
+        file.done = holders.size() >= wanted
+                && file.lanes.stream()
+                        .filter(lane -> racks.keepsRacksApart(lane.node, apart))
+                        .noneMatch(lane -> !lane.stalled
+                                || (file.waitsForRacks() && peers.isUp(lane.node) && racks.areInOneRack(holders)));
+    }
+
+    /**
+     * Nodes that look bad are the last resort, since it may be our view of them that is wrong. But one that is up, and was
+     * only slow of late, comes before another copy in a rack that has its share.
+     */
     private void findTargets(File file) {
-        addTargets(file, node -> peers.isGoodTarget(node) && !isTroubled(node));
-        addTargets(file, node -> peers.isUp(node) && failures(node) == 0);
+        IntPredicate good = node -> peers.isGoodTarget(node) && !isTroubled(node);
+        IntPredicate up = node -> peers.isUp(node) && failures(node) == 0;
+        if (file.waitsForRacks()) {
+            addTargetsApart(file, good);
+            addTargetsApart(file, up);
+        }
+        addTargets(file, good);
+        addTargets(file, up);
         addTargets(file, node -> failures(node) == 0);
         addTargets(file, node -> failures(node) < MOST_FAILURES);
     }
 
-    private void addTargets(File file, IntPredicate usable) {
-        List<Integer> counted = new ArrayList<>(file.holders);
-        file.lanes.stream().filter(lane -> !lane.stalled).forEach(lane -> counted.add(lane.node));
-        int missing = file.cargo.wanted() - counted.size();
-        if (missing <= 0) {
-            return;
+    private void addTargetsApart(File file, IntPredicate usable) {
+        List<Integer> apart = apart(file, expectedHolders(file));
+        while (apart.size() < file.cargo.wanted()
+                && addTarget(file, apart, usable.and(node -> racks.keepsRacksApart(node, apart)))) {
+            apart.add(file.lanes.getLast().node);
         }
+    }
+
+    private void addTargets(File file, IntPredicate usable) {
+        List<Integer> expected = expectedHolders(file);
+        while (expected.size() < file.cargo.wanted() && addTarget(file, expected, usable)) {
+            expected.add(file.lanes.getLast().node);
+        }
+    }
+
+    private boolean addTarget(File file, List<Integer> beside, IntPredicate usable) {
         // The targets may have been worked out before a drain began, and its end relies on our knowing of it.
-        IntPredicate fresh = node -> peers.isActive(node) && !file.lanes.contains(lanes.get(node));
-        for (int node : file.cargo.targets().choose(missing, counted, fresh.and(usable))) {
+        IntPredicate fresh =
+                node -> peers.isActive(node) && !file.stored.contains(node) && !file.lanes.contains(lanes.get(node));
+        List<Integer> chosen = file.cargo.targets().choose(1, beside, fresh.and(usable));
+        for (int node : chosen) {
             Lane lane = lanes.computeIfAbsent(node, _ -> new Lane(node, peers.isGoodTarget(node)));
             lane.waiting.add(file);
             file.lanes.add(lane);
         }
+        return !chosen.isEmpty();
+    }
+
+    private static List<Integer> expectedHolders(File file) {
+        List<Integer> expected = file.holders();
+        file.lanes.stream().filter(lane -> !lane.stalled).forEach(lane -> expected.add(lane.node));
+        return expected;
+    }
+
+    /** Those that held it before, and as many of the others as their racks have room for. */
+    private List<Integer> apart(File file, List<Integer> nodes) {
+        List<Integer> apart = new ArrayList<>(file.cargo.segment().replicas());
+        for (int node : nodes) {
+            if (!apart.contains(node) && racks.keepsRacksApart(node, apart)) {
+                apart.add(node);
+            }
+        }
+        return apart;
+    }
+
+    private List<Integer> bestHolders(File file) {
+        return Stream.concat(apart(file, file.stored).stream(), file.stored.stream())
+                .distinct()
+                .limit(Math.max(
+                        file.cargo.wanted(), file.cargo.segment().replicas().size()))
+                .toList();
     }
 
     private void sendParcel(Lane lane) {
@@ -150,7 +230,7 @@ final class ReplicationRun {
         List<File> completing = new ArrayList<>();
         for (int room = PARCEL_BYTES; room > 0 && pieces.size() < PARCEL_FILES && !lane.waiting.isEmpty(); ) {
             File file = lane.waiting.peek();
-            FilePart piece = file.isDone() ? null : piece(file, lane.offset, room);
+            FilePart piece = file.done ? null : piece(file, lane.offset, room);
             if (piece != null) {
                 pieces.add(piece);
                 room -= piece.bytes().length;
@@ -180,7 +260,7 @@ final class ReplicationRun {
             return new FilePart(segment.id(), segment.checksum(), offset, bytes, offset + length == segment.bytes());
         } catch (IOException failure) {
             LOG.debug("Segment {} could not be read for copying: {}", segment.id(), failure.getMessage());
-            file.unreadable = true;
+            file.done = true;
             return null;
         }
     }
@@ -188,8 +268,8 @@ final class ReplicationRun {
     private void receive(Lane lane, Throwable failure) {
         for (File file : lane.completing) {
             file.lanes.remove(lane);
-            if (failure == null && !file.isDone()) {
-                file.holders.add(lane.node);
+            if (failure == null) {
+                file.stored.add(lane.node);
             }
         }
         lane.completing = null;
@@ -242,7 +322,12 @@ final class ReplicationRun {
     private Reply awaitReply() {
         try {
             Reply reply = replies.poll(POLL_MILLIS, TimeUnit.MILLISECONDS);
-            idlePolls += reply == null ? 1 : 0;
+            if (reply == null) {
+                idlePolls++;
+                files.stream()
+                        .filter(file -> file.lanes.stream().anyMatch(lane -> lane.stalled))
+                        .forEach(file -> file.stalledPolls++);
+            }
             return reply;
         } catch (InterruptedException interrupted) {
             Thread.currentThread().interrupt();

@@ -1,7 +1,9 @@
 package dev.tideline.storage.shipping;
 
+import dev.tideline.catalog.Catalog;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.storage.cluster.PeerHealth;
+import dev.tideline.storage.placement.Placement;
 import java.util.List;
 
 /** Puts files on other nodes' disks, for writes, repair and compaction alike. */
@@ -9,11 +11,13 @@ public final class Replicator {
     /** Callers gather about this many bytes of files before they ship, which batches messages and syncs. */
     public static final long USUAL_BYTES = 16 << 20;
 
+    private final Catalog catalog;
     private final Replicas replicas;
     private final PeerHealth peers;
     private final TransferPace transferPace = new TransferPace();
 
-    public Replicator(Replicas replicas, PeerHealth peers) {
+    public Replicator(Catalog catalog, Replicas replicas, PeerHealth peers) {
+        this.catalog = catalog;
         this.replicas = replicas;
         this.peers = peers;
     }
@@ -29,6 +33,8 @@ public final class Replicator {
      * @return the segments in the same order, each with the nodes that now hold it durably
      */
     public List<Segment> ship(long upload, List<ReplicationFile> cargo) {
-        return new ReplicationRun(replicas, peers, transferPace, upload, cargo).run();
+        // Racks are the same for any number of partitions.
+        Placement racks = Placement.of(1, catalog.local().members());
+        return new ReplicationRun(replicas, peers, racks, transferPace, upload, cargo).run();
     }
 }

@@ -3,6 +3,7 @@ package dev.tideline.storage.upkeep;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -14,12 +15,20 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Does this node's share of repair, compaction and moving, in that order and a batch at a time. A
  * table is looked at again only when it or the cluster has changed.
+ *
+ * <p>A node that is up may be unable to do its share, and a merge may never succeed. So once a move has stood for a
+ * while, any holder makes it when it has none of its own left.
  */
 public final class Maintenance {
+    private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
+
     /** A table is at rest when no rows have been added for this long. */
     private static final int REST_BEATS = 4;
 
@@ -27,6 +36,8 @@ public final class Maintenance {
     private static final int REST_BEATS_AMONG_MANY = 30;
 
     private static final int RETRY_BEATS = 10;
+    private static final int OVERDUE_REPAIR_BEATS = 20;
+    private static final int OVERDUE_MOVE_BEATS = 40;
     private static final int BATCH_FILES = 2048;
     private static final long BATCH_ROWS = 4 << 20;
 
@@ -48,6 +59,8 @@ public final class Maintenance {
         long grewAtBeat;
         Circumstances surveyed;
         long retryAtBeat = Long.MAX_VALUE;
+        /** By segment, for the moves that are not this node's to make yet. */
+        Map<Long, Long> standingSinceBeat = Map.of();
     }
 
     private final Catalog catalog;
@@ -100,10 +113,15 @@ public final class Maintenance {
                 survey.moves().stream().filter(move -> move.worker() == self).toList();
         List<Survey.Merge> merges =
                 survey.merges().stream().filter(merge -> merge.worker() == self).toList();
-        if (moves.isEmpty() && merges.isEmpty()) {
+        List<Survey.Move> overdue = overdue(survey, watch);
+        if (moves.isEmpty() && merges.isEmpty() && watch.standingSinceBeat.isEmpty()) {
             watch.retryAtBeat = Long.MAX_VALUE;
         }
-        boolean progressed = move(moves, true) || merge(content.table(), merges) || move(moves, false);
+        boolean progressed = move(moves, true)
+                || move(overdue, true)
+                || merge(content.table(), merges)
+                || move(moves, false)
+                || move(overdue, false);
         if (surveyTime.toMillis() > 20) {
             // The time may have gone to a pause or to cold code, and a repair must not wait twenty times as long.
             long periodMillis = Math.min(surveyTime.toMillis() * SURVEY_SHARE, MOST_REST_MILLIS);
@@ -113,6 +131,28 @@ public final class Maintenance {
                             - Duration.ofNanos(System.nanoTime() - startNanos).toMillis()));
         }
         return progressed;
+    }
+
+    /** Last first, so that a node which is only busy, and begins at the other end, is seldom duplicated. */
+    private List<Survey.Move> overdue(Survey survey, Watch watch) {
+        int self = catalog.self();
+        List<Survey.Move> standing = Stream.concat(
+                        survey.moves().stream().filter(move -> move.worker() != self),
+                        survey.movesAfterMerging().stream())
+                .filter(move -> move.segment().replicas().contains(self))
+                .toList();
+        long now = peers.beats();
+        Map<Long, Long> since = new HashMap<>();
+        for (Survey.Move move : standing) {
+            since.put(
+                    move.segment().id(),
+                    watch.standingSinceBeat.getOrDefault(move.segment().id(), now));
+        }
+        watch.standingSinceBeat = since;
+        return standing.reversed().stream()
+                .filter(move -> now - since.get(move.segment().id())
+                        >= (move.urgent() ? OVERDUE_REPAIR_BEATS : OVERDUE_MOVE_BEATS))
+                .toList();
     }
 
     private CompactionPolicy policy(Watch watch, TableSnapshot content) {
@@ -144,11 +184,17 @@ public final class Maintenance {
 
     /** Rests for half as long as it worked, which leaves queries a good part of a single core. */
     private boolean merge(Table table, List<Survey.Merge> merges) throws InterruptedException {
-        if (merges.isEmpty()) {
+        List<Survey.Merge> ready = merges.stream().filter(compactor::canStart).toList();
+        if (ready.isEmpty()) {
             return false;
         }
         long startNanos = System.nanoTime();
-        boolean progressed = compactor.merge(table, firstBatch(merges));
+        boolean progressed = false;
+        try {
+            progressed = compactor.merge(table, firstBatch(ready));
+        } catch (SqlException failure) {
+            LOG.debug("Postponed the merges of {}: {}", table.name(), failure.getMessage());
+        }
         Thread.sleep(Duration.ofNanos(Math.min((System.nanoTime() - startNanos) / 2, 1_000_000_000)));
         return progressed;
     }

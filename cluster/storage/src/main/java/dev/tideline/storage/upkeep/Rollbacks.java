@@ -89,7 +89,9 @@ public final class Rollbacks {
         } else if (!last.isPartOf(history)) {
             setAside(state, _ -> true);
         }
-        write(latest);
+        if (!store.copies().isEmpty()) {
+            write(latest);
+        }
         noted = latest;
     }
 

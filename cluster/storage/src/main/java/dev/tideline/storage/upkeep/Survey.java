@@ -52,6 +52,7 @@ public final class Survey {
     private final long mergeBytes;
     private final List<Merge> merges = new ArrayList<>();
     private final List<Move> moves = new ArrayList<>();
+    private final List<Move> movesAfterMerging = new ArrayList<>();
     private final long tableRows;
     /** Null until it is wanted, since it takes long to make for a table of many partitions. */
     private Placement placement;
@@ -91,6 +92,11 @@ public final class Survey {
         return placement;
     }
 
+    /** Moves that a merge is about to make needless. */
+    List<Move> movesAfterMerging() {
+        return movesAfterMerging;
+    }
+
     private void survey(int partition, List<Segment> segments, CompactionPolicy policy) {
         int shards = Shards.count(rows(segments), tableRows, placement().nodes());
         List<CompactionPolicy.Run> runs = new ArrayList<>(policy.runs(segments, mergeBytes, peers::isUp));
@@ -126,9 +132,10 @@ public final class Survey {
 
     private void considerMove(Segment segment, Standing standing, boolean aboutToMerge) {
         boolean urgent = standing.urgent();
-        if (!standing.sources().isEmpty() && (urgent || standing.astray() && !aboutToMerge)) {
+        if (!standing.sources().isEmpty() && (urgent || standing.astray())) {
+            List<Move> list = aboutToMerge && !urgent ? movesAfterMerging : moves;
             // Both survivors share a repair, since a node of a large cluster has only a few partitions.
-            moves.add(new Move(
+            list.add(new Move(
                     pick(standing.sources(), segment.partition() + (urgent ? Long.hashCode(segment.checksum()) : 0)),
                     segment,
                     standing.home(),

@@ -19,7 +19,16 @@ record PlainTextChunk(NullMask nulls, Dictionary strings) implements Chunk {
         }
         DictionaryBuilder distinct = new DictionaryBuilder();
         distinct.addAll(vector, new int[vector.size()], 0);
-        return distinct.size() > limit;
+        if (distinct.size() <= limit) {
+            return false;
+        }
+        // The few that repeat may be the long ones.
+        int[] offsets = vector.dictionary().offsets();
+        long plainBytes = 0;
+        for (int row = 0; row < vector.size(); row++) {
+            plainBytes += offsets[vector.codes()[row] + 1] - offsets[vector.codes()[row]];
+        }
+        return plainBytes <= 2L * distinct.build().usedBytes();
     }
 
     static void write(WireWriter out, TextVector vector) {

@@ -80,7 +80,7 @@ public final class SegmentWriter {
     }
 
     private void encodeStripe() {
-        Batch rows = Batches.concatenate(stripe);
+        Batch rows = Batches.concatenateWithoutRepeats(stripe);
         stripe.clear();
         stripeBytes = 0;
         for (int column = 0; column < types.size(); column++) {
