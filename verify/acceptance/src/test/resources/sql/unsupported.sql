@@ -183,7 +183,6 @@ SELECT generate_series(1, 3)
 SELECT * FROM c, generate_series(1, 9, id)
 SELECT ts - dt FROM a UNION SELECT interval '24 hours'
 SELECT sum(DISTINCT ts - dt) FROM a
-SELECT string_agg(t, ',') FROM (SELECT t FROM a ORDER BY id) q
 SELECT (SELECT random() + id) FROM c
 SELECT id FROM c WHERE EXISTS (SELECT 1 FROM a WHERE random() < 0.5 AND a.k = c.k)
 SELECT floor(random() * 3), count(*) FROM a GROUP BY floor(random() * 3)

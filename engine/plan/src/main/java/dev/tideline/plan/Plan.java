@@ -128,7 +128,7 @@ public sealed interface Plan {
         }
     }
 
-    /** ORDER BY, keeping the first {@code limit} rows. Order lasts only through projections and limits. */
+    /** ORDER BY, keeping the first {@code limit} rows. Order lasts only through filters, projections and limits. */
     record Sort(Plan input, List<SortKey> keys, long limit) implements Unary {
         public static final long ALL = Long.MAX_VALUE;
     }
@@ -136,10 +136,10 @@ public sealed interface Plan {
     /**
      * Each input row, followed by values worked out from the rows of its partition. Promises no order.
      *
-     * @param tieBreakers columns that settle the order among peers, where a plan must be repeatable
+     * @param tieBreakers settle the order among peers, where a sorted subquery gave them one or a plan must be repeatable
      */
     record Window(
-            Plan input, List<Integer> partition, List<SortKey> order, List<Integer> tieBreakers, List<WindowCall> calls)
+            Plan input, List<Integer> partition, List<SortKey> order, List<SortKey> tieBreakers, List<WindowCall> calls)
             implements Unary {
         @Override
         public List<Column> columns() {
@@ -161,17 +161,28 @@ public sealed interface Plan {
             partition.forEach(column -> keys.add(new SortKey(column, false, false)));
             // DISTINCT ON begins its order with its keys, which would decide nothing a second time.
             keys.addAll(orderWithinPartition());
-            tieBreakers.stream()
-                    .filter(column -> keys.stream().noneMatch(key -> key.column() == column))
-                    .toList()
-                    .forEach(column -> keys.add(new SortKey(column, false, false)));
+            for (SortKey next : tieBreakers) {
+                if (keys.stream().noneMatch(key -> key.column() == next.column())) {
+                    keys.add(next);
+                }
+            }
             return keys;
         }
 
         /** Whether its rows are the same in whatever order its input arrives. */
         public boolean isRepeatable() {
-            return tieBreakers.size() == input.columns().size()
+            return tieBreakers.stream().map(SortKey::column).distinct().count()
+                            == input.columns().size()
                     || calls.stream().noneMatch(WindowCall::tellsPeersApart);
+        }
+
+        /** The same window, with the ties that remain settled by all other columns. */
+        public Window withoutTies() {
+            List<SortKey> all = new ArrayList<>(tieBreakers);
+            IntStream.range(0, input.columns().size())
+                    .filter(column -> tieBreakers.stream().noneMatch(key -> key.column() == column))
+                    .forEach(column -> all.add(new SortKey(column, false, false)));
+            return new Window(input, partition, order, all, calls);
         }
 
         /** The same window over an input whose columns are numbered differently. */
@@ -179,12 +190,15 @@ public sealed interface Plan {
             return new Window(
                     newInput,
                     partition.stream().map(newColumn::applyAsInt).toList(),
-                    order.stream()
-                            .map(key ->
-                                    new SortKey(newColumn.applyAsInt(key.column()), key.descending(), key.nullsFirst()))
-                            .toList(),
-                    tieBreakers.stream().map(newColumn::applyAsInt).toList(),
+                    remap(order, newColumn),
+                    remap(tieBreakers, newColumn),
                     calls.stream().map(call -> call.remap(newColumn)).toList());
+        }
+
+        private static List<SortKey> remap(List<SortKey> keys, IntUnaryOperator newColumn) {
+            return keys.stream()
+                    .map(key -> new SortKey(newColumn.applyAsInt(key.column()), key.descending(), key.nullsFirst()))
+                    .toList();
         }
     }
 

@@ -51,6 +51,20 @@ public final class Plans {
         return step instanceof Plan.Filter || step instanceof Plan.Project;
     }
 
+    /** Whether the plan's shape alone shows that. */
+    public static boolean hasAtMostOneRow(Plan plan) {
+        return switch (plan) {
+            case Plan.Rows rows -> rows.rows().size() <= 1;
+            case Plan.Grouped grouped -> grouped.keys().isEmpty();
+            case Plan.Sort sort when sort.limit() <= 1 -> true;
+            case Plan.Limit limit when limit.count() <= 1 -> true;
+            case Plan.Unary _, Plan.Join _ ->
+                !(plan instanceof Plan.Join join && join.kind() == JoinKind.FULL)
+                        && plan.inputs().stream().allMatch(Plans::hasAtMostOneRow);
+            default -> false;
+        };
+    }
+
     /** The scan of a stored table whose rows this only filters and projects. */
     public static Optional<Plan.Scan> scanBeneath(Plan plan) {
         return isRowByRow(plan)

@@ -54,7 +54,7 @@ class WindowingTest {
                         ID, random.oneOf(List.of(0L, 1L, 40L, WindowCall.Pick.LAST)), anyFrame(random), RESULT),
                 new WindowCall.Total(anyAggregate(random), anyFrame(random)));
         Plan.Window window =
-                new Plan.Window(RandomRows.input(TYPES), List.of(PARTITION), List.of(key), List.of(ID), calls);
+                new Plan.Window(RandomRows.input(TYPES), List.of(PARTITION), List.of(key), List.of(new SortKey(ID, false, false)), calls);
         List<List<Object>> rows = anyRows(random);
         Map<List<Object>, Integer> expected = RandomRows.bag(byDefinition(rows, key, calls));
 
@@ -84,7 +84,7 @@ class WindowingTest {
                                 RESULT)
                         : new WindowCall.Total(anyAggregate(random), anyFrame(random)));
         Plan.Window window =
-                new Plan.Window(RandomRows.input(TYPES), List.of(PARTITION), List.of(key), List.of(ID), calls);
+                new Plan.Window(RandomRows.input(TYPES), List.of(PARTITION), List.of(key), List.of(new SortKey(ID, false, false)), calls);
         List<List<Object>> rows = anyRows(random);
         Batch all = Batch.ofRows(TYPES, rows);
         Batch sorted = all.gather(RowOrder.of(all, window.sortKeys(), all.size()), all.size());
@@ -139,7 +139,7 @@ class WindowingTest {
         List<WindowCall> calls =
                 List.of(new WindowCall.Position(random.oneOf(List.of(WindowCall.Position.Kind.values())), RESULT));
         Plan.Window window =
-                new Plan.Window(RandomRows.input(TYPES), List.of(PARTITION), List.of(key), List.of(ID), calls);
+                new Plan.Window(RandomRows.input(TYPES), List.of(PARTITION), List.of(key), List.of(new SortKey(ID, false, false)), calls);
         long limit = random.oneOf(List.of(1L, 2L, 20L));
         List<Batch> batches = Stream.generate(() -> anyRows(random))
                 .limit(30)

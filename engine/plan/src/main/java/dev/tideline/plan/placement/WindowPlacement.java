@@ -80,11 +80,7 @@ final class WindowPlacement {
 
     private static Plan.Window withoutTies(Plan.Window window, List<WindowCall> calls) {
         return new Plan.Window(
-                Plans.detached(window).input(),
-                window.partition(),
-                window.order(),
-                Plans.positions(0, Plans.width(window.input())),
-                calls);
+                Plans.detached(window).input(), window.partition(), window.order(), window.tieBreakers(), calls).withoutTies();
     }
 
     PhysicalNode place() {
@@ -105,8 +101,7 @@ final class WindowPlacement {
         }
         PhysicalNode input = planner.place(step.input());
         boolean keyed = !window.partition().isEmpty();
-        // A sorted subquery is the usual way to order OVER ().
-        if (!keyed && (input.isOnGateway() || input.isSorted() && window.order().isEmpty() && !window.isRepeatable())) {
+        if (!keyed && (input.isOnGateway() || input.isSorted() && window.sortKeys().isEmpty() && !window.isRepeatable())) {
             return wholeOnGateway(input);
         }
         if (keyed && (Distribution.keepsTogether(input.gives(), window.partition()) || isWorthCuttingByKey())) {
@@ -174,7 +169,7 @@ final class WindowPlacement {
      * plan. Only OVER () takes its rows as they come.
      */
     private PhysicalNode wholeOnGateway(PhysicalNode input) {
-        Plan.Window detached = window.order().isEmpty() ? Plans.detached(window) : repeatable(window);
+        Plan.Window detached = window.sortKeys().isEmpty() ? Plans.detached(window) : repeatable(window);
         return node(detached, gather(input, false), Optional.empty());
     }
 

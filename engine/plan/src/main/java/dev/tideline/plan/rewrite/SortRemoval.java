@@ -3,14 +3,17 @@ package dev.tideline.plan.rewrite;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 
-/** Joins and groupings take their input in any order, so a sort beneath one would be a barrier for nothing. */
+/** Most steps take their input in any order, so a sort beneath one would be a barrier for nothing. */
 final class SortRemoval {
     private SortRemoval() {}
 
     static Plan apply(Plan plan) {
-        return plan instanceof Plan.Join || plan instanceof Plan.Grouped
-                ? Plans.mapInputs(plan, SortRemoval::unsorted)
-                : plan;
+        boolean anyOrder = switch (plan) {
+            case Plan.Join _, Plan.Grouped _, Plan.Sort _ -> true;
+            case Plan.Window window -> !window.sortKeys().isEmpty() || window.isRepeatable();
+            default -> false;
+        };
+        return anyOrder ? Plans.mapInputs(plan, SortRemoval::unsorted) : plan;
     }
 
     private static Plan unsorted(Plan plan) {

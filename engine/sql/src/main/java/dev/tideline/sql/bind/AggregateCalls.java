@@ -50,6 +50,10 @@ final class AggregateCalls {
             BuiltIn.STDDEV_SAMP,
             BuiltIn.STRING_AGG);
 
+    /** Names that the binder itself gives a meaning. */
+    private static final Set<String> BOUND_APART =
+            Set.of("grouping", "cast", "random", Series.NAME, "median", "percentile_cont", "percentile_disc");
+
     static {
         for (BuiltIn function : BuiltIn.values()) {
             if (function != BuiltIn.SINGLE_VALUE) {
@@ -70,11 +74,8 @@ final class AggregateCalls {
 
     static boolean isBuiltIn(String name) {
         return BY_NAME.containsKey(name)
-                || name.equals("grouping")
-                || name.equals("cast")
-                || name.equals("random")
-                || name.equals("generate_series")
-                || name.equals("median")
+                || BOUND_APART.contains(name)
+                || WindowBinder.FUNCTIONS.contains(name)
                 || Library.has(name);
     }
 

@@ -66,7 +66,7 @@ final class Block {
     /** Adds the columns of a relation that has at most one row for each of this block's. */
     void lookUp(Relation right) {
         JoinKind kind = right.oneRow() && !right.isCorrelated() ? JoinKind.INNER : JoinKind.LEFT;
-        relation = readyToJoin().joinAsItIs(kind, right, Expression.TRUE);
+        relation = readyToJoin().joinAsItIs(kind, right, Expression.TRUE).withOrder(relation.order());
     }
 
     private static boolean isDrawn(Expression expression) {

@@ -42,7 +42,7 @@ final class Decorrelation {
         Relation tied = relation.withCorrelations(List.of())
                 .join(JoinKind.INNER, domain.relation(), domain.inside(Expressions.and(relation.correlations())));
         return new Relation.With(
-                tied.withCorrelations(domain.ties()),
+                tied.withCorrelations(domain.ties()).withOrder(relation.order()),
                 expressions.stream().map(domain::inside).toList());
     }
 

@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -63,9 +62,6 @@ final class GroupBy {
 
         Relation rows = scope.block().relation();
         for (Measure measure : measures) {
-            if (measure.function() == BuiltIn.STRING_AGG) {
-                StringAggregate.refuseImpliedOrder(measure, rows.plan());
-            }
             if (!measure.arguments().stream().allMatch(rows::covers)
                     && measure.arguments().stream().allMatch(argument -> Decorrelation.isOuter(argument, rows))) {
                 throw SqlException.notSupported("An aggregate over only an enclosing query's columns");

@@ -6,6 +6,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.SortKey;
 import dev.tideline.sql.typing.Coercions;
@@ -74,34 +75,67 @@ record Ordering(SqlNodeList keys, SqlNode offset, SqlNode limit) {
         long skipped = count(scope, offset, "OFFSET", 0);
         long kept = count(scope, limit, "LIMIT", Plan.Sort.ALL);
         boolean limited = skipped > 0 || kept != Plan.Sort.ALL;
-        Relation relation = result.relation();
-        if (!limited && (keys.isEmpty() || relation.isCorrelated())) {
+        if (!limited && keys.isEmpty()) {
             return result;
         }
+        Relation rows = result.relation();
         List<WindowStep.Key> order = keys(sortValues);
-        Relation.With sortable =
-                relation.compute(order.stream().map(WindowStep.Key::value).toList());
-        if (sortable.relation().isCorrelated()) {
-            return limited
-                    ? new Result(
-                            WindowStep.firstRows(relation, List.of(), order, skipped, rowsNeeded(skipped, kept)),
-                            result.fields())
-                    : result;
+        if (order.isEmpty()) {
+            order = rows.order().keysFor(ImpliedOrder.Reach.LIMITS);
+        } else if (rows.order().startsWith(order)) {
+            order = rows.order().keys();
         }
-        relation = sortable.relation();
-        Plan plan = relation.plan();
-        if (!keys.isEmpty()) {
-            List<SortKey> sortKeys = new ArrayList<>();
-            for (WindowStep.Key key : order) {
-                sortKeys.add(new SortKey(
-                        relation.position(sortable.values().get(sortKeys.size())), key.descending(), key.nullsFirst()));
-            }
+        return new Result(arranged(rows, order, skipped, kept), result.fields());
+    }
+
+    /** The rows as the client is to get them. */
+    static Relation forOutput(Relation rows) {
+        List<WindowStep.Key> order = rows.order().keysFor(ImpliedOrder.Reach.OUTPUT);
+        return order.isEmpty() ? rows : arranged(rows, order, 0, Plan.Sort.ALL);
+    }
+
+    private static Relation arranged(Relation rows, List<WindowStep.Key> order, long skipped, long kept) {
+        boolean limited = skipped > 0 || kept != Plan.Sort.ALL;
+        if (rows.isCorrelated() || !order.stream().map(WindowStep.Key::value).allMatch(rows::covers)) {
+            Relation first =
+                    limited ? WindowStep.firstRows(rows, List.of(), order, skipped, rowsNeeded(skipped, kept)) : rows;
+            return first.withOrder(ImpliedOrder.written(order));
+        }
+        Relation.With sortable =
+                rows.compute(order.stream().map(WindowStep.Key::value).toList());
+        List<SortKey> sortKeys = new ArrayList<>();
+        for (WindowStep.Key key : order) {
+            sortKeys.add(key.at(sortable.relation().position(sortable.values().get(sortKeys.size()))));
+        }
+        Plan plan = sortable.relation().plan();
+        boolean sorts = !order.isEmpty() && !isSorted(plan, sortKeys);
+        if (sorts) {
             plan = new Plan.Sort(plan, sortKeys, rowsNeeded(skipped, kept));
         }
-        if (skipped > 0 || keys.isEmpty()) {
+        if (skipped > 0 || limited && !sorts) {
             plan = new Plan.Limit(plan, skipped, kept);
         }
-        return new Result(relation.withPlan(plan), result.fields());
+        // Later steps can then sort by the same columns.
+        List<WindowStep.Key> computed = IntStream.range(0, order.size())
+                .mapToObj(index -> order.get(index).of(sortable.values().get(index)))
+                .toList();
+        return sortable.relation().withPlan(plan).withOrder(ImpliedOrder.written(computed));
+    }
+
+    /** Whether the plan gives its rows in this order as it is. */
+    private static boolean isSorted(Plan plan, List<SortKey> keys) {
+        return switch (plan) {
+            case Plan.Sort sort ->
+                sort.keys().size() >= keys.size()
+                        && sort.keys().subList(0, keys.size()).equals(keys);
+            case Plan.Filter _, Plan.Limit _ -> isSorted(plan.inputs().getFirst(), keys);
+            case Plan.Project project ->
+                keys.stream()
+                                .allMatch(key -> project.expressions().get(key.column()) instanceof Reference copy
+                                        && copy.column() == key.column())
+                        && isSorted(project.input(), keys);
+            default -> false;
+        };
     }
 
     static long rowsNeeded(long skipped, long kept) {

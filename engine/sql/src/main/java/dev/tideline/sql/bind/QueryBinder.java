@@ -22,7 +22,7 @@ public final class QueryBinder {
 
     public static Plan plan(Binding binding, SqlNode query) {
         Result result = bind(Scope.top(binding, query), query);
-        return result.relation().project(result.values(), result.names(), "a query");
+        return Ordering.forOutput(result.relation()).project(result.values(), result.names(), "a query");
     }
 
     /**

@@ -24,9 +24,20 @@ import java.util.Map;
  *     join with the enclosing query can apply them; {@link Decorrelation} gets them past groupings.
  * @param oneRow whether this is an aggregate without GROUP BY. If it is also correlated, the plan
  *     lacks the rows for empty groups, which must be read as NULLs.
+ * @param order the order that the rows are meant to have, whether or not the plan gives them in it
  */
-record Relation(Binding binding, Plan plan, List<Reference> variables, List<Expression> correlations, boolean oneRow) {
+record Relation(
+        Binding binding,
+        Plan plan,
+        List<Reference> variables,
+        List<Expression> correlations,
+        boolean oneRow,
+        ImpliedOrder order) {
     private static final int LONGEST_NAME = 1000;
+
+    Relation(Binding binding, Plan plan, List<Reference> variables, List<Expression> correlations, boolean oneRow) {
+        this(binding, plan, variables, correlations, oneRow, ImpliedOrder.NONE);
+    }
 
     /** A relation, and some values of its rows. */
     record With(Relation relation, List<Expression> values) {}
@@ -75,11 +86,15 @@ record Relation(Binding binding, Plan plan, List<Reference> variables, List<Expr
     }
 
     Relation withPlan(Plan changed) {
-        return new Relation(binding, changed, variables, correlations, false);
+        return new Relation(binding, changed, variables, correlations, false, order);
     }
 
     Relation withCorrelations(List<Expression> changed) {
-        return new Relation(binding, plan, variables, changed, false);
+        return new Relation(binding, plan, variables, changed, false, order);
+    }
+
+    Relation withOrder(ImpliedOrder changed) {
+        return new Relation(binding, plan, variables, correlations, oneRow, changed);
     }
 
     Relation filter(Expression condition) {
@@ -97,7 +112,7 @@ record Relation(Binding binding, Plan plan, List<Reference> variables, List<Expr
                 correlated.add(conjunct);
             }
         }
-        return new Relation(binding, Plans.filter(input.plan, local), input.variables, correlated, false);
+        return new Relation(binding, Plans.filter(input.plan, local), input.variables, correlated, false, order);
     }
 
     /** Gives each expression a variable, adding columns for those that need one. */
@@ -133,7 +148,7 @@ record Relation(Binding binding, Plan plan, List<Reference> variables, List<Expr
             results.add(all.getLast());
         }
         Plan computed = added.isEmpty() ? input.plan : new Plan.Project(input.plan, definitions, columns);
-        return new With(new Relation(binding, computed, all, input.correlations, false), results);
+        return new With(new Relation(binding, computed, all, input.correlations, false, order), results);
     }
 
     /** A name quotes those of its inputs, so in nested queries it could double at every level. */
@@ -150,9 +165,10 @@ record Relation(Binding binding, Plan plan, List<Reference> variables, List<Expr
         List<Expression> conjuncts = new ArrayList<>(right.correlations);
         conjuncts.addAll(Expressions.conjuncts(condition));
         Relation pairs = pairedWith(right);
+        ImpliedOrder kept = ImpliedOrder.ofJoin(kind, this, right);
         if (kind == JoinKind.INNER) {
             conjuncts.addAll(Decorrelation.impliedBetween(this, right));
-            return pairs.filter(Expressions.and(conjuncts));
+            return pairs.filter(Expressions.and(conjuncts)).withOrder(kept);
         }
         Expression whole = Expressions.and(conjuncts);
         if (kind == JoinKind.FULL && (isCorrelated() || right.isCorrelated() || !pairs.covers(whole))) {
@@ -163,7 +179,7 @@ record Relation(Binding binding, Plan plan, List<Reference> variables, List<Expr
         Relation both = left.pairedWith(right);
         Plan joined = new Plan.Join(
                 kind, left.plan, right.plan, List.of(), both.numbered(simplified(tied.values.getFirst())));
-        return (kind.keepsRightColumns() ? both : left).withPlan(joined);
+        return (kind.keepsRightColumns() ? both : left).withPlan(joined).withOrder(kept);
     }
 
     private Relation pairedWith(Relation right) {
@@ -195,7 +211,7 @@ record Relation(Binding binding, Plan plan, List<Reference> variables, List<Expr
 
     /** The same rows, in a form that may be evaluated twice. */
     Relation repeatable() {
-        return new Relation(binding, Repeatable.of(plan), variables, correlations, oneRow);
+        return new Relation(binding, Repeatable.of(plan), variables, correlations, oneRow, order);
     }
 
     private Expression simplified(Expression expression) {

@@ -16,13 +16,7 @@ final class Repeatable {
     static Plan of(Plan plan) {
         return Plans.transformUp(plan, step -> switch (step) {
             case Plan.Sort sort when sort.limit() != Plan.Sort.ALL -> ordered(sort, sort.limit());
-            case Plan.Window window ->
-                new Plan.Window(
-                        window.input(),
-                        window.partition(),
-                        window.order(),
-                        Plans.positions(0, Plans.width(window.input())),
-                        window.calls());
+            case Plan.Window window -> window.withoutTies();
             case Plan.Limit limit ->
                 new Plan.Limit(
                         ordered(limit.input(), Ordering.rowsNeeded(limit.offset(), limit.count())),
@@ -36,6 +30,7 @@ final class Repeatable {
     private static Plan ordered(Plan plan, long rowsNeeded) {
         return switch (plan) {
             case Plan.Project _ -> Plans.mapInputs(plan, input -> ordered(input, rowsNeeded));
+            case Plan.Filter _ when isSorted(plan) -> Plans.mapInputs(plan, input -> ordered(input, Plan.Sort.ALL));
             case Plan.Limit _ -> plan;
             case Plan.Sort sort -> {
                 List<SortKey> keys = new ArrayList<>(sort.keys());
@@ -48,5 +43,11 @@ final class Repeatable {
             }
             default -> Plans.width(plan) == 0 ? plan : ordered(new Plan.Sort(plan, List.of(), rowsNeeded), rowsNeeded);
         };
+    }
+
+    private static boolean isSorted(Plan plan) {
+        return Plans.isRowByRow(plan) || plan instanceof Plan.Limit
+                ? isSorted(plan.inputs().getFirst())
+                : plan instanceof Plan.Sort;
     }
 }

@@ -84,9 +84,11 @@ final class SelectBinder {
             List<Expression> partition = on.values(fields, new ExpressionBinder(scope)::term).stream()
                     .map(Coercions::sortable)
                     .toList();
+            Relation rows = scope.block().relation();
+            List<WindowStep.Key> order = rows.order().breakingTiesOf(ordering.keys(sortValues));
             scope.block()
-                    .replace(
-                            WindowStep.firstRows(scope.block().relation(), partition, ordering.keys(sortValues), 0, 1));
+                    .replace(WindowStep.firstRows(rows, partition, order, 0, 1)
+                            .withOrder(rows.order().resorted(partition, List.of())));
         }
         Result result = new Result(scope.block().relation(), fields);
         return select.isDistinct()

@@ -7,7 +7,6 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Function;
-import dev.tideline.plan.Plan;
 import dev.tideline.sql.syntax.Respelling;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Literals;
@@ -49,6 +48,8 @@ final class StringAggregate {
         if (distinct) {
             // As in PostgreSQL. It also keeps a NULL delimiter distinct from an empty one.
             keys.addAll(List.of(new WindowStep.Key(text, false, false), new WindowStep.Key(delimiter, false, false)));
+        } else {
+            keys = scope.block().relation().order().breakingTiesOf(keys);
         }
         if (!text.type().equals(Type.TEXT) || !delimiter.type().equals(Type.TEXT)) {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, "string_agg takes texts. An explicit cast may help.");
@@ -58,18 +59,6 @@ final class StringAggregate {
                 .reduce((left, right) -> new Call(Function.CONCAT, List.of(left, right), Type.TEXT))
                 .orElse(UNORDERED);
         return List.of(text, new Call(Function.COALESCE, List.of(delimiter, Literals.text("")), Type.TEXT), order);
-    }
-
-    /** In PostgreSQL a sorted subquery usually orders the aggregate above it. Here it would not, and nobody would be told. */
-    static void refuseImpliedOrder(Measure measure, Plan input) {
-        switch (input) {
-            case Plan.Sort _
-            when measure.arguments().getLast().equals(UNORDERED) ->
-                throw SqlException.notSupported("string_agg over a sorted subquery, without an ORDER BY in the call,");
-            case Plan.Project _, Plan.Filter _, Plan.Limit _ ->
-                refuseImpliedOrder(measure, input.inputs().getFirst());
-            default -> {}
-        }
     }
 
     private static Expression spelled(WindowStep.Key key) {

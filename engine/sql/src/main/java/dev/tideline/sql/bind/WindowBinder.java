@@ -15,10 +15,12 @@ import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -26,6 +28,10 @@ import org.apache.calcite.sql.SqlWindow;
 
 /** Binds the window functions of one SELECT. The rarer ones are arithmetic on positions and counts. */
 final class WindowBinder {
+    /** No aggregate may take the place of one of these. */
+    static final Set<String> FUNCTIONS = Set.of(
+            "row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile", "first_value", "last_value", "nth_value", "lag", "lead");
+
     private final Scope scope;
     private final ExpressionBinder binder;
     private final List<SqlNode> namedWindows;
@@ -40,8 +46,11 @@ final class WindowBinder {
     void apply(List<SqlNode> calls) {
         Map<SqlNode, Expression> results = new IdentityHashMap<>();
         calls.forEach(call -> results.put(call, bind((SqlCall) call)));
-        steps.values()
-                .forEach(step -> scope.block().replace(step.over(scope.block().relation())));
+        // PostgreSQL works out OVER () last, and so in the order that the other windows leave.
+        boolean ordered = !scope.block().relation().order().isEmpty();
+        steps.values().stream()
+                .sorted(Comparator.comparing(step -> ordered && !step.hasKeys()))
+                .forEach(step -> scope.block().replace(step.keepingOrder(scope.block().relation())));
         scope.block().remember(results);
     }
 

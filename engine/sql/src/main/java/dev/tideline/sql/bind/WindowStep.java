@@ -22,7 +22,19 @@ import java.util.function.IntUnaryOperator;
 
 /** Collects the calls over one partitioning and order, then adds them to a relation as a single step. */
 final class WindowStep {
-    record Key(Expression value, boolean descending, boolean nullsFirst) {}
+    record Key(Expression value, boolean descending, boolean nullsFirst) {
+        static Key ascending(Expression value) {
+            return new Key(value, false, false);
+        }
+
+        Key of(Expression other) {
+            return new Key(other, descending, nullsFirst);
+        }
+
+        SortKey at(int column) {
+            return new SortKey(column, descending, nullsFirst);
+        }
+    }
 
     private final Binding binding;
     private final List<Expression> partition;
@@ -78,10 +90,31 @@ final class WindowStep {
                 call, _ -> new Reference(binding.freshNumber(), call.result().type()));
     }
 
-    /** In a correlated subquery, the rows for different outer rows are kept in different partitions. */
+    boolean hasKeys() {
+        return !partition.isEmpty() || !order.isEmpty();
+    }
+
+    /** Adds a window that the query wrote. It takes peers in the order that they have, and passes that order on. */
+    Relation keepingOrder(Relation source) {
+        ImpliedOrder after = source.order().resorted(partition, order);
+        if (after.isEmpty() || calls.keySet().stream().noneMatch(WindowCall::tellsPeersApart)) {
+            return over(source).withOrder(after);
+        }
+        // Ties that remain are settled here once, so that a LIMIT above takes the rows that were numbered first.
+        Expression number = position(WindowCall.Position.Kind.ROW_NUMBER);
+        int own = partition.size() + order.size();
+        return over(source, after.keys().subList(own, after.keys().size())).withOrder(after.then(number));
+    }
+
     Relation over(Relation source) {
+        return over(source, List.of());
+    }
+
+    /** In a correlated subquery, the rows for different outer rows are kept in different partitions. */
+    private Relation over(Relation source, List<Key> tieBreakers) {
         partition.forEach(this::operand);
         order.forEach(key -> operand(key.value()));
+        tieBreakers.forEach(key -> operand(key.value()));
         Relation.With computed = source.compute(operands);
         Relation equated = Decorrelation.equated(computed.relation());
         Relation.With sides = equated.compute(equated.correlations().stream()
@@ -93,17 +126,15 @@ final class WindowStep {
         List<Integer> partitionColumns = new ArrayList<>();
         partition.forEach(value -> partitionColumns.add(column.applyAsInt(operand(value))));
         sides.values().forEach(side -> partitionColumns.add(input.position(side)));
+        java.util.function.Function<Key, SortKey> sortKey = key -> key.at(column.applyAsInt(operand(key.value())));
         Plan window = new Plan.Window(
                 input.plan(),
                 partitionColumns,
-                order.stream()
-                        .map(key -> new SortKey(
-                                column.applyAsInt(operand(key.value())), key.descending(), key.nullsFirst()))
-                        .toList(),
-                List.of(),
+                order.stream().map(sortKey).toList(),
+                tieBreakers.stream().map(sortKey).toList(),
                 calls.keySet().stream().map(call -> call.remap(column)).toList());
         List<Reference> variables = new ArrayList<>(input.variables());
         variables.addAll(calls.values());
-        return new Relation(binding, window, variables, input.correlations(), false);
+        return new Relation(binding, window, variables, input.correlations(), false, source.order());
     }
 }

@@ -122,9 +122,23 @@ class SameAsPostgresTest {
 
     /** Each line may be any statement, and must succeed or fail as in PostgreSQL. */
     @ParameterizedTest
-    @ValueSource(strings = {"views", "columns"})
+    @ValueSource(strings = {"views", "columns", "orders"})
     void writtenScripts(String file) throws IOException {
         assertThat(differences(twins, cases(file))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, (SELECT max(id) FROM b) FROM %s",
+                "SELECT id FROM %s WHERE k IN (SELECT k + 0 FROM b) OR id > (SELECT 3)",
+                "SELECT q.id, c.id FROM %s LEFT JOIN c ON c.id = q.k",
+                "SELECT id, count(*) OVER (), lag(id) OVER () FROM %s"
+            })
+    void theRowsOfASortedSubqueryReachTheClientInItsOrder(String form) {
+        String query = form.formatted("(SELECT * FROM a ORDER BY id * 17 % 41) q");
+        assertThat(Answer.of(twins.postgres(), query).difference(Answer.of(twins.tideline(), query), true))
+                .isEmpty();
     }
 
     @Test

@@ -154,7 +154,7 @@ record RandomSteps(Random random) {
                 : end instanceof Frame.Edge.Peers || end.equals(new Frame.Edge.Rows(0))
                         ? "EarlierAndPeers"
                         : "Anywhere";
-        Plan.Window step = new Plan.Window(ROWS, partition, order, List.of(0, 1), List.of(call));
+        Plan.Window step = new Plan.Window(ROWS, partition, order, List.of(), List.of(call)).withoutTies();
         ByFrontier seal = new ByFrontier(
                 partition.isEmpty() || random.nextInt(5) == 0 ? List.of() : List.of(0),
                 random.nextInt(4) > 0,

@@ -1,0 +1,53 @@
+-- What stands above a sorted subquery follows its order. id * 17 % 41 is different in each row of a.
+CREATE VIEW best AS SELECT id, k, i, t, id * 17 % 41 AS score FROM a ORDER BY score DESC
+CREATE VIEW unseen AS SELECT id, k FROM a ORDER BY i DESC NULLS LAST, -id
+-- LIMIT and OFFSET
+SELECT score, (SELECT max(id) FROM b) - score FROM best LIMIT 3
+SELECT score, (SELECT count(*) FROM b WHERE b.id < best.score) FROM best LIMIT 3 OFFSET 2
+SELECT id FROM unseen WHERE id > (SELECT min(id) FROM b) LIMIT 5
+SELECT id FROM unseen WHERE k NOT IN (SELECT i + 5 FROM b WHERE i > 0) OFFSET 30
+SELECT id, k IN (SELECT i FROM b) FROM unseen LIMIT 4
+WITH w AS (SELECT id FROM a ORDER BY id DESC) SELECT id FROM w WHERE NOT EXISTS (SELECT 1 FROM c WHERE c.id + 33 = w.id AND c.id > 5) LIMIT 3
+SELECT * FROM (SELECT * FROM (SELECT id FROM best WHERE id > (SELECT 3)) p WHERE id < (SELECT 39)) q LIMIT 3
+SELECT score, c.id FROM best LEFT JOIN c ON c.id = best.k LIMIT 4
+SELECT score, m FROM (SELECT max(id) AS m FROM b) q, best LIMIT 4
+SELECT score, n FROM best, LATERAL (SELECT count(*) AS n FROM b WHERE b.k = best.k) q LIMIT 4
+SELECT id, random() < 2 FROM (SELECT id FROM a UNION ALL SELECT id + 100 FROM c ORDER BY 1 DESC) q LIMIT 3
+SELECT score, count(*) OVER () FROM best LIMIT 3
+SELECT score, rank() OVER (ORDER BY score DESC) FROM best LIMIT 3
+SELECT id FROM (SELECT id, k FROM a ORDER BY k, id DESC) q WHERE id > (SELECT 1) ORDER BY k LIMIT 1
+-- Correlated
+SELECT id, (SELECT score FROM best WHERE best.k = c.k LIMIT 1) FROM c
+SELECT id, (SELECT id FROM unseen WHERE unseen.k > c.k LIMIT 1 OFFSET 1) FROM c
+SELECT id, (SELECT id FROM (SELECT id FROM a WHERE a.k = c.k ORDER BY id DESC) q LIMIT 1) FROM c
+SELECT id, (SELECT id FROM (SELECT id FROM a ORDER BY abs(a.id - c.id * 3), id) q LIMIT 1) FROM c
+SELECT id, (SELECT id FROM (SELECT id FROM a WHERE a.k = c.k ORDER BY id DESC LIMIT 3) q LIMIT 1 OFFSET 1) FROM c
+SELECT c.id, q.id FROM c, LATERAL (SELECT id FROM best WHERE best.k = c.k LIMIT 2) q
+SELECT id FROM c WHERE id + 20 IN (SELECT score FROM best WHERE best.k <> c.k LIMIT 14)
+-- DISTINCT ON
+SELECT DISTINCT ON (k) k, id FROM (SELECT * FROM a ORDER BY k, id DESC) q
+SELECT DISTINCT ON (k) k, id FROM (SELECT * FROM a ORDER BY k, id DESC) q WHERE id <> (SELECT 40) ORDER BY k
+SELECT DISTINCT ON (k) k, id FROM (SELECT * FROM a ORDER BY k, id DESC) q LIMIT 2
+-- Windows
+SELECT id, row_number() OVER (), rank() OVER (), sum(id) OVER (), lag(id) OVER (), last_value(id) OVER (), ntile(3) OVER () FROM best WHERE id > (SELECT 2)
+SELECT id, sum(id) OVER (ROWS 2 PRECEDING), first_value(id) OVER () FROM unseen WHERE id > (SELECT 2) LIMIT 7
+SELECT id, row_number() OVER (PARTITION BY k), lead(id) OVER (PARTITION BY k) FROM (SELECT * FROM a ORDER BY k, id DESC) q
+SELECT id, row_number() OVER (ORDER BY k), rank() OVER (ORDER BY k) FROM (SELECT * FROM a ORDER BY k, id DESC) q
+SELECT id, row_number() OVER (), rank() OVER (ORDER BY id) FROM best
+SELECT n FROM (SELECT row_number() OVER () AS n, lag(l) OVER () AS before, t FROM (SELECT * FROM a ORDER BY k) q) p WHERE before IS NULL OR t IS NULL OR n > 0 LIMIT 5
+SELECT id, (SELECT sum(id * n) FROM (SELECT id, row_number() OVER () AS n FROM best WHERE best.k = c.k) q) FROM c
+-- Read twice
+SELECT sum(score), count(DISTINCT id) FROM (SELECT * FROM best WHERE id > 0 LIMIT 3) q
+WITH w AS (SELECT * FROM best WHERE id % 2 = 0 LIMIT 3) SELECT score FROM w UNION SELECT -score FROM w
+WITH w AS (SELECT * FROM (SELECT * FROM best LIMIT 9) q WHERE id % 2 = 0 LIMIT 3 OFFSET 1) SELECT x.id, y.id FROM w x, w y
+WITH w AS (SELECT row_number() OVER () AS n, id FROM unseen) SELECT x.n, x.id, y.id FROM w x JOIN w y ON y.n = x.n + 1
+SELECT n, id, (SELECT count(*) FROM b WHERE b.id > q.id) FROM (SELECT row_number() OVER () AS n, id FROM best) q
+SELECT k, sum(score) FROM (SELECT * FROM best WHERE id > 1 LIMIT 5) q GROUP BY ROLLUP (k)
+-- string_agg
+SELECT string_agg(t, ',') FROM (SELECT t FROM a ORDER BY id) q
+SELECT string_agg(id::text, ',') FILTER (WHERE k > 0), string_agg(t, ',') FROM unseen WHERE id > (SELECT min(id) FROM b)
+SELECT k, string_agg(id::text, ',') FROM (SELECT * FROM a ORDER BY k, id DESC) q WHERE EXISTS (SELECT 1 FROM c) GROUP BY k
+SELECT id, (SELECT string_agg(id::text, '>') FROM (SELECT id FROM a WHERE a.k = c.k ORDER BY ts DESC, id) q) FROM c
+SELECT id, string_agg(id::text, ',') OVER (), string_agg(t, ',') OVER (ROWS 1 PRECEDING) FROM best
+SELECT string_agg(DISTINCT t, ',') FROM best
+DROP VIEW best, unseen
