@@ -194,3 +194,11 @@ SELECT a.id FROM a FULL JOIN b ON a.k = b.k AND EXISTS (SELECT 1 FROM c WHERE c.
 SELECT id FROM a ORDER BY id FETCH FIRST ROW WITH TIES
 SELECT count(*) FROM a, ONLY b
 INSERT INTO a (id) OVERRIDING SYSTEM VALUE SELECT 1 WHERE false
+SELECT x FROM (VALUES (ROW(1, 2))) v (x)
+VALUES (ROW(1, 2)), (ROW(3, 4))
+SELECT (SELECT sum(a.id + (SELECT 1))) FROM a
+SELECT (SELECT max((SELECT a.id))) FROM a
+SELECT (SELECT id FROM (SELECT id, k, random() AS r FROM b) q WHERE q.k = a.k ORDER BY r LIMIT 1) FROM a
+SELECT a.id FROM a, LATERAL (SELECT id FROM (SELECT id, k FROM b ORDER BY random()) q WHERE q.k = a.k LIMIT 1) p
+SELECT (SELECT count(*) FROM b JOIN c ON random() < 0.5 WHERE b.k = a.k) FROM a
+SELECT (SELECT count(*) FROM c, generate_series(a.id, c.id + (random() * 9)::int)) FROM a

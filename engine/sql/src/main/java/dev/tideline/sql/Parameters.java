@@ -4,19 +4,42 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.sql.bind.Binding;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
-/** A statement's parameters. One that has no type takes the type of its first use. */
+/**
+ * A statement's parameters. One that has no type takes the type of its first use, and has that in all the others. The
+ * binder does not meet the uses in PostgreSQL's order, so rehearsals find the types before the statement is bound.
+ */
 final class Parameters {
+    /** One parameter's type may follow from another's, which an earlier rehearsal had not found yet. */
+    private static final int MOST_REHEARSALS = 4;
+
+    /** The type that a use asks for, and the use's place in PostgreSQL's order. */
+    private record Use(int rank, Type type) {}
+
+    private final Statement.Query query;
     private final List<Integer> numbers;
     private final List<Planner.Parameter> given;
     private final Type[] types;
     private boolean lackValues;
 
+    /** By the parameter's index, for those that have no type and several uses. */
+    private Map<Integer, Use> firstUses = Map.of();
+
     Parameters(Statement.Query query, List<Planner.Parameter> given) {
+        this.query = query;
         this.numbers = query.parameters();
         this.given = given;
         this.types = given.stream().map(Planner.Parameter::type).toArray(Type[]::new);
@@ -34,22 +57,73 @@ final class Parameters {
         return parameters;
     }
 
-    boolean lackValues() {
-        return lackValues;
+    Binding.Purpose purpose() {
+        return lackValues ? Binding.Purpose.DESCRIPTION : Binding.Purpose.PLAN;
+    }
+
+    /** @param rehearsal binds the statement, with the given terms for the occurrences of parameters */
+    void settleTypes(Consumer<IntFunction<TypedExpression>> rehearsal) {
+        if (Arrays.stream(types).allMatch(Objects::nonNull)) {
+            return;
+        }
+        ParameterUses uses = new ParameterUses(query.tree());
+        Set<Integer> seen = new HashSet<>();
+        Set<Integer> open = new HashSet<>();
+        for (int occurrence = 0; occurrence < numbers.size(); occurrence++) {
+            int index = numbers.get(occurrence) - 1;
+            if (index < types.length && types[index] == null && (!seen.add(index) || uses.isComparedTwice(occurrence))) {
+                open.add(index);
+            }
+        }
+        for (int count = 0; count < MOST_REHEARSALS && !open.isEmpty(); count++) {
+            Map<Integer, Use> found = new HashMap<>();
+            rehearsal.accept(occurrence -> open.contains(numbers.get(occurrence) - 1)
+                    ? rehearsed(numbers.get(occurrence) - 1, uses.rank(occurrence), found)
+                    : asGiven(index(occurrence), _ -> {}));
+            if (found.equals(firstUses)) {
+                break;
+            }
+            firstUses = found;
+        }
+        firstUses.forEach((index, use) -> types[index] = use.type());
+    }
+
+    /** A use after the first that is known has that one's type. Any other may prove to be the first. */
+    private TypedExpression rehearsed(int index, int rank, Map<Integer, Use> found) {
+        return Stream.of(found.get(index), firstUses.get(index))
+                .filter(first -> first != null && first.rank() < rank)
+                .findFirst()
+                .map(first -> typed(index, first.type()))
+                .orElseGet(() -> asGiven(
+                        index,
+                        type -> found.merge(index, new Use(rank, type), (known, use) -> rank < known.rank() ? use : known)));
     }
 
     /** @param occurrence counts the {@code $n} in the text, from zero */
     TypedExpression term(int occurrence) {
+        int index = index(occurrence);
+        return firstUses.containsKey(index)
+                ? typed(index, types[index])
+                : asGiven(index, type -> types[index] = types[index] == null ? type : types[index]);
+    }
+
+    private int index(int occurrence) {
         int index = numbers.get(occurrence) - 1;
         if (index >= given.size()) {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + (index + 1));
         }
+        return index;
+    }
+
+    private TypedExpression asGiven(int index, Consumer<Type> onTyped) {
         Planner.Parameter parameter = given.get(index);
-        if (parameter.type() != null) {
-            return TypedExpression.of(new Literal(parameter.value(), parameter.type()));
-        }
-        return new TypedExpression.Untyped(
-                (String) parameter.value(), type -> types[index] = types[index] == null ? type : types[index]);
+        return parameter.type() == null
+                ? new TypedExpression.Untyped((String) parameter.value(), onTyped)
+                : TypedExpression.of(new Literal(parameter.value(), parameter.type()));
+    }
+
+    private TypedExpression typed(int index, Type type) {
+        return TypedExpression.of(new TypedExpression.Untyped((String) given.get(index).value()).as(type));
     }
 
     List<Type> types() {

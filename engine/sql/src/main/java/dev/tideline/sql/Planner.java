@@ -16,10 +16,13 @@ import dev.tideline.sql.bind.Lookups;
 import dev.tideline.sql.bind.QueryBinder;
 import dev.tideline.sql.typing.DeclaredScales;
 import dev.tideline.sql.typing.Library;
+import dev.tideline.sql.typing.TypedExpression;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -107,9 +110,7 @@ public final class Planner {
     /** The columns of the table that the statement makes. */
     public List<Column> columns(Statement.CreateTableAs create, Context context) {
         Statement.Query query = create.query();
-        Parameters parameters = new Parameters(query, context.parameters());
-        return DeclaredScales.columns(
-                guarded(query, () -> QueryBinder.plan(binding(context, parameters, true), query.tree())));
+        return DeclaredScales.columns(plan(query, context, new Parameters(query, context.parameters()), true));
     }
 
     public ViewDescription describe(Statement.CreateView view, Context context) {
@@ -132,7 +133,14 @@ public final class Planner {
     }
 
     private Plan plan(Statement.Query query, Context context, Parameters parameters) {
-        return guarded(query, () -> QueryBinder.plan(binding(context, parameters), query.tree()));
+        return plan(query, context, parameters, false);
+    }
+
+    private Plan plan(Statement.Query query, Context context, Parameters parameters, boolean marksScales) {
+        return guarded(query, () -> {
+            settleTypes(parameters, context, rehearsal -> QueryBinder.rehearse(rehearsal, query.tree()));
+            return QueryBinder.plan(binding(context, parameters::term, parameters.purpose(), marksScales), query.tree());
+        });
     }
 
     private Plan plan(Statement.Insert insert, Context context, Parameters parameters) {
@@ -142,16 +150,31 @@ public final class Planner {
         List<Integer> targets = listed
                 ? ColumnLists.positions(insert.columns(), table.columns(), table.name())
                 : Plans.positions(0, table.columns().size());
-        return guarded(
-                insert.source(),
-                () -> QueryBinder.rowsFor(binding, insert.source().tree(), table, targets, listed));
+        Statement.Query source = insert.source();
+        return guarded(source, () -> {
+            settleTypes(parameters, context, rehearsal -> QueryBinder.rowsFor(rehearsal, source.tree(), table, targets, listed));
+            return QueryBinder.rowsFor(binding, source.tree(), table, targets, listed);
+        });
+    }
+
+    /** If a rehearsal's error is a true one, binding the statement raises it again. */
+    private void settleTypes(Parameters parameters, Context context, Consumer<Binding> bind) {
+        parameters.settleTypes(terms -> {
+            try {
+                bind.accept(binding(context, terms, Binding.Purpose.REHEARSAL, false));
+            } catch (SqlException | LocatedError failure) {
+                if (!Binding.mayBeOfTypes(failure instanceof LocatedError located ? located.error() : (SqlException) failure)) {
+                    throw failure;
+                }
+            }
+        });
     }
 
     private Binding binding(Context context, Parameters parameters) {
-        return binding(context, parameters, false);
+        return binding(context, parameters::term, parameters.purpose(), false);
     }
 
-    private Binding binding(Context context, Parameters parameters, boolean marksScales) {
+    private Binding binding(Context context, IntFunction<TypedExpression> parameters, Binding.Purpose purpose, boolean marksScales) {
         Lookups lookups = new Lookups(
                 context.tables(),
                 name -> context.views()
@@ -161,8 +184,8 @@ public final class Planner {
                 context.aggregates());
         return new Binding(
                 lookups,
-                parameters::term,
-                parameters.lackValues(),
+                parameters,
+                purpose,
                 new Library(
                         context.user(),
                         context.now(),

@@ -121,7 +121,7 @@ public final class GatewayOperators {
             case Operation.Sort sort ->
                 connectStateful(node, source, out, (budget, sink) -> new GatewaySort(query, sort, budget, sink));
             case Operation.Limit(var limit) -> {
-                List<Runnable> stoppers = new ArrayList<>();
+                List<Runnable> stoppers = new ArrayList<>(List.of(() -> recursions.stopBeneath(node)));
                 Sink limiter =
                         new Limiter(replanning.rest(node, limit), () -> stoppers.forEach(Runnable::run), out.sink());
                 source.reads(connect(node.input(), new Downstream(limiter, stoppers)));

@@ -31,6 +31,9 @@ final class RecursionLoops {
     /** By the id of the recursion's node. */
     private final Map<Integer, Watermark> watermarks = new HashMap<>();
 
+    /** Likewise. */
+    private final Map<Integer, GatewayLoop> loops = new HashMap<>();
+
     /** The recursion whose step is being connected, if any. */
     private GatewayLoop current;
 
@@ -51,7 +54,7 @@ final class RecursionLoops {
         Optional<Watermark> watermark = Optional.ofNullable(watermarks.get(node.id()));
         GatewayLoop loop = newLoop(node, watermark.map(it -> it.watch(rows)).orElse(rows));
         watermark.ifPresent(it -> it.follow(loop));
-        out.stoppers().add(loop::stop);
+        loops.put(node.id(), loop);
         gateway.connect(node.input(), Downstream.to(loop.watch(loop.fixpoint.seed())));
         within(loop, node.inputs().getLast(), loop.fixpoint.derived());
         loop.turnUntilSettled(() -> {
@@ -61,6 +64,28 @@ final class RecursionLoops {
                 loop.fixpoint.finish();
             }
         });
+    }
+
+    /**
+     * Ends the recursions that feed a node whose rows are no longer needed. One is ended only if fewer rows from it
+     * mean fewer rows from the node, and never others, in which an expression might fail.
+     */
+    void stopBeneath(PhysicalNode node) {
+        Optional.ofNullable(loops.get(node.id())).ifPresent(GatewayLoop::stop);
+        List<PhysicalNode> inputs = node.inputs();
+        List<PhysicalNode> feeding = switch (node.operation()) {
+            case Operation.Filter _, Operation.Project _, Operation.Barrier _, Operation.Exchange _, Operation.Union _, Operation.Limit _ -> inputs;
+            case Operation.Aggregate grouping when grouping.step().calls().isEmpty() -> inputs;
+            case Operation.Join join ->
+                switch (join.step().kind()) {
+                    case INNER, SEMI -> inputs;
+                    case LEFT, ANTI, NOT_IN -> inputs.subList(0, 1);
+                    case FULL -> List.of();
+                };
+            case Operation.Recursion _ -> inputs.subList(0, 1);
+            default -> List.of();
+        };
+        feeding.forEach(this::stopBeneath);
     }
 
     /** A loop with no seed, for a run-ahead. */

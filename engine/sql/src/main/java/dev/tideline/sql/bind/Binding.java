@@ -16,13 +16,21 @@ import java.util.function.UnaryOperator;
 
 /** What all parts of one statement share while its names are bound. */
 public final class Binding {
+    public enum Purpose {
+        PLAN,
+        /** Only the result's columns are wanted, and every parameter is NULL. */
+        DESCRIPTION,
+        /** Only the types that the parameters' uses ask for are wanted. */
+        REHEARSAL
+    }
+
     /** Common tables are expanded at each use, so a short text can describe an enormous plan. */
     private static final int MOST_VARIABLES = 200_000;
 
     private final Lookups lookups;
     private final RandomDraws draws;
     private final IntFunction<TypedExpression> parameters;
-    private final boolean describing;
+    private final Purpose purpose;
     private final UnaryOperator<Expression> folder;
     private final Library library;
     private final Deque<Block> openBlocks = new ArrayDeque<>();
@@ -32,14 +40,14 @@ public final class Binding {
     public Binding(
             Lookups lookups,
             IntFunction<TypedExpression> parameters,
-            boolean describing,
+            Purpose purpose,
             Library library,
             long seed,
             UnaryOperator<Expression> folder) {
         this.lookups = lookups;
         this.draws = new RandomDraws(seed);
         this.parameters = parameters;
-        this.describing = describing;
+        this.purpose = purpose;
         this.folder = folder;
         this.library = library;
     }
@@ -56,9 +64,18 @@ public final class Binding {
         return parameters.apply(occurrence);
     }
 
-    /** Whether only the result's columns are wanted, and every parameter is NULL. */
+    /** Whether a parameter may be NULL for want of its value. */
     boolean isDescribing() {
-        return describing;
+        return purpose != Purpose.PLAN;
+    }
+
+    boolean isRehearsing() {
+        return purpose == Purpose.REHEARSAL;
+    }
+
+    /** Whether a parameter of another type might not have raised it. A cancel or a shortage never is such an error. */
+    public static boolean mayBeOfTypes(SqlException error) {
+        return error.state().code().matches("(22|42|0A)...");
     }
 
     Library library() {
@@ -81,9 +98,11 @@ public final class Binding {
     /** Does some work during which subqueries may be correlated with the block. */
     <T> T within(Block block, Supplier<T> work) {
         openBlocks.push(block);
-        T result = work.get();
-        openBlocks.pop();
-        return result;
+        try {
+            return work.get();
+        } finally {
+            openBlocks.pop();
+        }
     }
 
     /** The enclosing block whose rows give a variable its values. */

@@ -9,11 +9,13 @@ import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plans;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.util.Litmus;
 
 /** One SELECT while it is being bound: its rows so far, which grow as subqueries are joined in. */
 final class Block {
@@ -24,6 +26,9 @@ final class Block {
     private Relation ungrouped;
     private Map<Expression, Expression> groupKeys = Map.of();
     private final Map<SqlNode, Expression> alreadyBound = new IdentityHashMap<>();
+    private final List<Map.Entry<SqlNode, Expression>> boundByText = new ArrayList<>();
+    private boolean hasGroupingSets;
+    private int reads;
 
     /** What tells the current rows apart, once random() has needed that. */
     private List<Expression> identity;
@@ -31,8 +36,30 @@ final class Block {
     private boolean hasDrawn;
     private boolean keysAreDrawn;
 
+    /** The block for each of whose rows random() has a value. */
+    private final Block drawing;
+
     Block(Relation relation) {
         this.relation = relation;
+        this.drawing = this;
+    }
+
+    Block(Relation relation, Block drawing) {
+        this.relation = relation;
+        this.drawing = drawing;
+    }
+
+    Block drawing() {
+        return drawing;
+    }
+
+    void noteRead() {
+        reads++;
+    }
+
+    /** How often its columns have been named so far. */
+    int reads() {
+        return reads;
     }
 
     Relation relation() {
@@ -87,7 +114,8 @@ final class Block {
      * @param keys the value in a group of each grouping expression
      * @param bound the value in a group of each aggregate call, by identity
      */
-    void group(Relation groups, Map<Expression, Expression> keys, Map<SqlNode, Expression> bound) {
+    void group(Relation groups, Map<Expression, Expression> keys, Map<SqlNode, Expression> bound, boolean manySets) {
+        hasGroupingSets = manySets;
         ungrouped = relation;
         beforeSubqueries = null;
         relation = groups;
@@ -119,13 +147,33 @@ final class Block {
         return hasDrawn;
     }
 
-    /** Says what some aggregate or window calls stand for, by identity. */
+    /** Says what some aggregate calls, window calls or subqueries stand for, by identity. */
     void remember(Map<SqlNode, Expression> bound) {
         alreadyBound.putAll(bound);
     }
 
+    /** A key that holds a subquery is one value, wherever its text is repeated. */
+    void rememberKey(SqlNode key, Expression value) {
+        if (Syntax.hasSubquery(key)) {
+            boundByText.add(Map.entry(key, value));
+        }
+    }
+
     Optional<Expression> alreadyBound(SqlNode node) {
-        return Optional.ofNullable(alreadyBound.get(node));
+        return Optional.ofNullable(alreadyBound.get(node))
+                .or(() -> boundByText.stream()
+                        .filter(key -> key.getKey().equalsDeep(node, Litmus.IGNORE))
+                        .map(Map.Entry::getValue)
+                        .findFirst());
+    }
+
+    /** Whether a key can be NULL in a group whose other keys would give it a value. */
+    boolean hasGroupingSets() {
+        return hasGroupingSets;
+    }
+
+    boolean isKey(Expression expression) {
+        return groupKeys.containsKey(expression);
     }
 
     /** Restates an expression over rows as one over groups, if the rows have been grouped. */

@@ -55,7 +55,8 @@ final class CommonTables {
             // One mention declares it. Another table that is used twice settles the copy inside itself.
             boolean usedTwice = Syntax.mentions(with, name) - Syntax.mentions(item.query, name) > 2;
             scope = scope.withTable(name, () -> {
-                Result result = bind(before, item).computed();
+                RandomDraws draws = before.binding().draws();
+                Result result = draws.once(() -> draws.unlessCorrelated(() -> bind(before, item))).computed();
                 return usedTwice ? new Result(result.relation().repeatable(), result.fields()) : result;
             });
         }

@@ -5,6 +5,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.sql.syntax.Respelling;
@@ -21,8 +22,10 @@ import dev.tideline.sql.typing.ZonedTimes;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDynamicParam;
@@ -42,9 +45,26 @@ final class ExpressionBinder {
     private static final Set<String> NEED_EVERY_DIGIT = Set.of("mod", "div", "gcd", "lcm");
 
     private final Scope scope;
+    private final Guard guard;
+
+    /**
+     * Whether each part of the text is matched with the keys of grouping sets before it is spelled out. Else a key
+     * such as lower(x) would be found inside x ILIKE y, which should be NULL where x is.
+     */
+    private final boolean matchesKeys;
 
     ExpressionBinder(Scope scope) {
+        this(scope, Guard.NONE);
+    }
+
+    ExpressionBinder(Scope scope, Guard guard) {
+        this(scope, guard, scope.block().hasGroupingSets());
+    }
+
+    private ExpressionBinder(Scope scope, Guard guard, boolean matchesKeys) {
         this.scope = scope;
+        this.guard = guard;
+        this.matchesKeys = matchesKeys;
     }
 
     /** The node's meaning for the scope's current rows, which may be groups. */
@@ -52,7 +72,7 @@ final class ExpressionBinder {
         try {
             return zonedTimes().whole(() -> bind(node)).map(scope.block()::overGroups);
         } catch (SqlException error) {
-            throw LocatedError.at(node, error);
+            return failed(node, error);
         }
     }
 
@@ -61,6 +81,11 @@ final class ExpressionBinder {
     }
 
     private TypedExpression bind(SqlNode node) {
+        if (matchesKeys
+                && new ExpressionBinder(scope, guard, false).bind(node) instanceof TypedExpression.Typed(Expression whole)
+                && scope.block().isKey(whole)) {
+            return TypedExpression.of(scope.block().overGroups(whole));
+        }
         Optional<Expression> known = scope.block().alreadyBound(node);
         if (known.isPresent()) {
             return TypedExpression.of(known.get());
@@ -68,12 +93,32 @@ final class ExpressionBinder {
         try {
             return zonedTimes().leave(zonedTimes().enter(), meaning(node));
         } catch (SqlException error) {
-            throw LocatedError.at(node, error);
+            return failed(node, error);
         }
     }
 
     private ZonedTimes zonedTimes() {
         return scope.binding().library().zonedTimes();
+    }
+
+    /** In a rehearsal, a parameter's wrong type must not hide the use that gives it the right one. */
+    private TypedExpression failed(SqlNode node, SqlException error) {
+        if (scope.binding().isRehearsing() && Binding.mayBeOfTypes(error)) {
+            return new TypedExpression.Untyped(null);
+        }
+        throw LocatedError.at(node, error);
+    }
+
+    private ExpressionBinder under(Guard narrower) {
+        return new ExpressionBinder(scope, narrower, matchesKeys);
+    }
+
+    /** A simple CASE's operand, or a named window, is reached several times. A subquery in it is still one value. */
+    private TypedExpression subquery(SqlCall call) {
+        Subqueries subqueries = new Subqueries(scope, guard);
+        Expression value = Syntax.isQuery(call) ? subqueries.scalar(call) : subqueries.truth(call);
+        scope.block().remember(Map.of(call, value));
+        return TypedExpression.of(value);
     }
 
     private TypedExpression meaning(SqlNode node) {
@@ -82,11 +127,10 @@ final class ExpressionBinder {
             case SqlLiteral literal -> literal(literal);
             case SqlDynamicParam parameter -> scope.binding().parameter(parameter.getIndex());
             case SqlCase choice -> TypedExpression.of(choice(choice));
-            case SqlCall call when Syntax.isQuery(call) -> TypedExpression.of(new Subqueries(scope).scalar(call));
-            case SqlCall call when Subqueries.isTest(call) -> TypedExpression.of(new Subqueries(scope).truth(call));
+            case SqlCall call when Syntax.isQuery(call) || Subqueries.isTest(call) -> subquery(call);
             case SqlCall call
             when RandomDraws.isDraw(call) ->
-                TypedExpression.of(scope.binding().draws().draw(call, scope.block()));
+                TypedExpression.of(scope.binding().draws().draw(call, scope.block().drawing()));
             case SqlCall call
             when Syntax.isPower(call) ->
                 scope.binding()
@@ -131,9 +175,10 @@ final class ExpressionBinder {
                 throw SqlException.notSupported("The aggregate function " + function);
             }
             List<SqlNode> arguments = call.getOperandList();
-            return scope.binding()
-                    .library()
-                    .call(function, NEED_EVERY_DIGIT.contains(function) ? operands(arguments) : all(arguments));
+            List<TypedExpression> terms = function.equals("coalesce")
+                    ? fallbacks(arguments)
+                    : NEED_EVERY_DIGIT.contains(function) ? operands(arguments) : all(arguments);
+            return scope.binding().library().call(function, terms);
         }
         return switch (call.getKind()) {
             case TIMES -> arithmetic(Function.MULTIPLY, call);
@@ -176,13 +221,11 @@ final class ExpressionBinder {
     private Expression predicate(SqlCall call) {
         SqlKind kind = call.getKind();
         return switch (kind) {
-            case AND -> Expressions.and(conditions(Syntax.flatten(call, kind), "AND"));
-            case OR -> Conditions.or(conditions(Syntax.flatten(call, kind), "OR"));
+            case AND -> Expressions.and(conditions(Syntax.flatten(call, kind), "AND", Guard::unlessFalse));
+            case OR -> Conditions.or(conditions(Syntax.flatten(call, kind), "OR", Guard::unlessTrue));
             case NOT -> Conditions.not(truth(call));
-            case IS_NULL, IS_NOT_NULL ->
-                Expressions.test(
-                        kind == SqlKind.IS_NULL ? Function.IS_NULL : Function.IS_NOT_NULL,
-                        bind(call.operand(0)).value());
+            case IS_NULL -> Expressions.test(Function.IS_NULL, ofAnyType(call.operand(0)));
+            case IS_NOT_NULL -> Expressions.test(Function.IS_NOT_NULL, ofAnyType(call.operand(0)));
             case IS_TRUE, IS_NOT_TRUE ->
                 Conditions.notIf(kind == SqlKind.IS_NOT_TRUE, Expressions.test(Function.IS_TRUE, truth(call)));
             case IS_FALSE, IS_NOT_FALSE ->
@@ -201,6 +244,12 @@ final class ExpressionBinder {
                 yield RowComparison.of(kind, row(call.operand(0)), row(call.operand(1)));
             }
         };
+    }
+
+    /** Leaves a parameter's type to its other uses. */
+    private Expression ofAnyType(SqlNode node) {
+        TypedExpression term = bind(node);
+        return term instanceof TypedExpression.Untyped untyped ? new Literal(untyped.text(), Type.TEXT) : term.value();
     }
 
     private Expression truth(SqlCall call) {
@@ -263,11 +312,20 @@ final class ExpressionBinder {
     }
 
     private Expression choice(SqlCase choice) {
-        List<TypedExpression> branches = new ArrayList<>(all(choice.getThenOperands()));
-        branches.add(bind(choice.getElseOperand()));
+        List<Expression> conditions = new ArrayList<>();
+        List<TypedExpression> branches = new ArrayList<>();
+        Guard rest = guard;
+        for (SqlNode when : choice.getWhenOperands()) {
+            // The parser gives the comparisons that it makes for a simple CASE the place of the whole.
+            boolean madeUp = when.getKind() == SqlKind.EQUALS && when.getParserPosition().equals(choice.getParserPosition());
+            conditions.add(Coercions.condition(madeUp ? under(rest).meaning(when) : under(rest).bind(when), "CASE/WHEN"));
+            branches.add(under(rest.ifTrue(conditions.getLast())).bind(choice.getThenOperands().get(branches.size())));
+            rest = rest.unlessTrue(conditions.getLast());
+        }
+        branches.add(under(rest).bind(choice.getElseOperand()));
         List<Expression> results = Coercions.unify(branches, "CASE");
         List<Expression> arguments = new ArrayList<>();
-        for (Expression condition : conditions(choice.getWhenOperands(), "CASE/WHEN")) {
+        for (Expression condition : conditions) {
             arguments.addAll(List.of(condition, results.get(arguments.size() / 2)));
         }
         arguments.add(results.getLast());
@@ -286,9 +344,27 @@ final class ExpressionBinder {
         return terms;
     }
 
-    private List<Expression> conditions(List<SqlNode> nodes, String clause) {
-        return all(nodes).stream()
-                .map(term -> Coercions.condition(term, clause))
-                .toList();
+    /** @param goesOn which rows reach what follows a condition */
+    private List<Expression> conditions(List<SqlNode> nodes, String clause, BiFunction<Guard, Expression, Guard> goesOn) {
+        List<Expression> conditions = new ArrayList<>();
+        Guard rest = guard;
+        for (SqlNode node : nodes) {
+            conditions.add(Coercions.condition(under(rest).bind(node), clause));
+            rest = goesOn.apply(rest, conditions.getLast());
+        }
+        return conditions;
+    }
+
+    /** The arguments of COALESCE, each of which is reached only if those before it are NULL. */
+    private List<TypedExpression> fallbacks(List<SqlNode> nodes) {
+        List<TypedExpression> terms = new ArrayList<>();
+        Guard rest = guard;
+        for (SqlNode node : nodes) {
+            terms.add(under(rest).bind(node));
+            if (terms.getLast() instanceof TypedExpression.Typed(Expression value)) {
+                rest = rest.ifTrue(Expressions.test(Function.IS_NULL, value));
+            }
+        }
+        return terms;
     }
 }

@@ -93,7 +93,7 @@ final class FrameBinder {
     }
 
     /** An edge may lie beyond the key's own type. */
-    private static Expression widened(Expression key) {
+    static Expression widened(Expression key) {
         return !key.type().isInteger()
                 ? key
                 : Coercions.cast(key, key.type().equals(Type.BIGINT) ? Type.decimal(20, 0) : Type.BIGINT);

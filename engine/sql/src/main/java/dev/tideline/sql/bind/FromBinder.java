@@ -103,8 +103,9 @@ final class FromBinder {
         if (node instanceof SqlIdentifier name) {
             return named(table(name), name.names.getLast());
         }
-        boolean isLateral = node.getKind() == SqlKind.LATERAL;
-        Result result = QueryBinder.bind(isLateral ? lateral : outer, isLateral ? ((SqlCall) node).operand(0) : node)
+        Result result = (node.getKind() == SqlKind.LATERAL
+                        ? outer.binding().draws().unlessCorrelated(() -> QueryBinder.bind(lateral, ((SqlCall) node).operand(0)))
+                        : QueryBinder.bind(outer, node))
                 .computed();
         return new Source(result.relation(), new Names(result.fields(), Map.of()));
     }
@@ -161,7 +162,7 @@ final class FromBinder {
         Relation rightRows = Decorrelation.filled(right.relation());
         if (type != JoinType.INNER
                 && type != JoinType.CROSS
-                && !Syntax.find(join.getCondition(), Syntax::isQuery).isEmpty()) {
+                && Syntax.hasSubquery(join.getCondition())) {
             return new Source(outerWithSubquery(join, left, new Block(rightRows), both), both);
         }
         Relation pairs = left.relation().join(JoinKind.INNER, rightRows, Expression.TRUE);
@@ -220,8 +221,7 @@ final class FromBinder {
                             .term())
                     .toList();
             List<Expression> pair = Coercions.unify(terms, "JOIN/USING");
-            equalities.add(Conditions.compare(
-                    Function.EQUAL, TypedExpression.of(pair.getFirst()), TypedExpression.of(pair.getLast())));
+            equalities.add(Conditions.compare(Function.EQUAL, terms.getFirst(), terms.getLast()));
             merged.add(
                     switch (join.getJoinType()) {
                         case RIGHT -> pair.getLast();

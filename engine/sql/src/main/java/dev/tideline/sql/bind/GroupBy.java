@@ -23,18 +23,24 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 
 /** Binds GROUP BY and the aggregate calls of one SELECT.  */
 final class GroupBy {
     private static final int MOST_SETS = 4096;
+    private static final Set<SqlKind> MANY_SETS = Set.of(SqlKind.GROUPING_SETS, SqlKind.ROLLUP, SqlKind.CUBE);
 
     private final Scope scope;
     private final List<SelectBinder.Item> items;
     private final List<Expression> keys = new ArrayList<>();
     /** Outputs that are keys by their position or alias. They are bound only once, as they may hold subqueries. */
     private final Map<SqlNode, Integer> keyOfOutput = new IdentityHashMap<>();
+    /** The key that an expression stands for. An output that repeats an earlier one is a key of its own, and not here. */
+    private final Map<Expression, Integer> keyOfValue = new HashMap<>();
+
+    private boolean manySets;
 
     GroupBy(Scope scope, List<SelectBinder.Item> items) {
         this.scope = scope;
@@ -42,10 +48,12 @@ final class GroupBy {
     }
 
     void apply(List<SqlNode> clause, List<SqlNode> aggregates) {
+        manySets = clause.stream().anyMatch(element -> element.isA(MANY_SETS));
         List<Set<Integer>> sets = List.of(Set.of());
         for (SqlNode element : clause) {
             sets = product(sets, sets(element));
         }
+        Plans.positions(0, keys.size()).forEach(key -> keyOfValue.putIfAbsent(keys.get(key), key));
         List<Measure> measures = new ArrayList<>();
         List<List<Integer>> groupingCalls = new ArrayList<>();
         Map<SqlNode, Compound> compounds = new IdentityHashMap<>();
@@ -54,26 +62,20 @@ final class GroupBy {
         groupingNodes.forEach(call -> groupingCalls.add(groupingArguments(call)));
         for (SqlNode call : aggregates) {
             if (!AggregateCalls.isGrouping(call)) {
-                Compound compound = AggregateCalls.read((SqlCall) call, scope, List.of());
+                Compound compound = read((SqlCall) call);
                 compound.parts().forEach(part -> indexOf(measures, part));
                 compounds.put(call, compound);
             }
         }
 
         Relation rows = scope.block().relation();
-        for (Measure measure : measures) {
-            if (!measure.arguments().stream().allMatch(rows::covers)
-                    && measure.arguments().stream().allMatch(argument -> Decorrelation.isOuter(argument, rows))) {
-                throw SqlException.notSupported("An aggregate over only an enclosing query's columns");
-            }
-        }
         Relation.With groups = sets.size() == 1
                 ? grouping(rows, sets.getFirst(), measures, groupingCalls)
                 : union(rows.repeatable(), sets, measures, groupingCalls);
 
         List<Expression> values = groups.values();
         Map<Expression, Expression> keyValues = new HashMap<>();
-        keys.forEach(key -> keyValues.put(key, values.get(keys.indexOf(key))));
+        keyOfValue.forEach((value, key) -> keyValues.put(value, values.get(key)));
         Map<SqlNode, Expression> bound = new IdentityHashMap<>();
         keyOfOutput.forEach((node, key) -> bound.put(node, values.get(key)));
         compounds.forEach((node, compound) ->
@@ -81,7 +83,18 @@ final class GroupBy {
         for (int index = 0; index < groupingNodes.size(); index++) {
             bound.put(groupingNodes.get(index), values.get(keys.size() + measures.size() + index));
         }
-        scope.block().group(groups.relation(), keyValues, bound);
+        scope.block().group(groups.relation(), keyValues, bound, manySets);
+    }
+
+    /** An aggregate that names only an enclosing query's columns, even through a subquery, belongs to that query. */
+    private Compound read(SqlCall call) {
+        int ownReads = scope.block().reads();
+        int outerReads = scope.outerReads();
+        Compound compound = AggregateCalls.read(call, scope, List.of());
+        if (scope.block().reads() == ownReads && scope.outerReads() > outerReads) {
+            throw SqlException.notSupported("An aggregate over only an enclosing query's columns");
+        }
+        return compound;
     }
 
     /** One set's groups, with values for all keys (NULL for those left out), all measures and all GROUPING calls. */
@@ -169,8 +182,7 @@ final class GroupBy {
 
     private List<Integer> groupingArguments(SqlNode call) {
         List<Integer> arguments = Syntax.children(call).stream()
-                .map(argument ->
-                        keys.indexOf(new ExpressionBinder(scope).term(argument).value()))
+                .map(argument -> keyOfValue.getOrDefault(new ExpressionBinder(scope).term(argument).value(), -1))
                 .toList();
         if (arguments.contains(-1) || arguments.size() >= Integer.SIZE) {
             throw new SqlException(SqlState.GROUPING_ERROR, "arguments to GROUPING must be grouping expressions");
@@ -230,14 +242,39 @@ final class GroupBy {
                     .findFirst();
         }
         if (position.isEmpty()) {
-            return indexOf(keys, new ExpressionBinder(scope).term(node).value());
+            Expression value = new ExpressionBinder(scope).term(node).value();
+            scope.block().rememberKey(node, value);
+            return keyOfValue.computeIfAbsent(value, this::newKey);
         }
         SelectBinder.Item item = items.get(position.getAsInt());
-        int key = indexOf(keys, item.bind(scope).value());
-        if (item.node() != null) {
-            keyOfOutput.put(item.node(), key);
+        List<SelectBinder.Item> earlier = items.subList(0, position.getAsInt());
+        return keyOfOutput.computeIfAbsent(item.node(), _ -> {
+            Expression value = item.bind(scope).value();
+            scope.block().rememberKey(item.node(), value);
+            return manySets && earlier.stream().anyMatch(other -> gives(other, value))
+                    ? newKey(value)
+                    : keyOfValue.computeIfAbsent(value, this::newKey);
+        });
+    }
+
+    private int newKey(Expression value) {
+        keys.add(value);
+        return keys.size() - 1;
+    }
+
+    /** An output that is not a key yet is tried only if binding it leaves no trace. */
+    private boolean gives(SelectBinder.Item output, Expression value) {
+        if (keyOfOutput.containsKey(output.node())) {
+            return keys.get(keyOfOutput.get(output.node())).equals(value);
         }
-        return key;
+        boolean plain = !RandomDraws.occursIn(output.node())
+                && Syntax.find(
+                                output.node(),
+                                node -> Syntax.isQuery(node)
+                                        || node.getKind() == SqlKind.OVER
+                                        || AggregateCalls.isAggregate(node, scope.binding()))
+                        .isEmpty();
+        return plain && output.bind(scope).value().equals(value);
     }
 
     private static <T> int indexOf(List<T> known, T wanted) {

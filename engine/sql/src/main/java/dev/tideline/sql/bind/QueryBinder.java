@@ -25,6 +25,11 @@ public final class QueryBinder {
         return Ordering.forOutput(result.relation()).project(result.values(), result.names(), "a query");
     }
 
+    /** Binds the query, but gives no type to an output that is only a parameter. */
+    public static void rehearse(Binding binding, SqlNode query) {
+        bind(Scope.top(binding, query), query);
+    }
+
     /**
      * The rows for an INSERT, with all of the table's columns.
      *

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlNode;
 
@@ -35,6 +36,9 @@ final class RandomDraws {
     private final Map<SqlNode, Integer> calls = new IdentityHashMap<>();
 
     private boolean expected;
+
+    /** Counts the calls that PostgreSQL would draw again, if it ran the query that is being bound again. */
+    private int redrawn;
 
     RandomDraws(long seed) {
         this.seed = seed;
@@ -62,8 +66,32 @@ final class RandomDraws {
         return expected;
     }
 
+    /** It runs once, as a join, where PostgreSQL would draw again for each outer row. */
+    static SqlException inCorrelatedSubquery() {
+        return SqlException.notSupported("random() in a correlated subquery");
+    }
+
+    /** Binds a subquery, and refuses it if it is correlated and draws, however deep in its FROM. */
+    Result unlessCorrelated(Supplier<Result> subquery) {
+        int before = redrawn;
+        Result result = subquery.get();
+        if (redrawn > before && result.isCorrelated()) {
+            throw inCorrelatedSubquery();
+        }
+        return result;
+    }
+
+    /** Binds a query whose rows PostgreSQL keeps, however often the query around it runs. */
+    <T> T once(Supplier<T> query) {
+        int before = redrawn;
+        T result = query.get();
+        redrawn = before;
+        return result;
+    }
+
     Expression draw(SqlNode call, Block block) {
         block.noteDraw();
+        redrawn++;
         if (Plans.readsFound(block.relation().plan())) {
             throw SqlException.notSupported("random() in a recursive term");
         }

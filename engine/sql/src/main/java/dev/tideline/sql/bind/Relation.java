@@ -9,12 +9,16 @@ import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Range;
+import dev.tideline.plan.estimate.Ranges;
 import dev.tideline.sql.typing.BareColumns;
 import dev.tideline.sql.typing.FixedLengths;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A plan whose columns are variables: references numbered once for the whole statement, so that an
@@ -151,6 +155,30 @@ record Relation(
         return new With(new Relation(binding, computed, all, input.correlations, false, order), results);
     }
 
+    /** Gives a variable that is listed again a copy of its column. */
+    With withoutRepeats(List<Expression> listed) {
+        if (Set.copyOf(listed).size() == listed.size()) {
+            return new With(this, listed);
+        }
+        List<Column> columns = new ArrayList<>(plan.columns());
+        List<Expression> definitions = Expressions.references(columns);
+        List<Reference> all = new ArrayList<>(variables);
+        Set<Expression> seen = new HashSet<>();
+        List<Expression> results = new ArrayList<>();
+        for (Expression variable : listed) {
+            if (seen.add(variable)) {
+                results.add(variable);
+            } else {
+                definitions.add(numbered(variable));
+                columns.add(columns.get(position(variable)));
+                all.add(new Reference(binding.freshNumber(), variable.type()));
+                results.add(all.getLast());
+            }
+        }
+        Plan copied = new Plan.Project(plan, definitions, columns);
+        return new With(new Relation(binding, copied, all, correlations, false, order), results);
+    }
+
     /** A name quotes those of its inputs, so in nested queries it could double at every level. */
     private static String shortened(String name) {
         return name.length() <= LONGEST_NAME ? name : name.substring(0, LONGEST_NAME) + "...";
@@ -207,6 +235,11 @@ record Relation(
 
     boolean mayBeNull(Expression expression) {
         return !covers(expression) || oneRow || Nullability.of(numbered(expression), plan.columns());
+    }
+
+    /** Whether any values of its variables could make the expression raise an error. */
+    boolean mayFail(Expression expression) {
+        return Ranges.of(simplified(expression), _ -> Range.ANY).mayFail();
     }
 
     /** The same rows, in a form that may be evaluated twice. */

@@ -17,7 +17,7 @@ final class Repeatable {
         return Plans.transformUp(plan, step -> switch (step) {
             case Plan.Sort sort when sort.limit() != Plan.Sort.ALL -> ordered(sort, sort.limit());
             case Plan.Window window -> window.withoutTies();
-            case Plan.Limit limit ->
+            case Plan.Limit limit when !isSequence(limit.input()) ->
                 new Plan.Limit(
                         ordered(limit.input(), Ordering.rowsNeeded(limit.offset(), limit.count())),
                         limit.offset(),
@@ -43,6 +43,20 @@ final class Repeatable {
             }
             default -> Plans.width(plan) == 0 ? plan : ordered(new Plan.Sort(plan, List.of(), rowsNeeded), rowsNeeded);
         };
+    }
+
+    /**
+     * Whether each row is derived from the one before it and from nothing else, as in counting. They then come in
+     * one order, and the LIMIT may be all that ends them, which it could not do above a sort.
+     */
+    private static boolean isSequence(Plan plan) {
+        return beneathRowByRow(plan) instanceof Plan.Recursion recursion
+                && Plans.hasAtMostOneRow(recursion.seed())
+                && beneathRowByRow(recursion.step()) instanceof Plan.WorkTable;
+    }
+
+    private static Plan beneathRowByRow(Plan plan) {
+        return Plans.isRowByRow(plan) ? beneathRowByRow(plan.inputs().getFirst()) : plan;
     }
 
     private static boolean isSorted(Plan plan) {

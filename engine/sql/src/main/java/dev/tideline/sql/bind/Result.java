@@ -36,10 +36,19 @@ record Result(Relation relation, List<Field> fields) {
         return fields.stream().map(field -> field.term().value()).toList();
     }
 
-    /** With each output in a column of its own, so that an outer join can make it NULL. */
+    /** With each output in a column of its own, so that an outer join or a grouping set can make it NULL. */
     Result computed() {
         Relation.With computed = relation.compute(values());
-        return of(computed.relation(), names(), computed.values());
+        Relation.With apart = computed.relation().withoutRepeats(computed.values());
+        return of(apart.relation(), names(), apart.values());
+    }
+
+    /** Whether its rows or its outputs depend on an enclosing query. */
+    boolean isCorrelated() {
+        return relation.isCorrelated()
+                || terms().stream()
+                        .anyMatch(term ->
+                                term instanceof TypedExpression.Typed(Expression value) && !relation.covers(value));
     }
 
     /** Renames the first few outputs. */

@@ -45,6 +45,7 @@ record Scope(Binding binding, Scope outer, Block block, Names names, Map<String,
                     : scope.names.tables().get(path.get(path.size() - 2));
             Optional<Field> field = candidates == null ? Optional.empty() : Names.find(candidates, name);
             if (field.isPresent()) {
+                scope.block.noteRead();
                 return scope == this ? field.get().term() : field.get().term().map(scope.block::overGroups);
             }
             if (path.size() > 1 && candidates != null) {
@@ -55,6 +56,11 @@ record Scope(Binding binding, Scope outer, Block block, Names names, Map<String,
             throw SqlException.notSupported(name + " as a value");
         }
         throw path.size() == 1 ? undefinedColumn(name) : missingTable(path.get(path.size() - 2));
+    }
+
+    /** How often the enclosing queries' columns have been named so far. */
+    int outerReads() {
+        return outer == null ? 0 : (outer.block == null ? 0 : outer.block.reads()) + outer.outerReads();
     }
 
     /** The columns that {@code *} or {@code table.*} stands for. */

@@ -22,10 +22,16 @@ import org.apache.calcite.util.Litmus;
 
 /** Binds one SELECT, clause by clause in the order in which they take effect. */
 final class SelectBinder {
-    /** An output: either an expression in the text, or a column that a star stood for. */
+    /** An output: either an expression in the text, or a column that a star stood for, with a node made up for it. */
     record Item(String name, SqlNode node, TypedExpression expanded) {
+        static Item of(Field column) {
+            return new Item(column.name(), SqlIdentifier.star(SqlParserPos.ZERO), column.term());
+        }
+
         TypedExpression bind(Scope scope) {
-            return node == null ? expanded.map(scope.block()::overGroups) : new ExpressionBinder(scope).term(node);
+            return expanded == null || scope.block().alreadyBound(node).isPresent()
+                    ? new ExpressionBinder(scope).term(node)
+                    : expanded.map(scope.block()::overGroups);
         }
     }
 
@@ -37,14 +43,8 @@ final class SelectBinder {
                 : new FromBinder(outer).list(select.getFrom());
         Scope scope = outer.inside(new Block(from.relation()), from.names());
         Result result = outer.binding().within(scope.block(), () -> bindClauses(scope, select, ordering));
-        Relation rows = result.relation();
-        if (scope.block().hasDrawn()
-                && (rows.isCorrelated()
-                        || !result.terms().stream()
-                                .allMatch(term -> !(term instanceof TypedExpression.Typed(Expression value))
-                                        || rows.covers(value)))) {
-            // It runs once, as a join, where PostgreSQL would draw again for each outer row.
-            throw SqlException.notSupported("random() in a correlated subquery");
+        if (scope.block().hasDrawn() && result.isCorrelated()) {
+            throw RandomDraws.inCorrelatedSubquery();
         }
         return result;
     }
@@ -81,7 +81,7 @@ final class SelectBinder {
                             Syntax.children(select.getSelectList().getFirst())),
                     null,
                     null);
-            List<Expression> partition = on.values(fields, new ExpressionBinder(scope)::term).stream()
+            List<Expression> partition = on.values(fields, key -> sortValue(key, scope, items, fields)).stream()
                     .map(Coercions::sortable)
                     .toList();
             Relation rows = scope.block().relation();
@@ -96,13 +96,17 @@ final class SelectBinder {
                 : ordering.apply(scope, result, sortValues);
     }
 
-    /** A key that repeats an output's text sorts by that output, and does not draw afresh. */
+    /** A key that repeats an output's text sorts by that output, and does not draw or run a subquery afresh. */
     private static TypedExpression sortValue(SqlNode key, Scope scope, List<Item> items, List<Field> fields) {
-        return IntStream.range(0, RandomDraws.occursIn(key) ? items.size() : 0)
+        TypedExpression value = IntStream.range(0, RandomDraws.occursIn(key) || Syntax.hasSubquery(key) ? items.size() : 0)
                 .filter(index -> key.equalsDeep(items.get(index).node(), Litmus.IGNORE))
                 .mapToObj(index -> fields.get(index).term())
                 .findFirst()
                 .orElseGet(() -> new ExpressionBinder(scope).term(key));
+        if (value instanceof TypedExpression.Typed(Expression bound)) {
+            scope.block().rememberKey(key, bound);
+        }
+        return value;
     }
 
     private static Result distinct(Scope scope, Result result, List<TypedExpression> sortValues, Ordering ordering) {
@@ -138,7 +142,7 @@ final class SelectBinder {
                     throw Syntax.syntaxError("SELECT * with no tables specified is not valid");
                 }
                 scope.star(((SqlIdentifier) node).names)
-                        .forEach(field -> items.add(new Item(field.name(), null, field.term())));
+                        .forEach(field -> items.add(Item.of(field)));
             } else if (!isDistinctOn(node)) {
                 SqlNode expression = node.getKind() == SqlKind.AS ? ((SqlCall) node).operand(0) : node;
                 items.add(new Item(OutputNames.of(node), expression, null));

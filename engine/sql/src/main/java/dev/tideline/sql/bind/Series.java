@@ -40,12 +40,12 @@ final class Series {
             throw SqlException.notSupported("The function " + Syntax.functionName(call) + " in FROM");
         }
         Binding binding = outer.binding();
-        Scope scope = outer.inside(new Block(Relation.unit(binding)), Names.NONE);
-        List<TypedExpression> terms = binding.within(
-                scope.block(),
-                () -> call.getOperandList().stream()
-                        .map(new ExpressionBinder(scope)::term)
-                        .toList());
+        Block first = new Block(Relation.unit(binding));
+        Result bounds = binding.draws().once(() -> arguments(outer, first, call));
+        if (first.hasDrawn() && bounds.isCorrelated()) {
+            bounds = drawnForEachRow(outer, call, bounds);
+        }
+        List<TypedExpression> terms = bounds.terms();
         List<Expression> arguments = typed(terms).stream().map(binding::fold).toList();
         if (!(arguments.getLast() instanceof Literal step)) {
             throw SqlException.notSupported("A step of generate_series that is not a constant");
@@ -58,8 +58,29 @@ final class Series {
                         && arguments.get(1) instanceof Literal(Long stop, Type _)
                         && step.value() instanceof Long stride
                 ? counted(binding, start, stop, stride, type)
-                : stepped(scope.block().relation().compute(arguments.subList(0, 2)), step);
+                : stepped(bounds.relation().compute(arguments.subList(0, 2)), step);
         return Result.of(series.relation(), List.of(NAME), series.values()).computed();
+    }
+
+    private static Result arguments(Scope outer, Block block, SqlCall call) {
+        ExpressionBinder binder = new ExpressionBinder(outer.inside(block, Names.NONE));
+        List<Field> fields = outer.binding()
+                .within(block, () -> call.getOperandList().stream()
+                        .map(operand -> new Field(NAME, binder.term(operand)))
+                        .toList());
+        return new Result(block.relation(), fields);
+    }
+
+    /** Bounds that read the rows to their left are worked out for each of those, and so draw again for each. */
+    private static Result drawnForEachRow(Scope outer, SqlCall call, Result drawnOnce) {
+        Relation left = outer.block().relation();
+        List<Expression> read = new ArrayList<>(typed(drawnOnce.terms()));
+        read.addAll(drawnOnce.relation().correlations());
+        if (!Decorrelation.variables(read, variable -> !drawnOnce.relation().has(variable) && !left.has(variable))
+                .isEmpty()) {
+            throw RandomDraws.inCorrelatedSubquery();
+        }
+        return arguments(outer, new Block(Relation.unit(outer.binding()), outer.block()), call);
     }
 
     /** The start, the stop and the step. */
@@ -121,15 +142,15 @@ final class Series {
         List<Expression> next = Expressions.references(columns);
         Expression value = next.removeLast();
         Expression stop = next.get(input.position(bounds.values().getLast()));
-        Expression advanced =
-                FixedLengths.lower(Arithmetic.apply(Function.ADD, TypedExpression.of(value), TypedExpression.of(step))
-                        .value());
+        Expression advanced = advanced(value, step);
         next.add(Coercions.cast(advanced, type));
         Function within = Expressions.isTrue(binding.fold(compareWithZero(Function.LESS, step)))
                 ? Function.GREATER_OR_EQUAL
                 : Function.LESS_OR_EQUAL;
         Expression starts = step.value() == null ? Literals.FALSE : Expressions.test(within, value, stop);
-        Expression goesOn = Conditions.compare(within, TypedExpression.of(advanced), TypedExpression.of(stop));
+        // The value after the last need not fit the type.
+        Expression beyond = advanced(FrameBinder.widened(value), step);
+        Expression goesOn = Conditions.compare(within, TypedExpression.of(beyond), TypedExpression.of(stop));
 
         int id = binding.freshNumber();
         Plan seed = new Plan.Filter(new Plan.Project(input.plan(), first, columns), starts);
@@ -139,6 +160,11 @@ final class Series {
         Plan all = new Plan.Recursion(id, seed, following, false, columns);
         return new Relation.With(
                 new Relation(binding, all, variables, input.correlations(), false), List.of(variables.getLast()));
+    }
+
+    private static Expression advanced(Expression value, Literal step) {
+        return FixedLengths.lower(Arithmetic.apply(Function.ADD, TypedExpression.of(value), TypedExpression.of(step))
+                .value());
     }
 
     private static Expression compareWithZero(Function comparison, Literal step) {

@@ -30,10 +30,16 @@ import org.apache.calcite.sql.parser.SqlParserPos;
 final class Subqueries {
     private final Scope scope;
     private final Block block;
+    private final Guard guard;
 
     Subqueries(Scope scope) {
+        this(scope, Guard.NONE);
+    }
+
+    Subqueries(Scope scope, Guard guard) {
         this.scope = scope;
         this.block = scope.block();
+        this.guard = guard;
     }
 
     /** Whether the node is EXISTS, or IN, ANY or ALL with a subquery. */
@@ -45,33 +51,46 @@ final class Subqueries {
         };
     }
 
-    /** Applies a WHERE, HAVING or inner ON. Tests of subqueries become semi and anti joins, which stream. */
+    /**
+     * Applies a WHERE, HAVING or inner ON. Conditions without a subquery go first, and so thin out the rows, unless
+     * they can fail: a subquery that is written before them may be their guard.
+     */
     void restrict(SqlNode condition, String clause) {
-        ExpressionBinder binder = new ExpressionBinder(scope);
-        List<Expression> plain = new ArrayList<>();
-        List<SqlNode> later = new ArrayList<>();
+        List<Expression> first = new ArrayList<>();
+        List<Runnable> later = new ArrayList<>();
         for (SqlNode conjunct : Syntax.flatten(condition, SqlKind.AND)) {
-            if (Syntax.find(conjunct, Syntax::isQuery).isEmpty()) {
-                plain.add(binder.condition(conjunct, clause));
+            if (Syntax.hasSubquery(conjunct)) {
+                later.add(() -> restrictBySubquery(conjunct, clause));
+                continue;
+            }
+            Expression plain = new ExpressionBinder(scope).condition(conjunct, clause);
+            if (later.isEmpty() || !block.relation().mayFail(plain)) {
+                first.add(plain);
             } else {
-                later.add(conjunct);
+                later.add(() -> filter(plain));
             }
         }
-        block.replace(block.relation().filter(Expressions.and(plain)));
-        for (SqlNode conjunct : later) {
-            SqlNode inner = conjunct;
-            boolean negated = false;
-            for (; inner.getKind() == SqlKind.NOT; inner = ((SqlCall) inner).operand(0)) {
-                negated = !negated;
-            }
-            if (isTest(inner)) {
-                Search search = search((SqlCall) inner);
-                keep(search, search.negated() != negated);
-            } else {
-                Expression bound = binder.condition(conjunct, clause);
-                block.replace(block.relation().filter(bound));
-            }
+        filter(Expressions.and(first));
+        later.forEach(Runnable::run);
+    }
+
+    /** Tests of subqueries become semi and anti joins, which stream. */
+    private void restrictBySubquery(SqlNode conjunct, String clause) {
+        SqlNode inner = conjunct;
+        boolean negated = false;
+        for (; inner.getKind() == SqlKind.NOT; inner = ((SqlCall) inner).operand(0)) {
+            negated = !negated;
         }
+        if (isTest(inner) && block.alreadyBound(inner).isEmpty() && block.alreadyBound(conjunct).isEmpty()) {
+            Search search = search((SqlCall) inner);
+            keep(search, search.negated() != negated);
+        } else {
+            filter(new ExpressionBinder(scope).condition(conjunct, clause));
+        }
+    }
+
+    private void filter(Expression condition) {
+        block.replace(block.relation().filter(condition));
     }
 
     /** Every test of a subquery asks whether a condition holds for any of its rows, or is the negation of that. */
@@ -84,12 +103,14 @@ final class Subqueries {
                 throw SqlException.notSupported(
                         "EXISTS before anything but a bare subquery (put a cast outside parentheses)");
             }
-            return new Search(QueryBinder.bind(scope, withoutLimit(query)).relation(), Expression.TRUE, false);
+            // PostgreSQL too makes a join of this, and draws once for the tables in it.
+            Result any = scope.binding().draws().once(() -> QueryBinder.bind(scope, withoutLimit(query)));
+            return new Search(guard.protect(any.relation(), block), Expression.TRUE, false);
         }
         List<TypedExpression> left = Syntax.members(test.operand(0)).stream()
-                .map(new ExpressionBinder(scope)::term)
+                .map(new ExpressionBinder(scope, guard)::term)
                 .toList();
-        Result result = QueryBinder.bind(scope, test.operand(1));
+        Result result = bind(test.operand(1));
         SqlKind comparison = SqlKind.EQUALS;
         if (test.getOperator() instanceof SqlQuantifyOperator quantified) {
             comparison = test.getKind() == SqlKind.ALL
@@ -97,7 +118,14 @@ final class Subqueries {
                     : quantified.comparisonKind;
         }
         boolean negated = test.getKind() == SqlKind.NOT_IN || test.getKind() == SqlKind.ALL;
-        return new Search(result.relation(), RowComparison.of(comparison, left, result.terms()), negated);
+        Expression condition = RowComparison.of(comparison, left, result.terms());
+        return new Search(result.relation(), guard.protect(condition, result.relation(), block), negated);
+    }
+
+    private Result bind(SqlNode query) {
+        RandomDraws draws = scope.binding().draws();
+        Result result = draws.once(() -> draws.unlessCorrelated(() -> QueryBinder.bind(scope, query)));
+        return new Result(guard.protect(result.relation(), block), result.fields());
     }
 
     /** Whether there is a first row does not depend on how many more are wanted. */
@@ -193,7 +221,7 @@ final class Subqueries {
     }
 
     Expression scalar(SqlNode query) {
-        Result result = QueryBinder.bind(scope, query);
+        Result result = bind(query);
         if (result.fields().size() != 1) {
             throw Syntax.syntaxError("subquery must return only one column");
         }

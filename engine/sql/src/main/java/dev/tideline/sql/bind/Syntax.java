@@ -30,6 +30,10 @@ final class Syntax {
         return node.isA(SqlKind.QUERY);
     }
 
+    static boolean hasSubquery(SqlNode node) {
+        return !find(node, Syntax::isQuery).isEmpty();
+    }
+
     /** The name of the function that a node calls, or "" if it is no such call. */
     static String functionName(SqlNode node) {
         if (node instanceof SqlCall call

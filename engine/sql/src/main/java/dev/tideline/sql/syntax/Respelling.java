@@ -230,6 +230,11 @@ public final class Respelling {
             write("from");
             spellGroup("");
             write(")");
+        } else if (word.equals("row") && called && tokens.peek(-1).is("(") && (tokens.peek(-2).is("values") || tokens.peek(-2).is(","))) {
+            // Calcite would read VALUES (ROW(a, b)) as VALUES (a, b).
+            write("( " + tokens.next().text());
+            spellGroup("");
+            write(")");
         } else if (isKeyword(word, following)) {
             write(tokens.next().text());
             if (word.equals("from") && tokens.peek(-2).is("distinct")) {

@@ -36,8 +36,8 @@ public final class Conditions {
     public static Expression in(TypedExpression value, List<TypedExpression> list, UnaryOperator<Expression> folder) {
         List<TypedExpression> terms = new ArrayList<>(List.of(value));
         terms.addAll(list);
-        if (terms.stream().anyMatch(term -> term.is(Type.Kind.REAL))) {
-            return inWithReals(value, list, folder);
+        if (terms.stream().anyMatch(term -> term.is(Type.Kind.REAL)) || hasColumnThatDecidesType(value, list)) {
+            return inOneByOne(value, list, folder);
         }
         List<Expression> operands = comparable(terms);
         if (operands.getFirst() instanceof Call cast && cast.function() == Function.SATURATING_CAST) {
@@ -57,8 +57,18 @@ public final class Conditions {
                 .toList());
     }
 
+    /** Whether one type for all would change how the others are read or compared, for the sake of a member that is no constant. */
+    private static boolean hasColumnThatDecidesType(TypedExpression value, List<TypedExpression> list) {
+        boolean anyUntyped = list.stream().anyMatch(TypedExpression.Untyped.class::isInstance);
+        return list.stream()
+                .anyMatch(member -> member instanceof TypedExpression.Typed(Expression typed)
+                        && !Expressions.columnsUsed(typed).isEmpty()
+                        && !value.is(typed.type().kind())
+                        && (anyUntyped || member.is(Type.Kind.DOUBLE)));
+    }
+
     /** PostgreSQL gives two or more constants one type, in which the value has a say, and compares with all else one by one. */
-    private static Expression inWithReals(
+    private static Expression inOneByOne(
             TypedExpression value, List<TypedExpression> list, UnaryOperator<Expression> folder) {
         Map<Boolean, List<TypedExpression>> members = list.stream()
                 .collect(

@@ -22,7 +22,7 @@ public sealed interface TypedExpression {
         }
 
         /** A decimal keeps all its digits, whatever the scale asked for. */
-        Literal as(Type type) {
+        public Literal as(Type type) {
             onTyped.accept(type);
             if (text != null && type.kind() == Type.Kind.DECIMAL) {
                 return Literals.decimal(text);

@@ -64,6 +64,9 @@ class SameAsPostgresTest {
                 "functions",
                 "traps",
                 "fuzzed",
+                "grouping-sets",
+                "guards",
+                "rare-forms",
                 "sums"
             })
     void writtenCases(String file) throws IOException {

@@ -1,0 +1,79 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.sql.typing.Conditions;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The rows that reach a place inside AND, OR, CASE or COALESCE. A subquery there becomes a join, which meets every row.
+ * So whatever the join works out from those rows is made NULL in the others, if it could fail.
+ *
+ * @param outer what leads to the place before this one; null for {@link #NONE}
+ */
+record Guard(Guard outer, Expression condition) {
+    static final Guard NONE = new Guard(null, Expression.TRUE);
+
+    Guard ifTrue(Expression earlier) {
+        return new Guard(this, earlier);
+    }
+
+    Guard unlessTrue(Expression earlier) {
+        return ifTrue(Conditions.not(Expressions.test(Function.IS_TRUE, earlier)));
+    }
+
+    Guard unlessFalse(Expression earlier) {
+        return unlessTrue(Conditions.not(earlier));
+    }
+
+    /** The subquery's rows, with their correlations guarded. */
+    Relation protect(Relation subquery, Block block) {
+        return outer == null
+                ? subquery
+                : new Relation(
+                        subquery.binding(),
+                        subquery.plan(),
+                        subquery.variables(),
+                        subquery.correlations().stream()
+                                .map(correlation -> protect(correlation, subquery, block))
+                                .toList(),
+                        subquery.oneRow(),
+                        subquery.order());
+    }
+
+    /** Guards the parts of a join's condition that read nothing of the subquery. */
+    Expression protect(Expression expression, Relation subquery, Block block) {
+        if (outer == null || !(expression instanceof Call call)) {
+            return expression;
+        }
+        if (!Decorrelation.isOuter(call, subquery)) {
+            List<Expression> arguments = call.arguments().stream()
+                    .map(argument -> protect(argument, subquery, block))
+                    .toList();
+            return new Call(call.function(), arguments, call.type());
+        }
+        if (!block.relation().mayFail(call)) {
+            return call;
+        }
+        Expression guarded = Conditions.choose(block.overGroups(whole()), call, new Literal(null, call.type()));
+        if (!block.relation().covers(guarded)) {
+            return guarded;
+        }
+        // As a column, it can still be the join's key.
+        Relation.With computed = block.relation().compute(List.of(guarded));
+        block.replace(computed.relation());
+        return computed.values().getFirst();
+    }
+
+    private Expression whole() {
+        List<Expression> conditions = new ArrayList<>();
+        for (Guard guard = this; guard.outer != null; guard = guard.outer) {
+            conditions.add(Expressions.test(Function.IS_TRUE, guard.condition));
+        }
+        return Expressions.and(conditions.reversed());
+    }
+}
