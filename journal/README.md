@@ -206,6 +206,16 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Rows lost or added by execution
 
 ### SQL that was misread
+- [A subquery made LIMIT ignore a sorted view's order](a-subquery-makes-limit-ignore-the-order.md)
+- [A sorted subquery lost its order when it was read twice](sorted-subquery-loses-its-order.md)
+- [string_agg ignored a sorted subquery](string-agg-ignores-a-sorted-subquery.md)
+- [An analyst's aggregate could replace a window function](own-aggregate-replaces-window-function.md)
+- [A parameter changed its type between uses](parameter-changes-type-between-uses.md)
+- [ROLLUP merged columns that are alike](rollup-merges-columns-that-are-alike.md)
+- [CASE ran its subquery once for each WHEN](case-runs-its-subquery-for-each-when.md)
+- [A condition with a subquery guarded nothing](condition-with-a-subquery-guards-nothing.md)
+- [A subquery fails on rows that nobody asks for](subquery-fails-on-rows-nobody-asks-for.md) (open)
+- [random() was drawn once for all outer rows](random-is-drawn-once-for-all-rows.md)
 
 ### Numbers, times and text
 - [Intervals were saved as other values](interval-text-is-misread.md): digits that a clock left over were added as seconds.
@@ -223,6 +233,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Statements that never ended
 - [A node's first query could freeze it](first-query-freezes-gateway.md): two threads initialised a circle of classes from both ends.
 - [DDL ignored its timeout](ddl-ignores-its-timeout.md): waiting for the voters could not be cancelled.
+- [A LIMIT did not end a recursion](limit-does-not-end-a-recursion.md)
 
 ### Queries refused for their size
 - [COPYs side by side failed each other](parallel-copies-get-53200.md): they now take turns. This is also `many-copies-fail-each-other`.

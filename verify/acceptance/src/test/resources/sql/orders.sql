@@ -45,7 +45,7 @@ SELECT n, id, (SELECT count(*) FROM b WHERE b.id > q.id) FROM (SELECT row_number
 SELECT k, sum(score) FROM (SELECT * FROM best WHERE id > 1 LIMIT 5) q GROUP BY ROLLUP (k)
 -- string_agg
 SELECT string_agg(t, ',') FROM (SELECT t FROM a ORDER BY id) q
-SELECT string_agg(id::text, ',') FILTER (WHERE k > 0), string_agg(t, ',') FROM unseen WHERE id > (SELECT min(id) FROM b)
+SELECT string_agg(id::text, ',') FILTER (WHERE k > 0), string_agg(k::text, ',') FROM unseen WHERE id > (SELECT min(id) FROM b)
 SELECT k, string_agg(id::text, ',') FROM (SELECT * FROM a ORDER BY k, id DESC) q WHERE EXISTS (SELECT 1 FROM c) GROUP BY k
 SELECT id, (SELECT string_agg(id::text, '>') FROM (SELECT id FROM a WHERE a.k = c.k ORDER BY ts DESC, id) q) FROM c
 SELECT id, string_agg(id::text, ',') OVER (), string_agg(t, ',') OVER (ROWS 1 PRECEDING) FROM best

@@ -10,17 +10,10 @@ SELECT count(*), max(n) FROM c, generate_series(2147483640 + id, 2147483647) n
 SELECT count(*), min(n) FROM c, generate_series(-9223372036854775800 - id, -9223372036854775808, -2) n
 -- A lateral series draws for each row.
 SELECT count(DISTINCT legs) > 1, count(*) FROM (SELECT id, count(*) AS legs FROM a, generate_series(id, id + floor(random() * 1000)::int) GROUP BY id) q
-SELECT count(*) FILTER (WHERE n = 500) BETWEEN 1 AND 39 FROM (SELECT 1 AS one FROM a) q, generate_series(one, floor(random() * 1000)::int) n
+SELECT count(*) BETWEEN 1 AND 39 FROM (SELECT sign(id)::int AS one FROM a) q, generate_series(one, floor(random() * 2)::int) n
 -- These draw once, wherever they stand.
 WITH drawn AS (SELECT id, k, random() AS r FROM b) SELECT count(DISTINCT (SELECT max(r) FROM drawn WHERE drawn.id > a.id - 100)) FROM a
 SELECT count(DISTINCT (SELECT count(*) FROM b WHERE b.id > a.id - 100 AND b.id < (SELECT random() * 25))) FROM a
 SELECT id FROM a WHERE EXISTS (SELECT 1 FROM (SELECT k, random() AS r FROM c) q WHERE q.k = a.k AND r < 2)
--- A LIMIT ends a recursion that has no other end.
-WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n > 40 FROM r WHERE n NOT IN (SELECT id FROM a) LIMIT 1
-WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n > 40 FROM r WHERE NOT EXISTS (SELECT 1 FROM a WHERE id = n) LIMIT 2
-WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n > 0, (SELECT max(id) FROM a) FROM r LIMIT 1
-WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n > 0 FROM r WHERE n IN (SELECT id FROM a) LIMIT 3
-WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n > 0 FROM r LEFT JOIN c ON id = n LIMIT 20
-WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n > 0 FROM (SELECT n FROM r OFFSET 5) q LIMIT 2
-WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT sum(n), count(DISTINCT n) FROM (SELECT n FROM r WHERE n % 2 = 0 LIMIT 10) q
-WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r), few AS (SELECT n FROM r LIMIT 10) SELECT count(*) FROM few x JOIN few y USING (n)
+-- Not valid
+SELECT TRIM()

@@ -2,6 +2,7 @@ package dev.tideline.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shapes of plans. Their meanings are compared with PostgreSQL's in the acceptance tests. */
 class PlannerTest {
@@ -81,6 +83,51 @@ class PlannerTest {
         assertThat(steps(plan(few + "SELECT * FROM few"))).noneMatch(Plan.Sort.class::isInstance);
         assertThat(steps(plan(few + "SELECT * FROM few a, few b")).filter(Plan.Sort.class::isInstance))
                 .hasSize(2);
+    }
+
+    /** Each copy of a LIMIT could pick another row. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT CASE %s WHEN 0 THEN 1 WHEN 1 THEN 2 WHEN 2 THEN 3 END
+            SELECT CASE 1 + %s WHEN 0 THEN 1 WHEN 1 THEN 2 END FROM t
+            SELECT CASE sum(i + %s) WHEN 0 THEN 1 WHEN 1 THEN 2 END FROM t
+            SELECT CASE lag(%s) OVER () WHEN 0 THEN 1 WHEN 1 THEN 2 END FROM t
+            SELECT CASE k IN %s WHEN TRUE THEN 1 WHEN FALSE THEN 2 END FROM t
+            SELECT rank() OVER w, sum(i) OVER (w ROWS 1 PRECEDING) FROM t WINDOW w AS (ORDER BY i * %s)
+            SELECT %s BETWEEN SYMMETRIC i AND k FROM t
+            SELECT nullif(%s, i) IN (i, k) FROM t
+            SELECT %s AS x FROM t GROUP BY GROUPING SETS ((x, i), (1))
+            SELECT i + %1$s FROM t GROUP BY i + %1$s
+            SELECT DISTINCT ON (i %% %1$s) k FROM t ORDER BY i %% %1$s
+            SELECT i %% %1$s FROM t ORDER BY i %% %1$s
+            """)
+    void aSubqueryThatIsOneValueRunsOnce(String form) {
+        assertThat(steps(plan(form.formatted("(SELECT k FROM t LIMIT 1)"))).filter(Plan.Limit.class::isInstance))
+                .hasSize(1);
+    }
+
+    /** As one that was saved before these names were reserved. */
+    @ParameterizedTest
+    @ValueSource(strings = {"lag(i)", "lead(i)", "first_value(i)", "last_value(i)", "nth_value(i, 2)", "ntile(2)", "row_number()", "rank()", "dense_rank()", "percent_rank()", "cume_dist()"})
+    void anAggregateCannotStandInForAWindowFunction(String call) {
+        Planner.Context context = new Planner.Context(
+                CONTEXT.tables(),
+                CONTEXT.views(),
+                name -> fail("It would have called an aggregate named " + name),
+                List.of(),
+                CONTEXT.user(),
+                CONTEXT.now(),
+                CONTEXT.now(),
+                0,
+                "UTC");
+        String query = "SELECT " + call + " OVER (ORDER BY i) FROM t";
+        assertThat(PLANNER.plan((Statement.Query) Statements.parse(query), context)).isEqualTo(plan(query));
+    }
+
+    @Test
+    void describesAParameterByItsFirstUseInPostgresOrder() {
+        assertThat(PLANNER.describe((Statement.Query) Statements.parse("SELECT f / $1 FROM t WHERE i > $1 AND ($2 IS NULL OR day = $2)"), CONTEXT).parameterTypes())
+                .containsExactly(Type.DOUBLE, Type.DATE);
     }
 
     @ParameterizedTest

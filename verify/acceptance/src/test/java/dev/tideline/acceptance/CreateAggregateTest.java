@@ -123,6 +123,8 @@ class CreateAggregateTest extends SharedCluster {
         String shape = "%s(x BIGINT) RETURNS BIGINT STATE (s BIGINT) LIFT (%s) MERGE (a.s) FINALIZE (s)";
         assertFails("42723", () -> create(shape.formatted("sum", "x")));
         assertFails("42723", () -> create(shape.formatted("lower", "x")));
+        assertFails("42723", () -> create(shape.formatted("lag", "x")));
+        assertFails("42723", () -> create(shape.formatted("percentile_cont", "x")));
         assertFails("42703", () -> create(shape.formatted("brief", "y")));
         assertFails("42804", () -> create(shape.formatted("brief", "x > 0")));
         assertFails("42601", () -> create(shape.formatted("brief", "x, x")));

@@ -58,7 +58,7 @@ record SignCheck(Snapshot snapshot) {
             return false;
         }
         ColumnStatistics statistics = table.statistics(ordinal);
-        Type type = scan.table().columns().get(ordinal).type();
+        Type type = scan.table().column(ordinal).type();
         return !statistics.hasValues()
                 || (Checker.signOf(new Literal(statistics.minimum(), type)) * sign >= 0
                         && Checker.signOf(new Literal(statistics.maximum(), type)) * sign >= 0);

@@ -114,7 +114,7 @@ public record Bounds(Snapshot snapshot) {
         return statistics(snapshot, scan)
                 .map(table -> Range.of(table.statistics(ordinal)))
                 .orElse(Range.ANY.withNullable(
-                        scan.table().columns().get(ordinal).nullable()));
+                        scan.table().column(ordinal).nullable()));
     }
 
     private static Range listed(Plan.Rows rows, int column) {

@@ -44,6 +44,7 @@ public final class Rewriter {
             // Some input has shrunk, so another order may now be better.
             plan = new OrderJoins(estimates).apply(plan);
         }
+        plan = Plans.transformUp(plan, step -> KeysForProducts.apply(step, bounds));
         Plan usual = groupedEarlyUnlessItStreams(plan, snapshot, estimates);
         Plan sideBySide = Plans.transformUp(plan, CountsSideBySide::apply);
         if (!sideBySide.equals(plan)) {

@@ -70,6 +70,13 @@ final class Block {
         relation = changed;
     }
 
+    /** Makes the expression a column of these rows. */
+    Expression compute(Expression expression) {
+        Relation.With computed = relation.compute(List.of(expression));
+        relation = computed.relation();
+        return computed.values().getFirst();
+    }
+
     /**
      * Rows that hold every value of the variables, for a second use in the plan. Earlier subqueries are
      * left out if possible, or each new one would double the plan.

@@ -130,7 +130,7 @@ final class ExpressionBinder {
             case SqlCall call when Syntax.isQuery(call) || Subqueries.isTest(call) -> subquery(call);
             case SqlCall call
             when RandomDraws.isDraw(call) ->
-                TypedExpression.of(scope.binding().draws().draw(call, scope.block().drawing()));
+                TypedExpression.of(scope.binding().draws().draw(call, scope.block()));
             case SqlCall call
             when Syntax.isPower(call) ->
                 scope.binding()

@@ -182,7 +182,7 @@ final class GroupBy {
 
     private List<Integer> groupingArguments(SqlNode call) {
         List<Integer> arguments = Syntax.children(call).stream()
-                .map(argument -> keyOfValue.getOrDefault(new ExpressionBinder(scope).term(argument).value(), -1))
+                .map(argument -> keys.indexOf(new ExpressionBinder(scope).term(argument).value()))
                 .toList();
         if (arguments.contains(-1) || arguments.size() >= Integer.SIZE) {
             throw new SqlException(SqlState.GROUPING_ERROR, "arguments to GROUPING must be grouping expressions");

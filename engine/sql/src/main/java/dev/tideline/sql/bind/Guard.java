@@ -60,13 +60,8 @@ record Guard(Guard outer, Expression condition) {
             return call;
         }
         Expression guarded = Conditions.choose(block.overGroups(whole()), call, new Literal(null, call.type()));
-        if (!block.relation().covers(guarded)) {
-            return guarded;
-        }
         // As a column, it can still be the join's key.
-        Relation.With computed = block.relation().compute(List.of(guarded));
-        block.replace(computed.relation());
-        return computed.values().getFirst();
+        return block.relation().covers(guarded) ? block.compute(guarded) : guarded;
     }
 
     private Expression whole() {

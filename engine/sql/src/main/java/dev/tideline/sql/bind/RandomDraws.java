@@ -90,6 +90,10 @@ final class RandomDraws {
     }
 
     Expression draw(SqlNode call, Block block) {
+        if (block.drawing() != block) {
+            Expression drawn = draw(call, block.drawing());
+            return block.drawing().compute(drawn);
+        }
         block.noteDraw();
         redrawn++;
         if (Plans.readsFound(block.relation().plan())) {

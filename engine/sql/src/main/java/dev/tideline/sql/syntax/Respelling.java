@@ -212,6 +212,9 @@ public final class Respelling {
             tokens.next();
             return;
         }
+        if (tokens.sees("trim", "(", ")")) {
+            throw tokens.peek(2).syntaxError();
+        }
         Token following = tokens.peek(1);
         boolean called = following.is("(");
         if (tokens.accept("as", "materialized", "(") || tokens.accept("as", "not", "materialized", "(")) {

@@ -14,9 +14,11 @@ final class Questions {
     private final Scalars scalars;
     private final Sources sources;
     private final Reports reports;
+    private final boolean isIdiom;
 
     Questions(long seed, World world) {
         dice = new Dice(seed);
+        isIdiom = new Dice(-seed * 31).oneIn(12);
         selects = new Selects(dice, world);
         scalars = selects.scalars;
         sources = selects.sources;
@@ -29,6 +31,9 @@ final class Questions {
         }
         if (dice.oneIn(25)) {
             return ask("", reports.listing(), true);
+        }
+        if (isIdiom) {
+            return ask("", new Idioms(dice, selects, scalars, sources).any(), dice.oneIn(4));
         }
         String with = dice.oneIn(14) ? recursion() : dice.oneIn(12) ? with() : "";
         Relation query = with.isEmpty() && dice.oneIn(3)

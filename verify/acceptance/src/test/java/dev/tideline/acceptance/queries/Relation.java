@@ -23,6 +23,11 @@ record Relation(String sql, List<Term> columns, double rows) {
         return new Relation(other, columns, rows);
     }
 
+    /** A query that can be given an ORDER BY and a LIMIT, whatever this one has. */
+    Relation wrapped() {
+        return spelled("SELECT * FROM (" + sql + ") whole");
+    }
+
     Relation as(String alias) {
         return new Relation(
                 sql + " " + alias,

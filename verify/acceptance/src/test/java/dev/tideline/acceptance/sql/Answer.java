@@ -2,9 +2,11 @@ package dev.tideline.acceptance.sql;
 
 import java.math.BigDecimal;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +29,25 @@ record Answer(List<String> names, List<List<Object>> rows, String error, String 
             return statement.execute(query)
                     ? of(statement.getResultSet())
                     : new Answer(List.of(), List.of(), null, null);
+        } catch (SQLException failure) {
+            return new Answer(List.of(), List.of(), failure.getSQLState(), failure.getMessage());
+        }
+    }
+
+    /**
+     * Sends texts without types for $1, $2 and so on. JDBC numbers each "?" in turn and leaves a "$1" as it is, so
+     * the first of each becomes a "?". They must first appear in the order of their numbers.
+     */
+    static Answer withUntyped(Connection connection, String query, List<String> texts) {
+        String marked = query;
+        for (int number = 1; number <= texts.size(); number++) {
+            marked = marked.replaceFirst("\\$" + number, "?");
+        }
+        try (PreparedStatement statement = connection.prepareStatement(marked)) {
+            for (int index = 0; index < texts.size(); index++) {
+                statement.setObject(index + 1, texts.get(index), Types.OTHER);
+            }
+            return of(statement.executeQuery());
         } catch (SQLException failure) {
             return new Answer(List.of(), List.of(), failure.getSQLState(), failure.getMessage());
         }

@@ -2,6 +2,7 @@ package dev.tideline.acceptance.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.acceptance.sql.RandomExpressions.Sort;
 import java.io.IOException;
@@ -142,6 +143,15 @@ class SameAsPostgresTest {
         String query = form.formatted("(SELECT * FROM a ORDER BY id * 17 % 41) q");
         assertThat(Answer.of(twins.postgres(), query).difference(Answer.of(twins.tideline(), query), true))
                 .isEmpty();
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "22012")
+    void aSubqueryMeetsOnlyTheRowsThatAreAskedFor() {
+        Stream<String> queries = Stream.of(
+                "SELECT CASE WHEN k > 50 THEN (SELECT max(1 / k) FROM a) END FROM c",
+                "SELECT (SELECT max(10 / b.k) FROM b WHERE b.k = a.k) FROM a WHERE k > 0");
+        assertThat(differences(twins, queries)).isEmpty();
     }
 
     @Test
@@ -310,6 +320,42 @@ class SameAsPostgresTest {
         }
         assertThat(answers.getFirst().rows()).hasSize(4);
         assertThat(answers.getFirst().difference(answers.getLast(), true)).isEmpty();
+    }
+
+    @Test
+    void aParameterHasOneTypeInAllItsUses() throws IOException, SQLException {
+        List<String> differences = new ArrayList<>();
+        for (String line : cases("parameters").toList()) {
+            List<String> parts = List.of(line.split(" ; "));
+            List<String> texts = parts.subList(1, parts.size());
+            Answer expected = Answer.withUntyped(twins.postgres(), parts.getFirst(), texts);
+            assertThat(expected.message()).as(line).isNull();
+            expected.difference(Answer.withUntyped(twins.tideline(), parts.getFirst(), texts), false)
+                    .ifPresent(how -> differences.add(line + "\n    " + how));
+        }
+        assertThat(differences).isEmpty();
+    }
+
+    /** Each is right whichever rows the LIMIT takes. PostgreSQL ends only under some of its plans, so it is not asked. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT n > 40 FROM r WHERE n NOT IN (SELECT id FROM a) LIMIT 1; 1
+            SELECT n > 40 FROM r WHERE NOT EXISTS (SELECT 1 FROM a WHERE id = n) LIMIT 2; 2
+            SELECT n + (SELECT max(id) FROM a) > 40 FROM r LIMIT 1; 1
+            SELECT n <= 40 FROM r WHERE n IN (SELECT id FROM a) LIMIT 3; 3
+            SELECT n > 7 OR id = n FROM r LEFT JOIN c ON id = n LIMIT 20; 20
+            SELECT m < 5 FROM (SELECT DISTINCT n % 5 AS m FROM r) q LIMIT 5; 5
+            SELECT n > 0 FROM (SELECT n FROM r OFFSET 5) q LIMIT 2; 2
+            SELECT sum(n) = 110 AND count(DISTINCT n) = 10 FROM (SELECT n FROM r WHERE n % 2 = 0 LIMIT 10) q; 1
+            , few AS (SELECT n FROM r LIMIT 10) SELECT TRUE FROM few x JOIN few y USING (n); 10
+            """)
+    void aLimitEndsARecursionThatHasNoOtherEnd(String query, int rows) throws SQLException {
+        try (Connection connection = cluster.connect(1)) {
+            connection.createStatement().execute("SET statement_timeout = '60s'");
+            Answer answer = Answer.of(connection, "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) " + query);
+            assertThat(answer.message()).isNull();
+            assertThat(answer.rows()).isEqualTo(Collections.nCopies(rows, List.of("t")));
+        }
     }
 
     @Test

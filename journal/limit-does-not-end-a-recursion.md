@@ -1,0 +1,16 @@
+# A LIMIT did not end a recursion
+
+2027-01-05
+
+**How it showed.** "The first number that is not taken", as a recursion with no end, `NOT EXISTS` and `LIMIT 1`, sent its row and ran on until a timeout or 53200.
+So did a LIMIT over a recursion whose rows were needed twice.
+
+**Cause.** A full LIMIT told only the steps that it reached through filters and projections. And `Repeatable` put a sort, which needs all rows, beneath a LIMIT that is read twice.
+
+**Fix.** A full LIMIT stops every recursion beneath it from which fewer rows can only mean fewer rows: through exchanges, DISTINCT, other LIMITs, inner and semi joins,
+and the kept side of the others (`RecursionLoops.stopBeneath`). Stopping the other side would make up padded rows, in which an expression might fail.
+`Repeatable` leaves unsorted a recursion that derives each row from the one before and nothing else, since those come in one order.
+
+**Test.** `SameAsPostgresTest.aLimitEndsARecursionThatHasNoOtherEnd`.
+
+**Cost.** None. A recursion must still end by itself beneath a sort, a window or an aggregate, and beneath a LIMIT that is read twice if it branches or joins.

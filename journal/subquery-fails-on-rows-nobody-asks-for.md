@@ -1,0 +1,19 @@
+# A subquery fails on rows that nobody asks for (open)
+
+2027-01-05
+
+**How it shows.** These fail with 22012 if some `x` is 0, though PostgreSQL never meets that row:
+
+```sql
+SELECT CASE WHEN k > 5 THEN (SELECT max(1 / x) FROM t) END FROM t;             -- no k is over 5
+SELECT (SELECT max(10 / b.x) FROM t b WHERE b.k = a.k) FROM t a WHERE k = 2;   -- x is 0 only where k is not 2
+```
+
+It is always an error, never a wrong answer. `nullif(x, 0)`, or a condition inside the subquery, avoids it.
+
+**Cause.** A subquery runs once, as a join, for all keys.
+
+**Why it is open.** The cure is to join the subquery with the outer rows that ask for it before anything in it that can fail. That reads the outer query twice, and the binder
+cannot tell what can fail: without statistics, any `a + b` can. Done for all such subqueries, it would change the plans and the waits of many that are answered today. It was not tried.
+
+**Test.** `SameAsPostgresTest.aSubqueryMeetsOnlyTheRowsThatAreAskedFor`, which is expected to fail.
